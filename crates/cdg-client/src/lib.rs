@@ -1,0 +1,1 @@
+//! The local store and the public replica API.

@@ -1,0 +1,1 @@
+//! Deltas and their columnar encoding.

@@ -1,0 +1,1 @@
+//! Wire messages and the client and host sync state machines.

@@ -1,0 +1,1 @@
+//! Sharded Raft, recovery and placement.

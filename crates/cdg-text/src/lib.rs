@@ -1,0 +1,1 @@
+//! Text merging, history and blame for one file.

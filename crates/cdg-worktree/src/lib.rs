@@ -1,0 +1,1 @@
+//! Working directories, git import and agent hooks.
