@@ -1,0 +1,22 @@
+//! Drives `cdg` processes through their public interface, for tests, benchmarks and `cdg demo`.
+//!
+//! The crate depends on no other crate of the workspace: it sees what a user sees. Every handle
+//! terminates its processes and threads when it is dropped.
+
+mod cluster;
+mod endpoint;
+mod error;
+mod ports;
+mod process;
+mod proxy;
+mod rpc;
+mod wait;
+
+pub use cluster::{Cluster, ClusterDescription, ClusterOptions, NodeDescription};
+pub use endpoint::Endpoint;
+pub use error::{Error, Result};
+pub use ports::{PortRange, reserve_ports};
+pub use process::{Signal, is_process_running, run_command, run_json_command, send_signal};
+pub use proxy::{LinkState, Network, Proxy};
+pub use rpc::{RequestId, RpcProcess};
+pub use wait::{DEFAULT_TIMEOUT, wait_until};
