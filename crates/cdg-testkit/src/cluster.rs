@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use crate::endpoint::clear_client_environment;
 use crate::{
     DEFAULT_TIMEOUT, Endpoint, Error, PortRange, Result, RpcProcess, Signal, is_process_running,
-    reserve_ports, run_json_command, send_signal, wait_until,
+    reserve_ports, run_json_command, send_signal, spawn_server, wait_until,
 };
 
 const PORTS_PER_NODE: usize = 10;
@@ -146,16 +146,13 @@ impl Cluster {
         let log_path = scratch_directory.path().join("supervisor.log");
         let mut command = Command::new(binary.as_ref());
         clear_client_environment(&mut command);
-        let supervisor = command
+        command
             .args(["cluster", "up", "--nodes", &options.node_count.to_string()])
             .args(["--base-port", &base_port.to_string(), "--data-dir"])
             .arg(&data_directory)
             .args(&options.extra_arguments)
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(open_log(&log_path)?)
-            .spawn()
-            .map_err(Error::wrap_io("start cdg cluster up"))?;
+            .stderr(open_log(&log_path)?);
+        let supervisor = spawn_server(command)?;
         let mut cluster = Self {
             binary: binary.as_ref().to_owned(),
             supervisor,
@@ -272,11 +269,9 @@ impl Cluster {
             .args(&node.description.command[1..])
             .env_clear()
             .current_dir("/")
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
             .stderr(open_log(&node.description.log_file)?);
         configure(&mut command);
-        let child = command.spawn().map_err(Error::wrap_io("restart a node"))?;
+        let child = spawn_server(command)?;
         node.description.pid = child.id();
         node.process = NodeProcess::Restarted(child);
         Ok(())

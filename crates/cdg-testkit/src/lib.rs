@@ -16,7 +16,9 @@ pub use cluster::{Cluster, ClusterDescription, ClusterOptions, NodeDescription};
 pub use endpoint::Endpoint;
 pub use error::{Error, Result};
 pub use ports::{PortRange, reserve_ports};
-pub use process::{Signal, is_process_running, run_command, run_json_command, send_signal};
+pub use process::{
+    Signal, is_process_running, run_command, run_json_command, send_signal, spawn_server,
+};
 pub use proxy::{LinkState, Network, Proxy};
 pub use rpc::{RequestId, RpcProcess};
 pub use wait::{DEFAULT_TIMEOUT, wait_until};

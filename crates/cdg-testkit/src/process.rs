@@ -1,6 +1,9 @@
 //! Signals and one-shot commands.
 
-use std::process::{Command, Stdio};
+use std::io;
+use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+use std::sync::mpsc::{self, Sender};
 
 use serde_json::Value;
 
@@ -32,6 +35,39 @@ fn send_signal_number(pid: u32, number: i32) -> bool {
     };
     // SAFETY: kill takes two integers and accesses no memory of this process.
     unsafe { libc::kill(pid, number) == 0 }
+}
+
+/// Starts a long-running process that, on Linux, receives SIGTERM when this process dies.
+pub fn spawn_server(mut command: Command) -> Result<Child> {
+    type SpawnRequest = (Command, Sender<io::Result<Child>>);
+    // The kernel sends the signal when the spawning thread exits, so that thread must never exit.
+    static SPAWNER: LazyLock<Sender<SpawnRequest>> = LazyLock::new(|| {
+        let (sender, requests) = mpsc::channel::<SpawnRequest>();
+        std::thread::spawn(move || {
+            for (mut command, reply) in requests {
+                let _ = reply.send(command.spawn());
+            }
+        });
+        sender
+    });
+
+    #[cfg(target_os = "linux")]
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(&mut command, || {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM);
+            Ok(())
+        });
+    }
+    command.stdin(Stdio::null()).stdout(Stdio::null());
+    let (reply, result) = mpsc::channel();
+    SPAWNER
+        .send((command, reply))
+        .expect("the spawner thread never exits");
+    let result = result
+        .recv()
+        .expect("the spawner thread answers every request");
+    result.map_err(Error::wrap_io("start a server process"))
 }
 
 /// Runs `command` to completion and returns its standard output. A non-zero status is an error.
