@@ -1,7 +1,10 @@
 //! Delta IDs, frontiers and indexed ancestry.
 
 mod frontier;
+mod graph;
 mod id;
+mod labels;
 
 pub use frontier::Frontier;
+pub use graph::{Clock, Graph, GraphError};
 pub use id::{ActorId, DeltaId, ParseIdError};

@@ -1,0 +1,175 @@
+//! Chain labels: immutable maps from actor number to a count, with structural sharing.
+//!
+//! A label is a radix tree. Actors are numbered in order of arrival, so the labels of nearby
+//! versions share the subtrees of all finished actors. Joins and differences skip shared subtrees,
+//! so their cost follows the number of active actors, not the total.
+
+use smallvec::SmallVec;
+
+const RADIX_BITS: u32 = 4;
+const RADIX: usize = 1 << RADIX_BITS;
+const HEIGHT_BITS: u32 = 3;
+
+/// Counts at height 0, child labels above. Node 0 is all zeros.
+type Node = [u32; RADIX];
+
+/// `node index << HEIGHT_BITS | height`. A label that is lower than its position in a tree
+/// requires stands for the leftmost subtree of that position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Label(u32);
+
+impl Label {
+    fn get_height(self) -> u32 {
+        self.0 % (1 << HEIGHT_BITS)
+    }
+}
+
+#[derive(Clone)]
+pub struct LabelArena {
+    nodes: Vec<Node>,
+}
+
+impl Default for LabelArena {
+    fn default() -> Self {
+        Self {
+            nodes: vec![[0; RADIX]],
+        }
+    }
+}
+
+fn get_slot(actor: u32, height: u32) -> usize {
+    (actor >> (height * RADIX_BITS)) as usize % RADIX
+}
+
+impl LabelArena {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.nodes[..])
+    }
+
+    #[inline]
+    fn get_node(&self, label: Label) -> &Node {
+        &self.nodes[(label.0 >> HEIGHT_BITS) as usize]
+    }
+
+    /// Returns the child at `slot` of `label`, whose position in the tree has `height`.
+    #[inline]
+    fn get_child(&self, label: Label, height: u32, slot: usize) -> Label {
+        if label.get_height() == height {
+            Label(self.get_node(label)[slot])
+        } else if slot == 0 {
+            label
+        } else {
+            Label::default()
+        }
+    }
+
+    #[inline]
+    pub fn get_count(&self, mut label: Label, mut actor: u32) -> u32 {
+        loop {
+            let shift = label.get_height() * RADIX_BITS;
+            let Some(&value) = self.get_node(label).get((actor >> shift) as usize) else {
+                return 0;
+            };
+            if shift == 0 {
+                return value;
+            }
+            label = Label(value);
+            actor %= 1 << shift;
+        }
+    }
+
+    /// Returns the pointwise maximum of `labels` and of `counts`, which are (actor, count) pairs.
+    pub fn join_labels(&mut self, labels: &mut [Label], counts: &mut [(u32, u32)]) -> Label {
+        counts.sort_unstable();
+        let actor_height = counts
+            .last()
+            .map(|(actor, _)| (actor | 1).ilog2() / RADIX_BITS);
+        let height = labels
+            .iter()
+            .map(|label| label.get_height())
+            .chain(actor_height)
+            .max();
+        self.join_subtrees(labels, counts, height.unwrap_or(0))
+    }
+
+    fn join_subtrees(
+        &mut self,
+        labels: &mut [Label],
+        mut counts: &[(u32, u32)],
+        height: u32,
+    ) -> Label {
+        // Ascending order makes the oldest of several equal nodes win, so duplicates die out.
+        labels.sort_unstable();
+        let mut node = [0; RADIX];
+        if height == 0 {
+            for &label in &*labels {
+                let other = self.get_node(label);
+                node = std::array::from_fn(|slot| node[slot].max(other[slot]));
+            }
+            for &(actor, count) in counts {
+                let value = &mut node[get_slot(actor, 0)];
+                *value = count.max(*value);
+            }
+        } else {
+            let mut children = SmallVec::<[Label; 32]>::new();
+            for (slot, value) in node.iter_mut().enumerate() {
+                let child_counts;
+                let length = counts
+                    .iter()
+                    .take_while(|(actor, _)| get_slot(*actor, height) == slot)
+                    .count();
+                (child_counts, counts) = counts.split_at(length);
+                children.clear();
+                for &label in &*labels {
+                    let child = self.get_child(label, height, slot);
+                    if child != Label::default() && children.last() != Some(&child) {
+                        children.push(child);
+                    }
+                }
+                *value = match (&children[..], child_counts) {
+                    ([], []) => 0,
+                    ([child], []) => child.0,
+                    _ => {
+                        self.join_subtrees(&mut children, child_counts, height - 1)
+                            .0
+                    }
+                };
+            }
+        }
+        let is_equal =
+            |label: &&Label| label.get_height() == height && *self.get_node(**label) == node;
+        if let Some(&label) = labels.iter().find(is_equal) {
+            return label;
+        }
+        let index = u32::try_from(self.nodes.len() << HEIGHT_BITS)
+            .expect("label nodes take less than 32 GiB");
+        self.nodes.push(node);
+        Label(index | height)
+    }
+
+    /// Calls `visit(actor, from_count, to_count)` for each actor whose counts differ.
+    pub fn diff_labels(
+        &self,
+        from: Label,
+        to: Label,
+        first_actor: u32,
+        visit: &mut impl FnMut(u32, u32, u32),
+    ) {
+        let height = from.get_height().max(to.get_height());
+        for slot in 0..RADIX {
+            let actor = first_actor + ((slot as u32) << (height * RADIX_BITS));
+            let (from, to) = (
+                self.get_child(from, height, slot),
+                self.get_child(to, height, slot),
+            );
+            if from == to {
+                continue;
+            }
+            if height == 0 {
+                visit(actor, from.0, to.0);
+            } else {
+                self.diff_labels(from, to, actor, visit);
+            }
+        }
+    }
+}
