@@ -1,0 +1,246 @@
+//! Primitives of every binary format: LEB128 varints, length-prefixed bytes, compressed sections
+//! and checksums. [`Reader`] never panics and never allocates more than its caller allows.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::DecodeError;
+use crate::limits::check_limit;
+
+/// Below this size, compression costs microseconds and saves almost nothing.
+const MIN_COMPRESSED_INPUT_BYTES: usize = 256;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[inline]
+pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+/// Writes `value` as a zigzag varint.
+#[inline]
+pub fn write_signed(output: &mut Vec<u8>, value: i64) {
+    write_varint(output, ((value << 1) ^ (value >> 63)) as u64);
+}
+
+#[inline]
+fn decode_zigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+/// Writes `bytes` after their length.
+#[inline]
+pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    write_varint(output, bytes.len() as u64);
+    output.extend_from_slice(bytes);
+}
+
+/// Writes `varint(length * 2 + is_compressed)`, then `bytes` or a length-prefixed zstd frame,
+/// whichever is smaller.
+pub fn write_compressed(output: &mut Vec<u8>, bytes: &[u8], level: i32) {
+    if bytes.len() >= MIN_COMPRESSED_INPUT_BYTES {
+        let frame = COMPRESSOR.with_borrow_mut(|compressor| {
+            compressor.set_compression_level(level)?;
+            compressor.compress(bytes)
+        });
+        let frame = frame.expect("compression into a buffer of the zstd bound succeeds");
+        if frame.len() + 4 < bytes.len() {
+            write_varint(output, (bytes.len() as u64) << 1 | 1);
+            return write_bytes(output, &frame);
+        }
+    }
+    write_varint(output, (bytes.len() as u64) << 1);
+    output.extend_from_slice(bytes);
+}
+
+/// Appends the CRC-32 of `output[start..]`.
+pub fn append_checksum(output: &mut Vec<u8>, start: usize) {
+    let checksum = crc32fast::hash(&output[start..]);
+    output.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Verifies a checksum written by [`append_checksum`] and returns the bytes that it covers.
+pub fn verify_checksum(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
+    if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
+        return Err(DecodeError::Checksum);
+    }
+    Ok(content)
+}
+
+/// A cursor over untrusted bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns the unread bytes.
+    #[inline]
+    pub fn get_remaining(&self) -> &'a [u8] {
+        self.0
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn expect_end(&self) -> Result<(), DecodeError> {
+        if self.is_empty() {
+            Ok(())
+        } else {
+            Err(DecodeError::Invalid("trailing bytes"))
+        }
+    }
+
+    /// Reads a format version byte and checks that it equals `expected`.
+    pub fn expect_version(&mut self, expected: u8) -> Result<(), DecodeError> {
+        match self.read_u8()? {
+            version if version == expected => Ok(()),
+            version => Err(DecodeError::UnsupportedVersion(version)),
+        }
+    }
+
+    #[inline]
+    pub fn read_u8(&mut self) -> Result<u8, DecodeError> {
+        let Some((&byte, rest)) = self.0.split_first() else {
+            return Err(DecodeError::Truncated);
+        };
+        self.0 = rest;
+        Ok(byte)
+    }
+
+    /// As [`Self::read_varint`], without an error value, for inner loops.
+    #[inline(always)]
+    pub fn take_varint(&mut self) -> Option<u64> {
+        let mut value = 0;
+        let mut shift = 0;
+        loop {
+            let byte = *self.0.split_off_first()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return (shift < 63 || byte <= 1).then_some(value);
+            }
+            shift += 7;
+            if shift > 63 {
+                return None;
+            }
+        }
+    }
+
+    /// As [`Self::read_signed`], without an error value, for inner loops.
+    #[inline(always)]
+    pub fn take_signed(&mut self) -> Option<i64> {
+        self.take_varint().map(decode_zigzag)
+    }
+
+    #[inline]
+    pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        let available_bytes = self.0.len();
+        match self.take_varint() {
+            Some(value) => Ok(value),
+            None if available_bytes < 10 => Err(DecodeError::Truncated),
+            None => Err(DecodeError::Invalid("varint exceeds 64 bits")),
+        }
+    }
+
+    #[inline]
+    pub fn read_signed(&mut self) -> Result<i64, DecodeError> {
+        self.read_varint().map(decode_zigzag)
+    }
+
+    #[inline]
+    pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
+        u32::try_from(self.read_varint()?)
+            .map_err(|_| DecodeError::Invalid("varint exceeds 32 bits"))
+    }
+
+    /// Reads the number of items that follow, each of which takes at least one byte.
+    #[inline]
+    pub fn read_count(&mut self) -> Result<usize, DecodeError> {
+        match self.read_varint()? {
+            count if count <= self.0.len() as u64 => Ok(count as usize),
+            _ => Err(DecodeError::Truncated),
+        }
+    }
+
+    /// Reads a count of at most `limit`, then that many items. `name` describes the count.
+    pub fn read_list<T, C: FromIterator<T>>(
+        &mut self,
+        name: &'static str,
+        limit: usize,
+        mut read_item: impl FnMut(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<C, DecodeError> {
+        let count = self.read_count()?;
+        check_limit(name, count, limit)?;
+        (0..count).map(|_| read_item(self)).collect()
+    }
+
+    #[inline]
+    pub fn read_slice(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
+        self.0.split_off(..length).ok_or(DecodeError::Truncated)
+    }
+
+    #[inline]
+    pub fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
+        Ok(self
+            .read_slice(N)?
+            .try_into()
+            .expect("read_slice returns N bytes"))
+    }
+
+    #[inline]
+    pub fn read_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
+        let length = self.read_count()?;
+        self.read_slice(length)
+    }
+
+    pub fn read_str(&mut self) -> Result<&'a str, DecodeError> {
+        str::from_utf8(self.read_bytes()?).map_err(|_| DecodeError::Invalid("text is not UTF-8"))
+    }
+
+    /// Reads a section written by [`write_compressed`] that holds at most `max_bytes`.
+    pub fn read_compressed(&mut self, max_bytes: usize) -> Result<Cow<'a, [u8]>, DecodeError> {
+        let prefix = self.read_u32()?;
+        let length = (prefix >> 1) as usize;
+        check_limit("decompressed size in bytes", length, max_bytes)?;
+        if prefix & 1 == 0 {
+            return self.read_slice(length).map(Cow::Borrowed);
+        }
+        let frame = self.read_bytes()?;
+        let mut output = Vec::with_capacity(length);
+        let result = DECOMPRESSOR
+            .with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(frame, &mut output));
+        match result {
+            Ok(actual_length) if actual_length == length => Ok(Cow::Owned(output)),
+            _ => Err(DecodeError::Invalid(
+                "zstd frame does not have its declared content size",
+            )),
+        }
+    }
+
+    /// Skips a section written by [`write_compressed`] and returns its decompressed size.
+    pub fn skip_compressed(&mut self) -> Result<usize, DecodeError> {
+        let prefix = self.read_u32()?;
+        let length = (prefix >> 1) as usize;
+        if prefix & 1 == 0 {
+            self.read_slice(length)?
+        } else {
+            self.read_bytes()?
+        };
+        Ok(length)
+    }
+}

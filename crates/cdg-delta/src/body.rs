@@ -1,0 +1,246 @@
+//! The splices and text of a run.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::{Edit, EditKind, Edits, TextRange};
+
+/// The character that replaces each redacted character.
+pub const REDACTION_PLACEHOLDER: char = '*';
+
+/// Buffers shared by the bodies of one chunk.
+#[derive(Default)]
+pub(crate) struct Columns {
+    pub tags: Vec<u8>,
+    pub operands: Vec<u8>,
+    pub text: String,
+}
+
+/// The splices and text of a run. Clones share their buffers.
+#[derive(Clone, Default)]
+pub struct RunBody {
+    pub(crate) columns: Option<Arc<Columns>>,
+    pub(crate) tags: Range<u32>,
+    pub(crate) operands: Range<u32>,
+    pub(crate) text: Range<usize>,
+}
+
+/// One text delta: deletes `delete_count` scalars at `offset`, then inserts `text` there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Splice<'a> {
+    pub offset: u32,
+    pub delete_count: u32,
+    pub text: &'a str,
+}
+
+/// Splits `text` after `scalar_count` Unicode scalar values, if it has that many.
+pub fn split_at_scalar(text: &str, scalar_count: usize) -> Option<(&str, &str)> {
+    if text.as_bytes().get(..scalar_count)?.is_ascii() {
+        return Some(text.split_at(scalar_count));
+    }
+    let mut characters = text.chars();
+    characters.nth(scalar_count - 1)?;
+    Some(text.split_at(text.len() - characters.as_str().len()))
+}
+
+impl RunBody {
+    /// Returns the body of a message, message chunk or comment.
+    pub fn from_text(text: impl Into<String>) -> Self {
+        Self::from_columns(Columns {
+            text: text.into(),
+            ..Columns::default()
+        })
+    }
+
+    pub(crate) fn from_columns(columns: Columns) -> Self {
+        let get_range = |column: &[u8]| 0..u32::try_from(column.len()).unwrap_or(u32::MAX);
+        Self {
+            tags: get_range(&columns.tags),
+            operands: get_range(&columns.operands),
+            text: 0..columns.text.len(),
+            columns: Some(Arc::new(columns)),
+        }
+    }
+
+    /// Returns the message text, or the concatenated text of all splices.
+    #[inline]
+    pub fn get_text(&self) -> &str {
+        self.columns
+            .as_ref()
+            .map_or("", |columns| &columns.text[self.text.clone()])
+    }
+
+    #[inline]
+    pub(crate) fn get_tags(&self) -> &[u8] {
+        let range = self.tags.start as usize..self.tags.end as usize;
+        self.columns
+            .as_ref()
+            .map_or(&[], |columns| &columns.tags[range])
+    }
+
+    #[inline]
+    pub(crate) fn get_operands(&self) -> &[u8] {
+        let range = self.operands.start as usize..self.operands.end as usize;
+        self.columns
+            .as_ref()
+            .map_or(&[], |columns| &columns.operands[range])
+    }
+
+    /// Returns the uncompressed size.
+    pub fn get_byte_count(&self) -> usize {
+        self.tags.len() + self.operands.len() + self.text.len()
+    }
+
+    pub fn get_edit_count(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// Lists the splices in run-length encoded form.
+    #[inline]
+    pub fn list_edits(&self) -> Edits<'_> {
+        Edits::new(self.get_tags(), self.get_operands())
+    }
+
+    /// Lists one splice for each delta.
+    pub fn list_splices(&self) -> impl Iterator<Item = Splice<'_>> {
+        let expand_edit = |edit: Edit| {
+            (0..edit.get_delta_count()).map(move |index| match edit.kind {
+                EditKind::Type => (edit.offset + index, 0, 1),
+                EditKind::Backspace => (edit.offset + (edit.delete_count - 1 - index), 1, 0),
+                EditKind::ForwardDelete => (edit.offset, 1, 0),
+                _ => (edit.offset, edit.delete_count, edit.insert_count),
+            })
+        };
+        let mut remaining_text = self.get_text();
+        self.list_edits().flat_map(expand_edit).map_while(
+            move |(offset, delete_count, insert_count)| {
+                let text;
+                (text, remaining_text) = split_at_scalar(remaining_text, insert_count as usize)?;
+                Some(Splice {
+                    offset,
+                    delete_count,
+                    text,
+                })
+            },
+        )
+    }
+
+    /// Returns the number of splices, or `None` if the edits are malformed or mismatch the text.
+    pub(crate) fn count_splices(&self) -> Option<u64> {
+        let mut edits = self.list_edits();
+        let (mut delta_count, mut scalar_count) = (0, 0);
+        for edit in &mut edits {
+            delta_count += u64::from(edit.get_delta_count());
+            scalar_count += u64::from(edit.insert_count);
+        }
+        (edits.is_exhausted() && scalar_count == self.get_text().chars().count() as u64)
+            .then_some(delta_count)
+    }
+
+    pub(crate) fn redact(&mut self, mut ranges: Vec<TextRange>) -> bool {
+        if ranges.is_empty() {
+            return false;
+        }
+        ranges.sort_unstable();
+        let mut ranges = ranges.iter().peekable();
+        let mut redacted_end = 0;
+        let replace_character = |(index, character)| {
+            while let Some(range) = ranges.next_if(|range| range.offset as usize <= index) {
+                redacted_end = redacted_end.max(range.offset as usize + range.length as usize);
+            }
+            if index < redacted_end {
+                REDACTION_PLACEHOLDER
+            } else {
+                character
+            }
+        };
+        let text: String = self
+            .get_text()
+            .chars()
+            .enumerate()
+            .map(replace_character)
+            .collect();
+        let is_changed = text != self.get_text();
+        if is_changed {
+            let (tags, operands) = (self.get_tags().to_vec(), self.get_operands().to_vec());
+            *self = Self::from_columns(Columns {
+                tags,
+                operands,
+                text,
+            });
+        }
+        is_changed
+    }
+}
+
+impl PartialEq for RunBody {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_tags() == other.get_tags()
+            && self.get_operands() == other.get_operands()
+            && self.get_text() == other.get_text()
+    }
+}
+
+impl Eq for RunBody {}
+
+impl fmt::Debug for RunBody {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_list()
+            .entries(self.list_edits())
+            .entry(&self.get_text())
+            .finish()
+    }
+}
+
+/// Builds the body of a [`crate::Operation::Splices`] run.
+#[derive(Default)]
+pub struct SpliceWriter {
+    columns: Columns,
+    /// The last edit, which the next splice may still extend.
+    pending: Option<Edit>,
+    cursor: u32,
+    count: u32,
+}
+
+impl SpliceWriter {
+    pub fn push(&mut self, offset: u32, delete_count: u32, text: &str) {
+        let edit = Edit::from_splice(offset, delete_count, text.chars().count() as u32);
+        self.columns.text.push_str(text);
+        self.count += 1;
+        if !self
+            .pending
+            .as_mut()
+            .is_some_and(|pending| pending.try_extend(edit))
+        {
+            self.flush_pending();
+            self.pending = Some(edit);
+        }
+    }
+
+    /// Returns the number of splices pushed.
+    pub fn get_count(&self) -> u32 {
+        self.count
+    }
+
+    /// Returns the approximate uncompressed size of the body.
+    pub fn get_byte_count(&self) -> usize {
+        self.columns.tags.len() + self.columns.operands.len() + self.columns.text.len()
+    }
+
+    pub fn finish(mut self) -> RunBody {
+        self.flush_pending();
+        RunBody::from_columns(self.columns)
+    }
+
+    fn flush_pending(&mut self) {
+        if let Some(edit) = self.pending.take() {
+            edit.write(
+                &mut self.cursor,
+                &mut self.columns.tags,
+                &mut self.columns.operands,
+            );
+        }
+    }
+}
