@@ -1,1 +1,35 @@
-//! The node log and segment store.
+//! The durable state of one node: a write-ahead log of opaque records, and an ordered key-value
+//! store that is partitioned into shards.
+//!
+//! ```text
+//! append_record ──> log files ─────────────────────────┐
+//! put, delete ────> memtable ──> segment files ──> manifest (with the caller's checkpoint)
+//! ```
+//!
+//! The store becomes durable only at a checkpoint. After a restart it holds exactly the state at
+//! the last durable checkpoint, and the caller replays the records that were appended after it.
+//!
+//! [`Storage`] has no threads and no clock. It reads synchronously, and returns every write as a
+//! [`Job`] that the driver runs. The crate knows nothing about Raft or about threads of deltas.
+
+mod config;
+mod disk;
+mod error;
+mod file;
+mod job;
+mod key;
+mod log;
+mod manifest;
+mod quarantine;
+mod segment;
+mod storage;
+mod store;
+
+pub use config::StorageConfig;
+pub use disk::{Disk, DiskFile, RealDisk, SimulatedDisk};
+pub use error::StorageError;
+pub use job::{Job, JobKind, JobResult};
+pub use key::ShardId;
+pub use quarantine::quarantine_files;
+pub use storage::{RecoveredState, Storage, StorageEvent, StorageMetrics};
+pub use store::SegmentStore;

@@ -1,0 +1,56 @@
+//! Size limits of the log, the memtable and the segments.
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// None of these values affects the file formats, so they may change between restarts.
+#[derive(Clone, Copy, Debug)]
+pub struct StorageConfig {
+    /// The memtable size that requires a checkpoint. Writes stall at twice this size.
+    pub memtable_bytes: usize,
+    /// The log size that requires a checkpoint. It bounds the replay time after a restart.
+    pub max_log_bytes: usize,
+    /// A log file grows in zero-filled steps of this size, so most syncs write no metadata.
+    pub log_extension_bytes: usize,
+    /// The uncompressed size of a segment block. Larger values are stored outside the blocks.
+    pub block_bytes: usize,
+    /// The size at which a compaction starts its next segment file.
+    pub segment_bytes: usize,
+    /// The memory budget for decoded blocks.
+    pub block_cache_bytes: usize,
+    /// The rate at which segment checksums are verified in the background.
+    pub scrub_bytes_per_tick: usize,
+    /// The interval between two verifications of all segments. The first starts at open.
+    pub scrub_interval_ticks: u64,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            memtable_bytes: 64 * MIB,
+            max_log_bytes: 128 * MIB,
+            log_extension_bytes: 512 * KIB,
+            block_bytes: 8 * KIB,
+            segment_bytes: 128 * MIB,
+            block_cache_bytes: 64 * MIB,
+            scrub_bytes_per_tick: 2 * MIB,
+            scrub_interval_ticks: 24 * 60 * 60 * 10,
+        }
+    }
+}
+
+impl StorageConfig {
+    /// Returns sizes that make tests cross every boundary after a few writes.
+    pub fn new_tiny() -> Self {
+        Self {
+            memtable_bytes: 4 * KIB,
+            max_log_bytes: 16 * KIB,
+            log_extension_bytes: 256,
+            block_bytes: 128,
+            segment_bytes: 2 * KIB,
+            block_cache_bytes: 8 * KIB,
+            scrub_bytes_per_tick: 16 * KIB,
+            scrub_interval_ticks: 50,
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The file system interface, with a real and a simulated implementation.
+//!
+//! The rest of the crate assumes only this: synced bytes survive a power loss; unsynced writes may
+//! be lost in whole or in part and in any order, without changing other bytes; a rename is atomic;
+//! and a created, renamed or removed name is durable only after [`Disk::sync_directory`].
+
+mod real;
+mod simulated;
+
+use std::io;
+
+pub use real::RealDisk;
+pub use simulated::SimulatedDisk;
+
+/// One directory without subdirectories.
+pub trait Disk: Send + Sync {
+    /// Returns all file names, sorted.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file, and discards the content of an existing file with that `name`.
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    /// Replaces `to` atomically.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes `name`. Open handles to the file remain usable.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file with positional reads and writes.
+pub trait DiskFile: Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    /// Fills all of `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`. After an error, any prefix may have been written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes the content and the length durable.
+    fn sync_data(&self) -> io::Result<()>;
+}

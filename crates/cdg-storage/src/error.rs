@@ -1,0 +1,67 @@
+//! Storage errors, classified by what the caller must do next.
+
+use std::io;
+
+use cdg_delta::DecodeError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// Data that was synced is damaged or missing. Only another replica can repair it.
+    #[error("{file} is corrupt: {reason}")]
+    Corrupt { file: String, reason: String },
+    /// The file is intact, but another release wrote it. It must not be repaired.
+    #[error("{file} has format version {version}, which this release cannot read")]
+    UnsupportedVersion { file: String, version: u8 },
+    /// Nothing was lost, and the write may be repeated. The usual cause is a full disk.
+    #[error("cannot write {file}: {source}")]
+    Write { file: String, source: io::Error },
+    /// The kernel may have dropped the unsynced pages, so a second sync would prove nothing.
+    #[error("cannot sync {file}: {source}")]
+    Sync { file: String, source: io::Error },
+    /// The failure does not indicate damage, for example a missing permission.
+    #[error("cannot read {file}: {source}")]
+    Read { file: String, source: io::Error },
+}
+
+pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+
+impl StorageError {
+    pub(crate) fn new_corrupt(file: impl ToString, reason: impl ToString) -> Self {
+        Self::Corrupt {
+            file: file.to_string(),
+            reason: reason.to_string(),
+        }
+    }
+
+    pub(crate) fn from_decode(file: impl ToString, error: DecodeError) -> Self {
+        match error {
+            DecodeError::UnsupportedVersion(version) => Self::UnsupportedVersion {
+                file: file.to_string(),
+                version,
+            },
+            error => Self::new_corrupt(file, error),
+        }
+    }
+
+    pub(crate) fn from_read(file: impl ToString, source: io::Error) -> Self {
+        let is_missing = matches!(
+            source.kind(),
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
+        );
+        if is_missing || source.raw_os_error() == Some(libc::EIO) {
+            return Self::new_corrupt(file, source);
+        }
+        let file = file.to_string();
+        Self::Read { file, source }
+    }
+
+    pub(crate) fn from_write(file: impl ToString, source: io::Error) -> Self {
+        let file = file.to_string();
+        Self::Write { file, source }
+    }
+
+    pub(crate) fn from_sync(file: impl ToString, source: io::Error) -> Self {
+        let file = file.to_string();
+        Self::Sync { file, source }
+    }
+}

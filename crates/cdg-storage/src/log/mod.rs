@@ -1,0 +1,138 @@
+//! The node log: one sequence of opaque records for all shards, with group commit.
+//!
+//! At most one write is in progress. Records that arrive in the meantime form the next batch, which
+//! is one frame and one sync. Each checkpoint starts a new file, so truncation removes whole files.
+
+mod frame;
+mod recovery;
+mod writer;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use self::writer::LogWriter;
+use crate::config::StorageConfig;
+use crate::error::Result;
+use crate::file::Directory;
+
+/// A batch of this size accepts no more records, which keeps a frame length within 32 bits.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+pub(crate) struct NodeLog {
+    /// `None` while a job owns the writer.
+    writer: Option<LogWriter>,
+    batches: VecDeque<Batch>,
+    /// The file that receives the next appended record.
+    append_file_number: u64,
+    /// The newest file whose creation is durable.
+    durable_file_number: u64,
+    bytes_since_rotation: usize,
+}
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<Bytes>,
+    byte_count: usize,
+    last_sequence: Option<u64>,
+    is_last_of_file: bool,
+}
+
+/// Writes and syncs one batch. It may run again after a write error.
+pub(crate) struct LogJob {
+    writer: LogWriter,
+    batch: Batch,
+}
+
+impl NodeLog {
+    /// Creates the empty log file `file_number`.
+    pub fn create_first_file(
+        directory: &Directory,
+        config: &StorageConfig,
+        salt: u64,
+        file_number: u64,
+    ) -> Result<()> {
+        LogWriter::create(directory, config.log_extension_bytes, salt, file_number, 0).map(drop)
+    }
+
+    /// Returns the log and all records from `first_file_number` on. They are durable on return.
+    pub fn open(
+        directory: &Directory,
+        config: &StorageConfig,
+        salt: u64,
+        first_file_number: u64,
+    ) -> Result<(Self, Vec<Bytes>)> {
+        let (writer, records) = recovery::recover_log(directory, config, salt, first_file_number)?;
+        let log = Self {
+            append_file_number: writer.get_file_number(),
+            durable_file_number: writer.get_file_number(),
+            writer: Some(writer),
+            batches: VecDeque::new(),
+            bytes_since_rotation: records.iter().map(Bytes::len).sum(),
+        };
+        Ok((log, records))
+    }
+
+    pub fn append_record(&mut self, sequence: u64, record: Bytes) {
+        self.bytes_since_rotation += record.len();
+        let batch = self.get_open_batch();
+        batch.byte_count += record.len();
+        batch.last_sequence = Some(sequence);
+        batch.records.push(record);
+    }
+
+    /// Directs later records to a new file, and returns the number of that file.
+    pub fn rotate_file(&mut self) -> u64 {
+        self.get_open_batch().is_last_of_file = true;
+        self.bytes_since_rotation = 0;
+        self.append_file_number += 1;
+        self.append_file_number
+    }
+
+    pub fn get_bytes_since_rotation(&self) -> usize {
+        self.bytes_since_rotation
+    }
+
+    pub fn get_durable_file_number(&self) -> u64 {
+        self.durable_file_number
+    }
+
+    pub fn poll_job(&mut self) -> Option<LogJob> {
+        let writer = self.writer.take_if(|_| !self.batches.is_empty())?;
+        let batch = self.batches.pop_front()?;
+        Some(LogJob { writer, batch })
+    }
+
+    /// Returns the sequence number of the last record that `job` made durable, if it had any.
+    pub fn complete_job(&mut self, job: LogJob) -> Option<u64> {
+        self.durable_file_number = job.writer.get_file_number();
+        self.writer = Some(job.writer);
+        job.batch.last_sequence
+    }
+
+    fn get_open_batch(&mut self) -> &mut Batch {
+        let is_closed =
+            |batch: &Batch| batch.is_last_of_file || batch.byte_count >= MAX_BATCH_BYTES;
+        if self.batches.back().is_none_or(is_closed) {
+            self.batches.push_back(Batch::default());
+        }
+        self.batches.back_mut().expect("batches is not empty")
+    }
+}
+
+impl LogJob {
+    pub fn get_byte_count(&self) -> usize {
+        self.batch.byte_count
+    }
+
+    pub fn run(&mut self, directory: &Directory) -> Result<()> {
+        if !self.batch.records.is_empty() {
+            self.writer.append_frame(&self.batch.records)?;
+            self.batch.records.clear();
+        }
+        if self.batch.is_last_of_file {
+            self.writer = self.writer.create_successor(directory)?;
+        }
+        Ok(())
+    }
+}

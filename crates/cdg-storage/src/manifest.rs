@@ -1,0 +1,175 @@
+//! The manifest: the root of a data directory, replaced atomically.
+//!
+//! ```text
+//! manifest  = "cdg-node" version:u8 log_salt:u64 first_log_number:varint checkpoint:bytes
+//!             generation:varint next_segment_number:varint list(list(segment)) list(tombstone)
+//!             crc:u32
+//! segment   = number:varint generation:varint first:key last:key root:location
+//! tombstone = start:key end:key generation:varint
+//! key       = shard:varint bytes
+//! bytes     = length:varint byte*
+//! list(x)   = count:varint x*
+//! ```
+//!
+//! `version` also covers the log and segment formats. Every version must end with the checksum,
+//! which distinguishes a newer format from a damaged version byte.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_delta::DecodeError;
+use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_bytes, write_varint};
+
+use crate::error::{self, StorageError};
+use crate::file::{Directory, FileName};
+use crate::key::{Key, KeyRef};
+use crate::segment::{Location, Segment, SegmentMetadata};
+use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone};
+
+const MAGIC: [u8; 8] = *b"cdg-node";
+const FORMAT_VERSION: u8 = 1;
+const MAX_LIST_LENGTH: usize = 1 << 24;
+
+pub(crate) struct Manifest {
+    pub log_salt: u64,
+    pub checkpoint: Checkpoint,
+    pub layout: LayoutMetadata,
+}
+
+#[derive(Clone)]
+pub(crate) struct Checkpoint {
+    /// The caller's state. Empty before the first checkpoint.
+    pub bytes: Bytes,
+    /// The log file that starts with the first record after the checkpoint.
+    pub first_log_number: u64,
+}
+
+/// Replaces the manifest, then removes the files that only older manifests referred to.
+pub(crate) struct ManifestJob {
+    pub manifest: Manifest,
+    /// Set if this is the first manifest that holds its checkpoint.
+    pub checkpoint_id: Option<u64>,
+    pub obsolete_files: Vec<FileName>,
+    /// Freeing a memtable, or closing a removed file, takes too long for the node thread.
+    pub flushed_memtable: Option<Arc<FrozenMemtable>>,
+    pub obsolete_segments: Vec<Segment>,
+}
+
+impl ManifestJob {
+    pub fn run(&mut self, directory: &Directory) -> error::Result<()> {
+        self.flushed_memtable = None;
+        self.obsolete_segments.clear();
+        self.manifest.write_to(directory)?;
+        for name in &self.obsolete_files {
+            directory.remove_file(name)?;
+        }
+        Ok(())
+    }
+}
+
+impl Manifest {
+    pub fn read_from(directory: &Directory) -> error::Result<Self> {
+        let bytes = directory.open_file(FileName::Manifest)?.read_all()?;
+        Self::decode(&bytes).map_err(|error| StorageError::from_decode(FileName::Manifest, error))
+    }
+
+    pub fn write_to(&self, directory: &Directory) -> error::Result<()> {
+        let file = directory.create_file(FileName::TemporaryManifest)?;
+        file.write_at(0, &self.encode())?;
+        file.sync_data()?;
+        directory.rename_file(&FileName::TemporaryManifest, &FileName::Manifest)?;
+        directory.sync_names()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        let output = &mut bytes;
+        output.push(FORMAT_VERSION);
+        output.extend_from_slice(&self.log_salt.to_le_bytes());
+        write_varint(output, self.checkpoint.first_log_number);
+        write_bytes(output, &self.checkpoint.bytes);
+        write_varint(output, self.layout.generation);
+        write_varint(output, self.layout.next_segment_number);
+        write_varint(output, self.layout.layers.len() as u64);
+        for layer in &self.layout.layers {
+            write_varint(output, layer.len() as u64);
+            for segment in layer {
+                write_varint(output, segment.number);
+                write_varint(output, segment.generation);
+                write_key(output, &segment.first_key);
+                write_key(output, &segment.last_key);
+                segment.root.encode(output);
+            }
+        }
+        write_varint(output, self.layout.tombstones.len() as u64);
+        for tombstone in &self.layout.tombstones {
+            write_key(output, &tombstone.start);
+            write_key(output, &tombstone.end);
+            write_varint(output, tombstone.generation);
+        }
+        append_checksum(output, 0);
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(verify_checksum(bytes)?);
+        if reader.read_array()? != MAGIC {
+            return Err(DecodeError::Invalid("manifest magic number"));
+        }
+        reader.expect_version(FORMAT_VERSION)?;
+        let log_salt = u64::from_le_bytes(reader.read_array()?);
+        let checkpoint = Checkpoint {
+            first_log_number: read_counter(&mut reader)?,
+            bytes: Bytes::copy_from_slice(reader.read_bytes()?),
+        };
+        let layout = LayoutMetadata {
+            generation: read_counter(&mut reader)?,
+            next_segment_number: read_counter(&mut reader)?,
+            layers: reader.read_list("layer count", MAX_LIST_LENGTH, |reader| {
+                reader.read_list("segment count", MAX_LIST_LENGTH, read_segment)
+            })?,
+            tombstones: reader.read_list("tombstone count", MAX_LIST_LENGTH, read_tombstone)?,
+        };
+        reader.expect_end()?;
+        Ok(Self {
+            log_salt,
+            checkpoint,
+            layout,
+        })
+    }
+}
+
+/// Reads a value that is later incremented without an overflow check.
+fn read_counter(reader: &mut Reader<'_>) -> Result<u64, DecodeError> {
+    match reader.read_varint()? {
+        value if value <= u64::MAX / 2 => Ok(value),
+        _ => Err(DecodeError::Invalid("counter exceeds 63 bits")),
+    }
+}
+
+fn write_key(output: &mut Vec<u8>, key: &Key) {
+    write_varint(output, key.shard.into());
+    write_bytes(output, &key.bytes);
+}
+
+fn read_key(reader: &mut Reader<'_>) -> Result<Key, DecodeError> {
+    Ok(KeyRef::new(reader.read_u32()?, reader.read_bytes()?).to_key())
+}
+
+fn read_segment(reader: &mut Reader<'_>) -> Result<SegmentMetadata, DecodeError> {
+    Ok(SegmentMetadata {
+        number: reader.read_varint()?,
+        generation: reader.read_varint()?,
+        first_key: read_key(reader)?,
+        last_key: read_key(reader)?,
+        root: Location::decode(reader)?,
+    })
+}
+
+fn read_tombstone(reader: &mut Reader<'_>) -> Result<RangeTombstone, DecodeError> {
+    Ok(RangeTombstone {
+        start: read_key(reader)?,
+        end: read_key(reader)?,
+        generation: reader.read_varint()?,
+    })
+}

@@ -1,0 +1,437 @@
+//! Joins the log, the store and the manifest, and orders their jobs.
+//!
+//! A checkpoint takes three jobs, in this order:
+//! 1. The log completes its current file and creates the next one.
+//! 2. The frozen memtable is written as a segment.
+//! 3. The manifest is replaced, which commits the checkpoint. Older log files are then removed.
+//!
+//! After a crash before step 3, the previous manifest and all of its log files are intact.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::config::StorageConfig;
+use crate::disk::Disk;
+use crate::error::{Result, StorageError};
+use crate::file::{Directory, FileName};
+use crate::job::{Job, JobKind, JobResult, Task};
+use crate::log::NodeLog;
+use crate::manifest::{Checkpoint, Manifest, ManifestJob};
+use crate::segment::Segment;
+use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore};
+
+/// Writes stall at this layer count, because the cost of a read is proportional to it.
+const MAX_LAYER_COUNT: usize = 64;
+
+/// The durable state of one node. After any input, call [`Self::poll_job`] until it returns `None`.
+pub struct Storage {
+    config: StorageConfig,
+    directory: Directory,
+    log: NodeLog,
+    log_salt: u64,
+    store: SegmentStore,
+    scrubber: Scrubber,
+    /// The checkpoint that the live segments correspond to.
+    checkpoint: Checkpoint,
+    pending_checkpoint: Option<PendingCheckpoint>,
+    /// Indexed by [`JobKind`].
+    workers: [Worker; JobKind::ALL.len()],
+    /// Whether the next compaction job prefers a merge to an erasure. They alternate.
+    prefers_merge: bool,
+    /// Files that the next manifest job removes.
+    obsolete_files: Vec<FileName>,
+    /// The number of files that the outstanding manifest job removes.
+    removing_file_count: usize,
+    quarantined_files: Vec<FileName>,
+    metrics: StorageMetrics,
+}
+
+/// What [`Storage::open`] found. The store holds exactly the state at `checkpoint`.
+pub struct RecoveredState {
+    /// Whether the directory had no data.
+    pub is_new: bool,
+    /// The last durable checkpoint, unless there is none or it is empty.
+    pub checkpoint: Option<Bytes>,
+    /// All records that were appended after `checkpoint`, in order. They are durable.
+    pub records: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StorageEvent {
+    /// All records up to `sequence` are durable.
+    RecordsPersisted {
+        sequence: u64,
+    },
+    CheckpointPersisted {
+        id: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct StorageMetrics {
+    pub log_sync_count: u64,
+    pub log_written_bytes: u64,
+    pub memtable_bytes: u64,
+    pub segment_count: u64,
+    pub segment_bytes: u64,
+    pub checkpoint_count: u64,
+    /// The number of compaction and erasure jobs that have completed.
+    pub compaction_count: u64,
+    /// Deleted key ranges and obsolete files that are still on disk. At zero, all are erased.
+    pub pending_erasure_count: u64,
+    /// Whether the last write of the log, of a memtable or of the manifest failed.
+    pub is_disk_full: bool,
+}
+
+struct PendingCheckpoint {
+    id: u64,
+    checkpoint: Checkpoint,
+    /// Set until the flush starts.
+    flush_job: Option<FlushJob>,
+    /// Set between the end of the flush and the start of the manifest job.
+    flushed_memtable: Option<Arc<FrozenMemtable>>,
+}
+
+/// The scheduling state of one job kind.
+#[derive(Default)]
+struct Worker {
+    is_running: bool,
+    has_write_error: bool,
+    /// No job starts until this reaches zero.
+    delay_ticks: u32,
+    failed_task: Option<Task>,
+}
+
+impl Storage {
+    /// Opens the data on `disk`, or initializes it if there is none. `nonce` must be random.
+    pub fn open(
+        config: StorageConfig,
+        disk: Arc<dyn Disk>,
+        nonce: u64,
+    ) -> Result<(Self, RecoveredState)> {
+        let directory = Directory::new(disk);
+        // The previous process may have stopped between replacing the manifest and syncing its name.
+        directory.sync_names()?;
+        let (quarantined_files, names): (Vec<_>, Vec<_>) = (directory.list_files()?.into_iter())
+            .partition(|name| matches!(name, FileName::Quarantined(_)));
+        let is_new = names.is_empty() || is_initialization_interrupted(&names);
+        if is_new {
+            initialize_directory(&directory, &config, nonce)?;
+        }
+
+        let Manifest {
+            log_salt,
+            checkpoint,
+            layout,
+        } = Manifest::read_from(&directory)?;
+        let layout = Layout::open(&directory, config, layout)?;
+        let (log, records) =
+            NodeLog::open(&directory, &config, log_salt, checkpoint.first_log_number)?;
+        remove_unreferenced_files(&directory, &names, &checkpoint, &layout)?;
+
+        let recovered = RecoveredState {
+            is_new,
+            checkpoint: Some(checkpoint.bytes.clone()).filter(|bytes| !bytes.is_empty()),
+            records,
+        };
+        let storage = Self {
+            config,
+            directory,
+            log,
+            log_salt,
+            scrubber: Scrubber::new(config, &layout),
+            store: SegmentStore::new(layout, config.block_cache_bytes),
+            checkpoint,
+            pending_checkpoint: None,
+            workers: Default::default(),
+            prefers_merge: false,
+            obsolete_files: Vec::new(),
+            removing_file_count: 0,
+            quarantined_files,
+            metrics: StorageMetrics::default(),
+        };
+        Ok((storage, recovered))
+    }
+
+    pub fn get_store(&mut self) -> &mut SegmentStore {
+        &mut self.store
+    }
+
+    /// Queues `record` for the next group commit. `sequence` must increase with each call.
+    pub fn append_record(&mut self, sequence: u64, record: Bytes) {
+        self.log.append_record(sequence, record);
+    }
+
+    /// Returns whether the memtable or the log is full, or the log holds data that must be erased.
+    pub fn is_checkpoint_required(&self) -> bool {
+        self.store.get_memtable_bytes() >= self.config.memtable_bytes
+            || self.log.get_bytes_since_rotation() >= self.config.max_log_bytes
+            || self.store.has_new_tombstones()
+    }
+
+    pub fn is_checkpoint_running(&self) -> bool {
+        self.pending_checkpoint.is_some()
+    }
+
+    /// Starts to persist the current store atomically with `bytes`, which replace all records
+    /// appended so far. No other checkpoint may be running.
+    pub fn begin_checkpoint(&mut self, id: u64, bytes: Bytes) {
+        assert!(!self.is_checkpoint_running(), "a checkpoint is running");
+        let first_log_number = self.log.rotate_file();
+        self.pending_checkpoint = Some(PendingCheckpoint {
+            id,
+            checkpoint: Checkpoint {
+                bytes,
+                first_log_number,
+            },
+            flush_job: Some(self.store.freeze_memtable()),
+            flushed_memtable: None,
+        });
+    }
+
+    /// Returns whether the last write of the log, of a memtable or of the manifest failed.
+    pub fn is_disk_full(&self) -> bool {
+        self.workers[JobKind::Log as usize].has_write_error
+            || self.workers[JobKind::Flush as usize].has_write_error
+    }
+
+    /// Returns whether the caller must stop accepting data, to keep memory bounded.
+    pub fn is_stalled(&self) -> bool {
+        self.is_disk_full()
+            || self.store.get_memtable_bytes() >= 2 * self.config.memtable_bytes
+            || self.store.layout.get_layer_count() >= MAX_LAYER_COUNT
+    }
+
+    /// Schedules the removal of the files that [`crate::quarantine_files`] renamed.
+    pub fn remove_quarantined_files(&mut self) {
+        if !self.quarantined_files.is_empty() {
+            self.obsolete_files.append(&mut self.quarantined_files);
+            self.store.layout.mark_changed();
+        }
+    }
+
+    pub fn get_metrics(&self) -> StorageMetrics {
+        let layout = &self.store.layout;
+        let memtable_bytes =
+            self.store.get_memtable_bytes() + self.store.get_frozen_memtable_bytes();
+        let file_count =
+            self.obsolete_files.len() + self.removing_file_count + self.quarantined_files.len();
+        StorageMetrics {
+            memtable_bytes: memtable_bytes as u64,
+            segment_count: layout.list_segments().count() as u64,
+            segment_bytes: layout.list_segments().map(Segment::get_byte_count).sum(),
+            pending_erasure_count: (layout.get_pending_erasure_count() + file_count) as u64,
+            is_disk_full: self.is_disk_full(),
+            ..self.metrics
+        }
+    }
+
+    /// Advances retry delays and the scrubber. Call it every 100 ms.
+    pub fn handle_tick(&mut self) {
+        for worker in &mut self.workers {
+            worker.delay_ticks = worker.delay_ticks.saturating_sub(1);
+        }
+        self.scrubber.handle_tick(&self.store.layout);
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        JobKind::ALL.into_iter().find_map(|kind| {
+            let worker = &mut self.workers[kind as usize];
+            if worker.is_running || worker.delay_ticks > 0 {
+                return None;
+            }
+            let task = worker.failed_task.take().or_else(|| match kind {
+                JobKind::Log => self.log.poll_job().map(Task::Log),
+                JobKind::Flush => self.poll_flush_task().or_else(|| self.poll_manifest_task()),
+                JobKind::Compaction => self.poll_compaction_task(),
+            })?;
+            self.workers[kind as usize].is_running = true;
+            Some(Job {
+                kind,
+                directory: self.directory.clone(),
+                task: Box::new(task),
+            })
+        })
+    }
+
+    /// Failed writes are retried internally. After an error, the storage must not be used again.
+    pub fn handle_job_result(&mut self, result: JobResult) -> Result<Option<StorageEvent>> {
+        let JobResult { job, result } = result;
+        let worker = &mut self.workers[job.kind as usize];
+        worker.is_running = false;
+        let had_write_error = mem::replace(&mut worker.has_write_error, result.is_err());
+        match result {
+            Ok(()) => Ok(self.complete_task(*job.task)),
+            Err(error @ StorageError::Write { .. }) => {
+                if !had_write_error {
+                    tracing::warn!(%error, "a write failed and will be retried");
+                }
+                self.schedule_retry(job);
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Runs jobs on the calling thread until none is left. It returns write errors without a retry.
+    pub fn run_jobs(&mut self) -> Result<()> {
+        while let Some(job) = self.poll_job() {
+            let mut result = job.run();
+            mem::replace(&mut result.result, Ok(()))?;
+            self.handle_job_result(result)?;
+        }
+        Ok(())
+    }
+
+    fn schedule_retry(&mut self, job: Job) {
+        let worker = &mut self.workers[job.kind as usize];
+        // Each attempt can fill the remaining space, so jobs with larger output wait longer.
+        worker.delay_ticks = match job.kind {
+            JobKind::Log => 1,
+            JobKind::Flush => 5,
+            JobKind::Compaction => 100,
+        };
+        match *job.task {
+            Task::Compaction(_) | Task::Erasure(_) => self.store.layout.cancel_compactions(),
+            task => worker.failed_task = Some(task),
+        }
+    }
+
+    fn poll_flush_task(&mut self) -> Option<Task> {
+        let pending = self.pending_checkpoint.as_mut()?;
+        let is_rotated = self.log.get_durable_file_number() >= pending.checkpoint.first_log_number;
+        pending.flush_job.take_if(|_| is_rotated).map(Task::Flush)
+    }
+
+    fn poll_manifest_task(&mut self) -> Option<Task> {
+        let (layout, obsolete_segments) = self.store.layout.take_changes()?;
+        let mut obsolete_files = mem::take(&mut self.obsolete_files);
+        obsolete_files.extend(obsolete_segments.iter().map(Segment::get_file_name));
+        self.removing_file_count = obsolete_files.len();
+        let (checkpoint_id, flushed_memtable) = (self.pending_checkpoint.as_mut())
+            .and_then(|pending| Some((pending.id, pending.flushed_memtable.take()?)))
+            .unzip();
+        Some(Task::Manifest(ManifestJob {
+            manifest: Manifest {
+                log_salt: self.log_salt,
+                checkpoint: self.checkpoint.clone(),
+                layout,
+            },
+            checkpoint_id,
+            obsolete_files,
+            flushed_memtable,
+            obsolete_segments,
+        }))
+    }
+
+    fn poll_compaction_task(&mut self) -> Option<Task> {
+        let layout = &mut self.store.layout;
+        self.prefers_merge = !self.prefers_merge;
+        let task = [self.prefers_merge, !self.prefers_merge]
+            .into_iter()
+            .find_map(|is_merge| match is_merge {
+                true => layout.poll_compaction().map(Task::Compaction),
+                false => layout.poll_erasure().map(Task::Erasure),
+            })
+            .or_else(|| self.scrubber.poll_job(layout).map(Task::Scrub));
+        if task.is_none() {
+            // The search visits every segment, so repeat it only after a tick or a flush.
+            self.workers[JobKind::Compaction as usize].delay_ticks = 1;
+        }
+        task
+    }
+
+    fn complete_task(&mut self, task: Task) -> Option<StorageEvent> {
+        match task {
+            Task::Log(job) => {
+                self.metrics.log_sync_count += 1;
+                self.metrics.log_written_bytes += job.get_byte_count() as u64;
+                let sequence = self.log.complete_job(job)?;
+                return Some(StorageEvent::RecordsPersisted { sequence });
+            }
+            Task::Flush(job) => self.complete_flush(job),
+            Task::Manifest(job) => {
+                self.removing_file_count = 0;
+                let id = job.checkpoint_id?;
+                self.pending_checkpoint = None;
+                self.metrics.checkpoint_count += 1;
+                return Some(StorageEvent::CheckpointPersisted { id });
+            }
+            Task::Compaction(job) => {
+                self.metrics.compaction_count += 1;
+                self.store.layout.complete_compaction_step(job);
+            }
+            Task::Erasure(job) => {
+                self.metrics.compaction_count += 1;
+                self.store.layout.complete_erasure(job);
+            }
+            Task::Scrub(_) => {}
+        }
+        None
+    }
+
+    fn complete_flush(&mut self, job: FlushJob) {
+        let pending = self.pending_checkpoint.as_mut();
+        let pending = pending.expect("a flush belongs to a checkpoint");
+        pending.flushed_memtable = Some(self.store.complete_flush(job));
+        let log_numbers = self.checkpoint.first_log_number..pending.checkpoint.first_log_number;
+        self.obsolete_files.extend(log_numbers.map(FileName::Log));
+        self.checkpoint = pending.checkpoint.clone();
+        self.workers[JobKind::Compaction as usize].delay_ticks = 0;
+    }
+}
+
+const INITIAL_LOG_NUMBER: u64 = 0;
+
+/// The temporary manifest exists for the whole initialization. That distinguishes an interrupted
+/// initialization from a lost manifest.
+fn is_initialization_interrupted(names: &[FileName]) -> bool {
+    matches!(
+        names,
+        [FileName::TemporaryManifest]
+            | [
+                FileName::TemporaryManifest,
+                FileName::Log(INITIAL_LOG_NUMBER)
+            ]
+    )
+}
+
+fn initialize_directory(directory: &Directory, config: &StorageConfig, salt: u64) -> Result<()> {
+    directory.create_file(FileName::TemporaryManifest)?;
+    directory.sync_names()?;
+    NodeLog::create_first_file(directory, config, salt, INITIAL_LOG_NUMBER)?;
+    let manifest = Manifest {
+        log_salt: salt,
+        checkpoint: Checkpoint {
+            bytes: Bytes::new(),
+            first_log_number: INITIAL_LOG_NUMBER,
+        },
+        layout: LayoutMetadata::default(),
+    };
+    manifest.write_to(directory)
+}
+
+/// Removes the output of interrupted jobs, and obsolete files whose removal was interrupted.
+fn remove_unreferenced_files(
+    directory: &Directory,
+    names: &[FileName],
+    checkpoint: &Checkpoint,
+    layout: &Layout,
+) -> Result<()> {
+    let live_segments: BTreeSet<_> = layout.list_segments().map(Segment::get_file_name).collect();
+    for name in names {
+        let is_referenced = match name {
+            FileName::Manifest | FileName::Quarantined(_) => true,
+            FileName::TemporaryManifest => false,
+            FileName::Log(number) => *number >= checkpoint.first_log_number,
+            FileName::Segment(_) => live_segments.contains(name),
+        };
+        if !is_referenced {
+            directory.remove_file(name)?;
+        }
+    }
+    directory.sync_names()
+}

@@ -1,0 +1,141 @@
+//! The writes since the last checkpoint.
+//!
+//! A write only appends to a vector. Sorting waits for the first read of the shard, or for the
+//! flush job. Followers never read, so most sorting happens outside the node thread.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::Bound;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+
+use crate::key::{KeyRange, KeyRef, ShardId};
+
+/// Bounds the sorting that one read can trigger.
+const MAX_UNSORTED_ENTRY_COUNT: usize = 4096;
+/// The estimated memory of an entry, without its key and value bytes.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// A value of `None` is a deletion.
+type SortedEntries = BTreeMap<Bytes, Option<Bytes>>;
+type SortFunction = Box<dyn FnOnce() -> SortedEntries + Send>;
+pub(super) type MemtableEntry<'a> = (KeyRef<'a>, &'a Option<Bytes>);
+pub(super) type MemtableIterator<'a> = Box<dyn Iterator<Item = MemtableEntry<'a>> + 'a>;
+
+#[derive(Default)]
+struct ShardTable {
+    sorted: SortedEntries,
+    /// In write order, and newer than `sorted`.
+    unsorted: Vec<(Bytes, Option<Bytes>)>,
+}
+
+pub(super) struct Memtable {
+    /// Increases by one at each checkpoint.
+    pub generation: u64,
+    /// Indexed by shard ID.
+    shards: Vec<ShardTable>,
+    byte_count: usize,
+}
+
+/// An immutable memtable that readers share with the flush job.
+pub(crate) struct FrozenMemtable {
+    pub(super) generation: u64,
+    shards: Vec<LazyLock<SortedEntries, SortFunction>>,
+    byte_count: usize,
+}
+
+impl ShardTable {
+    fn sort_entries(&mut self) -> &mut SortedEntries {
+        self.sorted.extend(self.unsorted.drain(..));
+        &mut self.sorted
+    }
+}
+
+impl Memtable {
+    pub fn new(generation: u64) -> Self {
+        Self {
+            generation,
+            shards: Vec::new(),
+            byte_count: 0,
+        }
+    }
+
+    /// Returns the estimated memory of all writes, including those that were overwritten.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn insert(&mut self, shard: ShardId, key: Bytes, value: Option<Bytes>) {
+        self.byte_count += ENTRY_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+        let index = shard as usize;
+        if index >= self.shards.len() {
+            self.shards.resize_with(index + 1, ShardTable::default);
+        }
+        let table = &mut self.shards[index];
+        table.unsorted.push((key, value));
+        if table.unsorted.len() >= MAX_UNSORTED_ENTRY_COUNT {
+            table.sort_entries();
+        }
+    }
+
+    /// Removes the entries in `range`, which lies within one shard.
+    pub fn remove_range(&mut self, range: KeyRange<'_>) {
+        let shard = range.start.shard;
+        let Some(table) = self.shards.get_mut(shard as usize) else {
+            return;
+        };
+        let entries = table.sort_entries();
+        let bounds = (Bound::Included(range.start.bytes), Bound::Unbounded);
+        while let Some((key, _)) = entries.range::<[u8], _>(bounds).next()
+            && KeyRef::new(shard, key) < range.end
+        {
+            entries.remove(&key.clone());
+        }
+    }
+
+    /// Iterates from `start` to the end of its shard.
+    pub fn iterate_from(&mut self, start: KeyRef<'_>) -> MemtableIterator<'_> {
+        match self.shards.get_mut(start.shard as usize) {
+            Some(table) => Box::new(iterate_shard(table.sort_entries(), start)),
+            None => Box::new(std::iter::empty()),
+        }
+    }
+
+    /// Returns the current entries, and starts the next generation.
+    pub fn freeze(&mut self) -> FrozenMemtable {
+        let memtable = mem::replace(self, Self::new(self.generation + 1));
+        let defer_sort = |mut table: ShardTable| {
+            LazyLock::new(Box::new(move || mem::take(table.sort_entries())) as SortFunction)
+        };
+        FrozenMemtable {
+            generation: memtable.generation,
+            shards: memtable.shards.into_iter().map(defer_sort).collect(),
+            byte_count: memtable.byte_count,
+        }
+    }
+}
+
+impl FrozenMemtable {
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Iterates from the start of `range` to the end of its last shard.
+    pub(super) fn iterate_range<'a>(&'a self, range: KeyRange<'a>) -> MemtableIterator<'a> {
+        let starts = (range.start.shard..self.shards.len() as ShardId)
+            .map(move |shard| KeyRef::new(shard, &[]).max(range.start))
+            .take_while(move |start| *start < range.end);
+        Box::new(starts.flat_map(|start| iterate_shard(&self.shards[start.shard as usize], start)))
+    }
+}
+
+fn iterate_shard<'a>(
+    entries: &'a SortedEntries,
+    start: KeyRef<'_>,
+) -> impl Iterator<Item = MemtableEntry<'a>> + use<'a> {
+    let shard = start.shard;
+    entries
+        .range::<[u8], _>((Bound::Included(start.bytes), Bound::Unbounded))
+        .map(move |(key, value)| (KeyRef::new(shard, key), value))
+}

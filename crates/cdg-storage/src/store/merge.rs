@@ -1,0 +1,136 @@
+//! Merges memtables and segments into one sorted sequence, for reads, flushes and compactions.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+
+use super::memtable::{MemtableEntry, MemtableIterator};
+use super::tombstone::{RangeTombstone, TombstoneFilter};
+use crate::error::Result;
+use crate::key::{KeyRange, KeyRef};
+use crate::segment::{BlockCache, Segment, SegmentCursor};
+
+/// A position in one sorted input.
+pub(super) enum Source<'a> {
+    Memtable {
+        current: Option<MemtableEntry<'a>>,
+        remaining: MemtableIterator<'a>,
+        generation: u64,
+    },
+    Segments(SegmentCursor<'a>),
+}
+
+/// Visits the newest entry of each key in a range. Add the inputs from newest to oldest.
+pub(super) struct Merger<'a> {
+    range: KeyRange<'a>,
+    filter: TombstoneFilter<'a>,
+    cache: &'a mut BlockCache,
+    sources: Vec<Source<'a>>,
+}
+
+impl Source<'_> {
+    fn get_key(&self) -> Option<KeyRef<'_>> {
+        match self {
+            Self::Memtable { current, .. } => current.map(|(key, _)| key),
+            Self::Segments(cursor) => cursor.get_key(),
+        }
+    }
+
+    fn get_generation(&self) -> u64 {
+        match self {
+            Self::Memtable { generation, .. } => *generation,
+            Self::Segments(cursor) => cursor.get_generation(),
+        }
+    }
+
+    /// Returns `None` if the current entry is a deletion.
+    pub fn read_value(&self) -> Result<Option<Bytes>> {
+        match self {
+            Self::Memtable { current, .. } => Ok(current.and_then(|(_, value)| value.clone())),
+            Self::Segments(cursor) => cursor.read_value(),
+        }
+    }
+
+    fn advance(&mut self, cache: &mut BlockCache) -> Result<()> {
+        match self {
+            Self::Memtable {
+                current, remaining, ..
+            } => *current = remaining.next(),
+            Self::Segments(cursor) => cursor.advance(cache)?,
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Merger<'a> {
+    pub fn new(
+        range: KeyRange<'a>,
+        tombstones: &'a [RangeTombstone],
+        cache: &'a mut BlockCache,
+    ) -> Self {
+        Self {
+            range,
+            filter: TombstoneFilter::new(tombstones, range),
+            cache,
+            sources: Vec::new(),
+        }
+    }
+
+    /// `entries` must start at the start of the range.
+    pub fn add_memtable(&mut self, generation: u64, mut entries: MemtableIterator<'a>) {
+        self.add_source(Source::Memtable {
+            current: entries.next(),
+            remaining: entries,
+            generation,
+        });
+    }
+
+    pub fn add_layer(&mut self, segments: &'a [Segment]) -> Result<()> {
+        let cursor = SegmentCursor::seek(segments, self.range, self.cache)?;
+        self.add_source(Source::Segments(cursor));
+        Ok(())
+    }
+
+    fn add_source(&mut self, source: Source<'a>) {
+        if source.get_key().is_some_and(|key| key < self.range.end) {
+            self.sources.push(source);
+        }
+    }
+
+    /// Calls `visit` in key order until it returns `false`. Entries under a range tombstone are
+    /// skipped, but deletions of single keys are visited.
+    pub fn visit_entries(
+        mut self,
+        mut visit: impl FnMut(KeyRef<'_>, &Source<'_>) -> Result<bool>,
+    ) -> Result<()> {
+        // The indexes of the sources that are at the smallest key, newest first.
+        let mut indexes = Vec::new();
+        loop {
+            let mut smallest_key = self.range.end;
+            for (index, source) in self.sources.iter().enumerate() {
+                let Some(key) = source.get_key() else {
+                    continue;
+                };
+                match key.cmp(&smallest_key) {
+                    Ordering::Less => indexes.clear(),
+                    Ordering::Equal if !indexes.is_empty() => {}
+                    _ => continue,
+                }
+                smallest_key = key;
+                indexes.push(index);
+            }
+            let Some(newest) = indexes.first().map(|index| &self.sources[*index]) else {
+                return Ok(());
+            };
+            let is_deleted = self
+                .filter
+                .is_deleted(smallest_key, newest.get_generation());
+            if !is_deleted && !visit(smallest_key, newest)? {
+                return Ok(());
+            }
+            for index in indexes.drain(..) {
+                self.sources[index].advance(self.cache)?;
+            }
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Corruption detection, full disks, quarantine and physical erasure.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_delta::binary::append_checksum;
+use cdg_storage::{
+    Disk, RealDisk, RecoveredState, SimulatedDisk, Storage, StorageConfig, StorageError,
+    StorageEvent, quarantine_files,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const RECORD_COUNT: u64 = 8;
+
+fn open_storage(disk: &SimulatedDisk) -> Result<(Storage, RecoveredState), StorageError> {
+    Storage::open(StorageConfig::new_tiny(), Arc::new(disk.clone()), 7)
+}
+
+fn create_key(index: u64) -> Bytes {
+    format!("key-{index:05}").into()
+}
+
+/// The value is larger than half a block, so it is stored without compression.
+fn create_value(index: u64) -> Bytes {
+    format!("<value-{index:070}>").into()
+}
+
+fn run_checkpoint(storage: &mut Storage) {
+    storage.begin_checkpoint(1, Bytes::from_static(b"checkpoint"));
+    storage.run_jobs().unwrap();
+}
+
+fn write_entries(storage: &mut Storage, entry_count: u64) {
+    for index in 0..entry_count {
+        storage.append_record(index, create_value(index));
+        storage
+            .get_store()
+            .put(0, create_key(index), create_value(index));
+        if storage.is_checkpoint_required() {
+            run_checkpoint(storage);
+        }
+    }
+    storage.run_jobs().unwrap();
+}
+
+/// Returns a disk with several segments, and with records in two log files.
+fn create_populated_disk() -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    write_entries(&mut storage, 30);
+    run_checkpoint(&mut storage);
+    for sequence in 0..RECORD_COUNT {
+        storage.append_record(sequence, create_key(sequence));
+        if sequence == RECORD_COUNT / 2 {
+            storage.begin_checkpoint(2, Bytes::from_static(b"never flushed"));
+        }
+        let result = storage.poll_job().unwrap().run();
+        storage.handle_job_result(result).unwrap();
+    }
+    disk
+}
+
+fn read_file(disk: &SimulatedDisk, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap();
+    let mut content = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    content
+}
+
+fn copy_with_file(disk: &SimulatedDisk, name: &str, content: &[u8]) -> SimulatedDisk {
+    let copy = disk.create_copy();
+    copy.create_file(name)
+        .unwrap()
+        .write_at(0, content)
+        .unwrap();
+    copy
+}
+
+/// Opens `disk` and verifies its segments. Returns the recovered records.
+fn open_and_scrub(disk: &SimulatedDisk) -> Result<Vec<Bytes>, StorageError> {
+    let (mut storage, recovered) = open_storage(disk)?;
+    storage.run_jobs()?;
+    Ok(recovered.records)
+}
+
+fn is_corrupt(disk: &SimulatedDisk) -> bool {
+    matches!(open_and_scrub(disk), Err(StorageError::Corrupt { .. }))
+}
+
+#[test]
+fn every_flipped_byte_is_detected_or_lies_after_the_last_record() {
+    let disk = create_populated_disk();
+    let expected: Vec<_> = (0..RECORD_COUNT).map(create_key).collect();
+    for name in disk.list_files().unwrap() {
+        let original = read_file(&disk, &name);
+        for offset in 0..original.len() {
+            let mut content = original.clone();
+            content[offset] ^= 1 << (offset % 8);
+            match open_and_scrub(&copy_with_file(&disk, &name, &content)) {
+                Err(StorageError::Corrupt { .. }) => {}
+                Ok(records) if name.ends_with(".log") && records == expected => {}
+                result => panic!("{name} at offset {offset}: {result:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_truncated_file_is_corruption() {
+    let disk = create_populated_disk();
+    let names = disk.list_files().unwrap();
+    // Without the end of the last log file, the directory is a valid older copy.
+    let last_log = names.iter().rfind(|name| name.ends_with(".log")).unwrap();
+    for name in names.iter().filter(|name| *name != last_log) {
+        let copy = copy_with_file(&disk, name, &read_file(&disk, name)[..60]);
+        assert!(is_corrupt(&copy), "truncated {name}");
+        copy.remove_file(name).unwrap();
+        assert!(is_corrupt(&copy), "removed {name}");
+    }
+}
+
+#[test]
+fn a_newer_format_is_not_corruption() {
+    let disk = create_populated_disk();
+    let mut content = b"cdg-node\x02".to_vec();
+    append_checksum(&mut content, 0);
+    let result = open_and_scrub(&copy_with_file(&disk, "manifest", &content));
+    assert!(matches!(
+        result,
+        Err(StorageError::UnsupportedVersion { version: 2, .. })
+    ));
+}
+
+#[test]
+fn a_mutated_manifest_with_a_valid_checksum_never_panics() {
+    let disk = create_populated_disk();
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..5000 {
+        let mut content = read_file(&disk, "manifest");
+        content.truncate(content.len() - 4);
+        let offset = random.random_range(0..content.len());
+        content[offset] = random.random();
+        append_checksum(&mut content, 0);
+        if let Ok((mut storage, _)) = open_storage(&copy_with_file(&disk, "manifest", &content)) {
+            let _ = storage.get_store().scan(0, b"", None, |_, _| true);
+            let _ = storage.run_jobs();
+        }
+    }
+}
+
+#[test]
+fn an_interrupted_initialization_is_repeated() {
+    for seed in 0..400 {
+        let disk = SimulatedDisk::default();
+        disk.fail_after(seed % 20);
+        drop(open_storage(&disk));
+        disk.crash(seed);
+        assert!(open_and_scrub(&disk).unwrap().is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn quarantined_files_stay_until_they_are_removed() {
+    let disk = create_populated_disk();
+    quarantine_files(Arc::new(disk.clone()), 1).unwrap();
+    let (mut storage, recovered) = open_storage(&disk).unwrap();
+    assert!(recovered.is_new);
+    run_checkpoint(&mut storage);
+    assert_eq!(storage.get_store().get(0, &create_key(3)).unwrap(), None);
+    assert!(disk.contains_bytes(&create_value(3)));
+
+    storage.remove_quarantined_files();
+    storage.run_jobs().unwrap();
+    assert!(!disk.contains_bytes(&create_value(3)));
+}
+
+#[test]
+fn a_full_disk_stalls_writes_until_space_returns() {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    let record = Bytes::from(vec![1; 1000]);
+    storage.append_record(1, record.clone());
+    for is_full in [true, true, false] {
+        disk.set_full(is_full);
+        storage.handle_tick();
+        let result = storage.poll_job().unwrap().run();
+        let expected = (!is_full).then_some(StorageEvent::RecordsPersisted { sequence: 1 });
+        assert_eq!(storage.handle_job_result(result).unwrap(), expected);
+        assert_eq!(storage.is_stalled(), is_full);
+    }
+    disk.crash(0);
+    assert_eq!(open_and_scrub(&disk).unwrap(), [record]);
+}
+
+#[test]
+fn erased_values_leave_the_log_and_all_segments() {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    write_entries(&mut storage, 510);
+    let files_before = disk.list_files().unwrap();
+    let store = storage.get_store();
+    store.erase_key(0, &create_key(509));
+    store.erase_range(0, &create_key(10), Some(&create_key(20)));
+    assert!(storage.is_checkpoint_required());
+    assert_ne!(storage.get_metrics().pending_erasure_count, 0);
+    run_checkpoint(&mut storage);
+
+    assert_eq!(storage.get_metrics().pending_erasure_count, 0);
+    for index in (0..30).chain(500..510) {
+        let is_erased = index == 509 || (10..20).contains(&index);
+        assert_eq!(disk.contains_bytes(&create_value(index)), !is_erased);
+    }
+    let files_after = disk.list_files().unwrap();
+    let replaced = files_before
+        .iter()
+        .filter(|name| !files_after.contains(name));
+    assert_eq!(replaced.count(), 2, "one log file and one segment");
+}
+
+#[test]
+fn a_real_directory_is_locked_and_reopens() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("data");
+    let open_real_storage = || {
+        let disk = Arc::new(RealDisk::open(&path).unwrap());
+        Storage::open(StorageConfig::new_tiny(), disk, 1).unwrap()
+    };
+    let (mut storage, _) = open_real_storage();
+    std::fs::write(path.join("notes.log"), "not a storage file").unwrap();
+    write_entries(&mut storage, 110);
+    assert!(RealDisk::open(&path).is_err());
+    drop(storage);
+
+    let (mut storage, recovered) = open_real_storage();
+    let value = storage.get_store().get(0, &create_key(5)).unwrap();
+    assert_eq!(value, Some(create_value(5)));
+    assert_eq!(recovered.records.last(), Some(&create_value(109)));
+    assert!(path.join("notes.log").exists());
+}
