@@ -9,9 +9,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::labels::{Label, LabelArena};
+use crate::replay_order::SegmentGraph;
 use crate::{ActorId, DeltaId, Frontier};
 
 const MAX_JOINED_CLOCK_COUNT: usize = 256;
+/// Up to this many segments replay in arrival order, which needs no traversal.
+const MAX_UNORDERED_SEGMENT_COUNT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {
@@ -33,14 +36,33 @@ pub struct Clock {
     count: u32,
 }
 
+impl Clock {
+    /// Given the parent clock of a run's first delta, returns the clock after `count` of its deltas.
+    #[must_use]
+    pub fn advance_by(self, count: u32) -> Self {
+        Self {
+            count: self.count + count,
+            ..self
+        }
+    }
+}
+
+/// What the index knows about one delta.
+#[derive(Clone, Copy)]
+struct Location {
+    clock: Clock,
+    segment: u32,
+    depth: u64,
+}
+
 #[derive(Clone, Copy)]
 struct Segment {
+    number: u32,
     start_sequence: u32,
     label: Label,
     start_depth: u64,
 }
 
-#[derive(Clone)]
 struct Chain {
     actor: ActorId,
     length: u32,
@@ -65,11 +87,12 @@ impl Chain {
 }
 
 /// An append-only causal graph.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Graph {
     chains: Vec<Chain>,
     actor_numbers: FxHashMap<ActorId, u32>,
     labels: LabelArena,
+    segment_graph: SegmentGraph,
     /// A superset of the chains with `is_tip`, pruned when it doubles.
     tip_candidates: FxHashSet<u32>,
     tip_count: usize,
@@ -97,37 +120,40 @@ impl Graph {
             .checked_add(count)
             .filter(|_| count > 0)
             .ok_or(GraphError::InvalidCount { id, count })?;
-        let mut clocks = SmallVec::<[Clock; 8]>::new();
-        let mut start_depth = 0;
+        let mut locations = SmallVec::<[Location; 8]>::new();
         for &parent in parents {
             if parent.actor != id.actor || parent.sequence >= id.sequence {
-                let (clock, depth) = self
-                    .locate_delta(parent)
-                    .ok_or(GraphError::UnknownDelta(parent))?;
-                clocks.push(clock);
-                start_depth = start_depth.max(depth + 1);
+                locations.push(
+                    self.locate_delta(parent)
+                        .ok_or(GraphError::UnknownDelta(parent))?,
+                );
             }
         }
 
         let number = known_number.unwrap_or_else(|| self.add_chain(id.actor));
-        if known_number.is_none() || !clocks.is_empty() {
-            for clock in &clocks {
+        if known_number.is_none() || !locations.is_empty() {
+            for Location { clock, .. } in &locations {
                 let chain = &mut self.chains[clock.actor as usize];
                 if chain.length == clock.count && std::mem::take(&mut chain.is_tip) {
                     self.tip_count -= 1;
                 }
             }
             if known_number.is_some() {
-                let (clock, depth) = self.locate_sequence(number, id.sequence - 1);
-                clocks.push(clock);
-                start_depth = start_depth.max(depth + 1);
+                locations.push(self.locate_sequence(number, id.sequence - 1));
             }
-            let label = self.join_clocks(&clocks);
-            self.chains[number as usize].segments.push(Segment {
+            let segment = Segment {
+                number: self
+                    .segment_graph
+                    .add_segment(locations.iter().map(|parent| parent.segment)),
                 start_sequence: id.sequence,
-                label,
-                start_depth,
-            });
+                label: self.join_clocks(&locations),
+                start_depth: locations
+                    .iter()
+                    .map(|parent| parent.depth + 1)
+                    .max()
+                    .unwrap_or(0),
+            };
+            self.chains[number as usize].segments.push(segment);
         }
         self.chains[number as usize].length = length;
         self.mark_tip(number);
@@ -165,35 +191,35 @@ impl Graph {
             .filter(|&number| self.chains[number as usize].is_tip)
     }
 
-    fn join_clocks(&mut self, clocks: &[Clock]) -> Label {
-        let mut labels: SmallVec<[_; 8]> = clocks.iter().map(|clock| clock.label).collect();
-        let mut counts: SmallVec<[_; 8]> = clocks
-            .iter()
-            .map(|clock| (clock.actor, clock.count))
-            .collect();
+    fn join_clocks(&mut self, deltas: &[Location]) -> Label {
+        let mut labels = SmallVec::<[_; 32]>::new();
+        let mut counts = SmallVec::<[_; 32]>::new();
+        for Location { clock, .. } in deltas {
+            labels.push(clock.label);
+            counts.push((clock.actor, clock.count));
+        }
         self.labels.join_labels(&mut labels, &mut counts)
     }
 
-    /// Returns the clock and the depth of `id`.
     #[inline]
-    fn locate_delta(&self, id: DeltaId) -> Option<(Clock, u64)> {
+    fn locate_delta(&self, id: DeltaId) -> Option<Location> {
         let number = *self.actor_numbers.get(&id.actor)?;
         (id.sequence < self.chains[number as usize].length)
             .then(|| self.locate_sequence(number, id.sequence))
     }
 
     #[inline]
-    fn locate_sequence(&self, actor: u32, sequence: u32) -> (Clock, u64) {
+    fn locate_sequence(&self, actor: u32, sequence: u32) -> Location {
         let segment = self.chains[actor as usize].find_segment(sequence);
-        let depth = segment.start_depth + u64::from(sequence - segment.start_sequence);
-        (
-            Clock {
+        Location {
+            clock: Clock {
                 label: segment.label,
                 actor,
                 count: sequence + 1,
             },
-            depth,
-        )
+            segment: segment.number,
+            depth: segment.start_depth + u64::from(sequence - segment.start_sequence),
+        }
     }
 
     /// Returns the number of known deltas of `actor`.
@@ -226,7 +252,9 @@ impl Graph {
             .chains
             .iter()
             .map(|chain| size_of::<Chain>() + size_of_val(&chain.segments[..]));
-        self.labels.get_memory_bytes() + chain_bytes.sum::<usize>()
+        self.labels.get_memory_bytes()
+            + self.segment_graph.get_memory_bytes()
+            + chain_bytes.sum::<usize>()
     }
 
     /// Returns the deltas that have no children.
@@ -242,7 +270,7 @@ impl Graph {
     /// Returns the number of edges on the longest path from a root to `id`.
     #[inline]
     pub fn get_depth(&self, id: DeltaId) -> Option<u64> {
-        self.locate_delta(id).map(|(_, depth)| depth)
+        self.locate_delta(id).map(|location| location.depth)
     }
 
     /// Returns whether `ancestor` is `descendant` or precedes it. Unknown deltas give `false`.
@@ -253,19 +281,19 @@ impl Graph {
 
     /// Returns the clock of `version`, which may contain ancestors of its other IDs.
     pub fn get_clock(&mut self, version: &[DeltaId]) -> Result<Clock, GraphError> {
-        let get_clock =
-            |&id: &DeltaId| self.get_delta_clock(id).ok_or(GraphError::UnknownDelta(id));
-        if version.len() <= 1 {
-            return version.first().map_or(Ok(Clock::default()), get_clock);
+        let locate_delta =
+            |&id: &DeltaId| self.locate_delta(id).ok_or(GraphError::UnknownDelta(id));
+        match version {
+            [] => return Ok(Clock::default()),
+            [id] => return Ok(locate_delta(id)?.clock),
+            _ => {}
         }
         if let Some(&clock) = self.joined_clocks.get(version) {
             return Ok(clock);
         }
-        let clocks = version
-            .iter()
-            .map(get_clock)
-            .collect::<Result<SmallVec<[_; 8]>, _>>()?;
-        let label = self.join_clocks(&clocks);
+        let locations: SmallVec<[_; 8]> =
+            version.iter().map(locate_delta).collect::<Result<_, _>>()?;
+        let label = self.join_clocks(&locations);
         let clock = Clock {
             label,
             actor: 0,
@@ -281,27 +309,51 @@ impl Graph {
     /// Returns the clock of the version `[id]`.
     #[inline]
     pub fn get_delta_clock(&self, id: DeltaId) -> Option<Clock> {
-        self.locate_delta(id).map(|(clock, _)| clock)
+        self.locate_delta(id).map(|location| location.clock)
     }
 
     /// Returns the clock of the parents of `id`.
     #[inline]
     pub fn get_parent_clock(&self, id: DeltaId) -> Option<Clock> {
-        self.get_parent_clock_and_depth(id).map(|(clock, _)| clock)
+        self.get_delta_clock(id).map(|clock| Clock {
+            count: id.sequence,
+            ..clock
+        })
     }
 
-    /// Returns [`Self::get_parent_clock`] and [`Self::get_depth`] from one lookup.
-    #[inline]
-    pub fn get_parent_clock_and_depth(&self, id: DeltaId) -> Option<(Clock, u64)> {
-        self.locate_delta(id).map(|(clock, depth)| {
-            (
+    /// Sorts `ids` so that ancestors come first and branches stay together. Returns the index in
+    /// `ids` and the parent clock of each. Unknown IDs are omitted.
+    pub fn sort_for_replay(&self, ids: impl Iterator<Item = DeltaId>) -> Vec<(u32, Clock)> {
+        let locate_entry = |(id, index): (DeltaId, u32)| {
+            let Location { clock, segment, .. } = self.locate_delta(id)?;
+            Some((
+                segment,
+                index,
                 Clock {
                     count: id.sequence,
                     ..clock
                 },
-                depth,
-            )
-        })
+            ))
+        };
+        let mut entries: Vec<_> = ids.zip(0..).filter_map(locate_entry).collect();
+        if entries
+            .chunk_by(|left, right| left.0 == right.0)
+            .nth(MAX_UNORDERED_SEGMENT_COUNT)
+            .is_some()
+        {
+            let (first, last) = entries.iter().fold((u32::MAX, 0), |(first, last), entry| {
+                (entry.0.min(first), entry.0.max(last))
+            });
+            let order = self.segment_graph.get_order(first, last);
+            entries
+                .iter_mut()
+                .for_each(|entry| entry.0 = order.get_rank(entry.0));
+        }
+        entries.sort_by_key(|(rank, _, clock)| u64::from(*rank) << 32 | u64::from(clock.count));
+        entries
+            .into_iter()
+            .map(|(_, index, clock)| (index, clock))
+            .collect()
     }
 
     #[inline]
@@ -353,11 +405,11 @@ impl Graph {
         let mut candidates: SmallVec<[_; 4]> =
             ids.iter().map(|&id| (self.locate_delta(id), id)).collect();
         candidates.sort_unstable_by_key(|(location, _)| {
-            std::cmp::Reverse(location.map(|(_, depth)| depth))
+            std::cmp::Reverse(location.map(|location| location.depth))
         });
         let mut kept_clocks = SmallVec::<[Clock; 4]>::new();
         candidates.retain(|(location, _)| {
-            let Some((clock, _)) = *location else {
+            let Some(Location { clock, .. }) = *location else {
                 return true;
             };
             let chain = &self.chains[clock.actor as usize];

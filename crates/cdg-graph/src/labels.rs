@@ -24,7 +24,6 @@ impl Label {
     }
 }
 
-#[derive(Clone)]
 pub struct LabelArena {
     nodes: Vec<Node>,
 }

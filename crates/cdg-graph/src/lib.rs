@@ -4,6 +4,7 @@ mod frontier;
 mod graph;
 mod id;
 mod labels;
+mod replay_order;
 
 pub use frontier::Frontier;
 pub use graph::{Clock, Graph, GraphError};

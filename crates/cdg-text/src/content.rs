@@ -1,0 +1,100 @@
+//! The inserted characters, addressed by scalar index.
+
+use std::ops::Range;
+
+const NON_ASCII: u8 = 0x80;
+const RANK_INTERVAL: usize = 64;
+
+/// One byte for each character. Non-ASCII characters have a marker there and are stored apart.
+#[derive(Default)]
+pub struct Content {
+    bytes: Vec<u8>,
+    non_ascii: Vec<char>,
+    /// The number of markers before each multiple of `RANK_INTERVAL`, up to the last marker.
+    ranks: Vec<u32>,
+}
+
+impl Content {
+    pub fn get_length(&self) -> u32 {
+        u32::try_from(self.bytes.len())
+            .expect("a file's history inserts fewer than 2^32 characters")
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.bytes.len() + 4 * (self.non_ascii.len() + self.ranks.len())
+    }
+
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.bytes.reserve(byte_count);
+    }
+
+    /// Appends `text` and returns its scalar range.
+    pub fn append_text(&mut self, text: &str) -> Range<u32> {
+        let start = self.get_length();
+        if text.is_ascii() {
+            self.bytes.extend_from_slice(text.as_bytes());
+        } else {
+            text.chars()
+                .for_each(|character| self.append_character(character));
+        }
+        start..self.get_length()
+    }
+
+    #[inline]
+    fn append_character(&mut self, character: char) {
+        if character.is_ascii() {
+            return self.bytes.push(character as u8);
+        }
+        self.ranks.resize(
+            self.bytes.len() / RANK_INTERVAL + 1,
+            self.non_ascii.len() as u32,
+        );
+        self.non_ascii.push(character);
+        self.bytes.push(NON_ASCII);
+    }
+
+    /// Appends the UTF-8 form of `length` characters from `start` to `output`.
+    #[inline]
+    pub fn copy_text(&self, start: u32, length: u32, output: &mut Vec<u8>) {
+        let (start, length) = (start as usize, length as usize);
+        let bytes = &self.bytes[start..start + length];
+        if !self.non_ascii.is_empty() && !bytes.is_ascii() {
+            return self.copy_non_ascii_text(start, bytes, output);
+        }
+        copy_prefix(&self.bytes[start..], length, output);
+    }
+
+    fn copy_non_ascii_text(&self, start: usize, bytes: &[u8], output: &mut Vec<u8>) {
+        let first_marker = start + bytes.iter().take_while(|byte| byte.is_ascii()).count();
+        let interval = first_marker / RANK_INTERVAL;
+        let preceding = &self.bytes[interval * RANK_INTERVAL..first_marker];
+        let mut rank = self.ranks[interval] as usize
+            + preceding.iter().filter(|byte| !byte.is_ascii()).count();
+        for &byte in bytes {
+            if byte.is_ascii() {
+                output.push(byte);
+            } else {
+                output.extend_from_slice(self.non_ascii[rank].encode_utf8(&mut [0; 4]).as_bytes());
+                rank += 1;
+            }
+        }
+    }
+}
+
+/// Appends `source[..length]`. Most pieces are short, and a copy of fixed size does not branch.
+#[inline]
+fn copy_prefix(source: &[u8], length: usize, output: &mut Vec<u8>) {
+    match source.first_chunk::<32>() {
+        Some(chunk) if length <= 32 => {
+            let end = output.len() + length;
+            output.extend_from_slice(chunk);
+            output.truncate(end);
+        }
+        _ => output.extend_from_slice(&source[..length]),
+    }
+}
+
+/// Converts the output of [`Content::copy_text`].
+pub fn convert_to_string(bytes: Vec<u8>) -> String {
+    String::from_utf8(bytes).expect("copied text consists of whole characters")
+}

@@ -1,0 +1,219 @@
+//! Pieces: runs of adjacent characters with one insertion and the same deletions.
+
+use std::ops::Range;
+
+use crate::stretches::{BASE_STRETCH, NO_STRETCH};
+
+/// Keeps lengths and delta indexes within 16 bits. Small in tests, so that they cross it.
+pub const MAX_PIECE_LENGTH: u32 = if cfg!(test) { 5 } else { 1 << 14 };
+
+/// The deltas that inserted or deleted the characters of a piece: character `k` belongs to the
+/// delta at `index + step * k` in `stretch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    pub stretch: u32,
+    pub index: u16,
+    pub step: i8,
+}
+
+impl Stamp {
+    pub const BASE: Self = Self {
+        stretch: BASE_STRETCH,
+        index: 0,
+        step: 0,
+    };
+
+    /// Returns the stamp of the characters from `distance` on. Indexes wrap.
+    #[inline]
+    pub fn shift_by(self, distance: u16) -> Self {
+        Self {
+            index: self
+                .index
+                .wrapping_add(distance.wrapping_mul(self.step as u16)),
+            ..self
+        }
+    }
+
+    /// Removes from `range` the characters whose deltas are included in `counts`.
+    #[inline]
+    fn exclude_from(self, range: &mut Range<i32>, counts: &[u16]) {
+        let included_count = i32::from(counts[self.stretch as usize]) - i32::from(self.index);
+        match self.step {
+            0 if included_count > 0 => range.end = 0,
+            0 => {}
+            1 => range.start = range.start.max(included_count),
+            _ => range.end = range.end.min(1 - included_count),
+        }
+    }
+}
+
+/// A character's position in the Fugue tree is kept as two depths, which never change.
+/// `right_depth` counts the right edges from the root, and `left_depth` the left edges after the
+/// last right edge. Within a piece, each character is the right child of the previous one.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, align(32))]
+pub struct Piece {
+    pub content_start: u32,
+    pub right_depth: u32,
+    pub left_depth: u32,
+    insertion_stretch: u32,
+    deletion_stretch: u32,
+    /// The head of a list in [`DeletionLists`], or 0.
+    later_deletions: u32,
+    pub length: u16,
+    insertion_index: u16,
+    deletion_index: u16,
+    insertion_step: i8,
+    deletion_step: i8,
+}
+
+impl Piece {
+    #[inline]
+    pub fn new(insertion: Stamp, content_start: u32, length: u16) -> Self {
+        Self {
+            content_start,
+            length,
+            insertion_stretch: insertion.stretch,
+            insertion_index: insertion.index,
+            insertion_step: insertion.step,
+            ..Self::default()
+        }
+    }
+
+    /// The first and the last piece of a tree are not text.
+    pub fn is_sentinel(&self) -> bool {
+        self.right_depth == 0
+    }
+
+    #[inline]
+    pub fn get_insertion(&self) -> Stamp {
+        Stamp {
+            stretch: self.insertion_stretch,
+            index: self.insertion_index,
+            step: self.insertion_step,
+        }
+    }
+
+    /// Returns the deletion that was merged first. Its stretch is `NO_STRETCH` if there is none.
+    #[inline]
+    pub fn get_first_deletion(&self) -> Stamp {
+        Stamp {
+            stretch: self.deletion_stretch,
+            index: self.deletion_index,
+            step: self.deletion_step,
+        }
+    }
+
+    /// Returns the `right_depth` of a character whose left neighbor at insertion was the last one.
+    #[inline]
+    pub fn get_child_depth(&self) -> u32 {
+        self.right_depth.saturating_add(self.length.into())
+    }
+
+    /// Returns whether the first character is inserted at the version described by `counts`.
+    #[inline]
+    pub fn is_inserted(&self, counts: &[u16]) -> bool {
+        counts[self.insertion_stretch as usize] > self.insertion_index
+    }
+
+    #[inline]
+    pub fn get_inserted_length(&self, counts: &[u16]) -> u16 {
+        let included_count =
+            counts[self.insertion_stretch as usize].saturating_sub(self.insertion_index);
+        let shift = if self.insertion_step == 0 { 16 } else { 0 };
+        (u32::from(included_count) << shift).min(self.length.into()) as u16
+    }
+
+    /// Absorbs `next` if it continues this piece's typing.
+    #[inline]
+    pub fn try_append(&mut self, next: &Self) -> bool {
+        let is_continuation = (self.get_insertion().shift_by(self.length) == next.get_insertion())
+            & (self.content_start + u32::from(self.length) == next.content_start)
+            & (self.deletion_stretch == NO_STRETCH)
+            & (u32::from(self.length + next.length) <= MAX_PIECE_LENGTH);
+        if is_continuation {
+            self.length += next.length;
+        }
+        is_continuation
+    }
+
+    /// Keeps the first `length` characters and returns the others.
+    #[inline]
+    pub fn split_off(&mut self, length: u16) -> Self {
+        let suffix = Self {
+            content_start: self.content_start + u32::from(length),
+            right_depth: self.right_depth.saturating_add(length.into()),
+            left_depth: 0,
+            length: self.length - length,
+            insertion_index: self.get_insertion().shift_by(length).index,
+            deletion_index: self.get_first_deletion().shift_by(length).index,
+            ..*self
+        };
+        self.length = length;
+        suffix
+    }
+}
+
+/// The second and later deletions of pieces, which only concurrent deltas cause.
+///
+/// Each stamp is shifted back to content index 0, so the halves of a split piece share a list.
+#[derive(Default)]
+pub struct DeletionLists {
+    /// A stamp and the next node. Nodes are numbered from 1.
+    nodes: Vec<(Stamp, u32)>,
+}
+
+impl DeletionLists {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.nodes[..])
+    }
+
+    #[inline]
+    pub fn add_deletion(&mut self, piece: &mut Piece, deletion: Stamp) {
+        if piece.deletion_stretch == NO_STRETCH {
+            piece.deletion_stretch = deletion.stretch;
+            piece.deletion_index = deletion.index;
+            piece.deletion_step = deletion.step;
+        } else {
+            self.nodes.push((
+                deletion.shift_by((piece.content_start as u16).wrapping_neg()),
+                piece.later_deletions,
+            ));
+            piece.later_deletions = self.nodes.len() as u32;
+        }
+    }
+
+    /// Lists the deletions after the first, newest first.
+    #[inline]
+    pub fn list_later_deletions(&self, piece: &Piece) -> impl Iterator<Item = Stamp> {
+        let mut node = piece.later_deletions;
+        std::iter::from_fn(move || {
+            let deletion;
+            (deletion, node) = self.nodes[node.checked_sub(1)? as usize];
+            Some(deletion.shift_by(piece.content_start as u16))
+        })
+    }
+
+    pub fn list_deletions(&self, piece: &Piece) -> impl Iterator<Item = Stamp> {
+        let first =
+            Some(piece.get_first_deletion()).filter(|deletion| deletion.stretch != NO_STRETCH);
+        first.into_iter().chain(self.list_later_deletions(piece))
+    }
+
+    /// Returns the visible characters, which are adjacent because each stamp is monotonic.
+    #[inline]
+    pub fn get_visible_range(&self, piece: &Piece, counts: &[u16]) -> Range<u16> {
+        let mut range = 0..piece.get_inserted_length(counts).into();
+        piece.get_first_deletion().exclude_from(&mut range, counts);
+        if (piece.later_deletions != 0) & (range.start < range.end) {
+            for deletion in self.list_later_deletions(piece) {
+                deletion.exclude_from(&mut range, counts);
+                if range.is_empty() {
+                    break;
+                }
+            }
+        }
+        let end = range.end.max(0);
+        range.start.min(end) as u16..end as u16
+    }
+}

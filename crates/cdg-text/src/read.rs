@@ -1,0 +1,270 @@
+//! Reads of a weave: text, provenance, differences and anchors.
+
+use std::ops::Range;
+
+use cdg_graph::{Clock, DeltaId, Graph};
+
+use crate::Weave;
+use crate::content::convert_to_string;
+use crate::piece::{Piece, Stamp};
+use crate::stretches::BASE_STRETCH;
+
+/// Adjacent characters and the deltas that inserted them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub length: u32,
+    /// The delta that inserted the first character, or `None` for base text.
+    pub origin: Option<DeltaId>,
+    /// Whether character `k` comes from `origin.advance_by(k)`. Otherwise all come from `origin`.
+    pub is_typed: bool,
+}
+
+/// The deltas that deleted a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Deleter {
+    /// The delta that deleted the first character.
+    pub id: DeltaId,
+    /// The change of the sequence number from one character to the next: -1, 0 or 1.
+    pub step: i32,
+}
+
+/// Adjacent characters of a version, visible or deleted.
+#[derive(Clone, Copy, Debug)]
+pub struct Fragment<'a> {
+    /// The index among all characters of the weave. The next merge changes it.
+    pub position: u32,
+    pub span: Span,
+    /// The deletions in the version, in no particular order. Empty for visible characters.
+    pub deleters: &'a [Deleter],
+}
+
+/// A splice whose offset refers to the text after the preceding changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TextChange {
+    pub offset: u32,
+    pub delete_count: u32,
+    pub text: String,
+}
+
+impl Weave {
+    /// Returns the number of Unicode scalar values at `clock`.
+    pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> u32 {
+        self.select_version(graph, clock);
+        self.tree.get_text_length()
+    }
+
+    pub fn read_text(&mut self, graph: &Graph, clock: Clock) -> String {
+        self.tree.select_version(graph, clock);
+        if let Some(encoded) = &self.encoded {
+            return encoded.read_text(&self.tree.stretches);
+        }
+        let mut text = Vec::with_capacity(self.tree.get_text_length() as usize + 32);
+        self.visit_visible_pieces(0..u32::MAX, |weave, piece, range| {
+            weave.content.copy_text(
+                piece.content_start + u32::from(range.start),
+                range.len() as u32,
+                &mut text,
+            );
+        });
+        convert_to_string(text)
+    }
+
+    /// Visits the visible characters in `range`, in order. Spans are not maximal.
+    pub fn visit_spans(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        range: Range<u32>,
+        mut visit: impl FnMut(Span),
+    ) {
+        self.select_version(graph, clock);
+        self.visit_visible_pieces(range, |weave, piece, range| {
+            visit(weave.get_span(piece, range))
+        });
+    }
+
+    #[inline]
+    fn get_span(&self, piece: &Piece, range: Range<u16>) -> Span {
+        let Stamp {
+            stretch,
+            index,
+            step,
+        } = piece.get_insertion().shift_by(range.start);
+        Span {
+            length: (range.end - range.start).into(),
+            origin: (stretch != BASE_STRETCH)
+                .then(|| self.tree.stretches.get_delta(stretch, index)),
+            is_typed: step != 0,
+        }
+    }
+
+    #[inline]
+    fn visit_visible_pieces(
+        &mut self,
+        range: Range<u32>,
+        mut visit: impl FnMut(&Self, &Piece, Range<u16>),
+    ) {
+        let mut remaining_count = range
+            .end
+            .min(self.tree.get_text_length())
+            .saturating_sub(range.start);
+        if remaining_count == 0 {
+            return;
+        }
+        let (position, mut skipped_count) = self.tree.seek_offset(range.start + 1);
+        for (pieces, visible_lengths) in self.tree.list_leaves(position) {
+            // A bit mask replaces one unpredictable branch for each piece.
+            let mut mask = visible_lengths
+                .iter()
+                .rev()
+                .fold(0u64, |mask, &length| mask << 1 | u64::from(length != 0));
+            while mask != 0 {
+                let index = mask.trailing_zeros() as usize;
+                mask &= mask - 1;
+                let (piece, visible_length) = (&pieces[index], visible_lengths[index]);
+                let length = remaining_count.min((visible_length - skipped_count).into()) as u16;
+                let mut start = std::mem::take(&mut skipped_count);
+                if visible_length != piece.length {
+                    start += self
+                        .tree
+                        .deletions
+                        .get_visible_range(piece, &self.tree.stretches.counts)
+                        .start;
+                }
+                visit(self, piece, start..start + length);
+                remaining_count -= u32::from(length);
+                if remaining_count == 0 {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Visits the characters that are inserted at `clock`, deleted ones included, in order.
+    pub fn visit_fragments(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        mut visit: impl FnMut(Fragment<'_>),
+    ) {
+        self.select_version(graph, clock);
+        let stretches = &self.tree.stretches;
+        let mut deleters = Vec::new();
+        let mut position = 0;
+        for piece in self.tree.list_pieces() {
+            let inserted_length = piece.get_inserted_length(&stretches.counts);
+            let mut start = 0;
+            while start < inserted_length {
+                // A fragment ends where the version cuts a deletion of one character for each delta.
+                let mut length = inserted_length - start;
+                deleters.clear();
+                for deletion in self.tree.deletions.list_deletions(piece) {
+                    let Stamp {
+                        stretch,
+                        index,
+                        step,
+                    } = deletion.shift_by(start);
+                    let count = stretches.counts[stretch as usize];
+                    if index < count {
+                        deleters.push(Deleter {
+                            id: stretches.get_delta(stretch, index),
+                            step: step.into(),
+                        });
+                    }
+                    match step {
+                        1 if index < count => length = length.min(count - index),
+                        -1 if index >= count => {
+                            length = length.min((index - count).saturating_add(1))
+                        }
+                        _ => {}
+                    }
+                }
+                let span = self.get_span(piece, start..start + length);
+                visit(Fragment {
+                    position: position + u32::from(start),
+                    span,
+                    deleters: &deleters,
+                });
+                start += length;
+            }
+            position += u32::from(piece.length);
+        }
+    }
+
+    /// Returns the changes that turn the text at `from` into the text at `to`.
+    pub fn diff_versions(&mut self, graph: &Graph, from: Clock, to: Clock) -> Vec<TextChange> {
+        self.select_version(graph, from);
+        let changed_leaves = self.tree.select_version_with_changes(graph, to);
+        let mut changes: Vec<(u32, u32, Vec<u8>)> = Vec::new();
+        let mut change_end = None;
+        for leaf in changed_leaves {
+            let mut offset = leaf.start;
+            for (piece, old, new) in leaf.pieces {
+                let mut bounds = [old.start, old.end, new.start, new.end];
+                bounds.sort_unstable();
+                for (start, length) in bounds
+                    .windows(2)
+                    .map(|pair| (pair[0], u32::from(pair[1] - pair[0])))
+                {
+                    let (was_visible, is_visible) = (old.contains(&start), new.contains(&start));
+                    let end = offset + if is_visible { length } else { 0 };
+                    if was_visible != is_visible && length > 0 {
+                        if change_end.replace(end) != Some(offset) {
+                            changes.push((offset - 1, 0, Vec::new()));
+                        }
+                        let (_, delete_count, text) =
+                            changes.last_mut().expect("a change was pushed");
+                        if is_visible {
+                            self.content.copy_text(
+                                piece.content_start + u32::from(start),
+                                length,
+                                text,
+                            );
+                        } else {
+                            *delete_count += length;
+                        }
+                    }
+                    offset = end;
+                }
+            }
+        }
+        let convert_change = |(offset, delete_count, text)| TextChange {
+            offset,
+            delete_count,
+            text: convert_to_string(text),
+        };
+        changes.into_iter().map(convert_change).collect()
+    }
+
+    /// Follows characters, each given as a version and an offset, to the version `to`. Returns for
+    /// each the number of visible characters before it and whether it is visible, or `None` if the
+    /// offset is out of range.
+    pub fn map_anchors(
+        &mut self,
+        graph: &Graph,
+        anchors: &[(Clock, u32)],
+        to: Clock,
+    ) -> Vec<Option<(u32, bool)>> {
+        let locate_anchor = |&(clock, offset): &(Clock, u32)| {
+            (offset < self.get_length(graph, clock)).then(|| {
+                let (position, piece_offset) = self.tree.seek_offset(offset + 1);
+                (
+                    position,
+                    self.tree.get_visible_range(position).start + piece_offset,
+                )
+            })
+        };
+        let characters: Vec<_> = anchors.iter().map(locate_anchor).collect();
+        self.select_version(graph, to);
+        let map_character = |character: Option<(_, u16)>| {
+            let (position, index) = character?;
+            let range = self.tree.get_visible_range(position);
+            let preceding_count = index.clamp(range.start, range.end) - range.start;
+            Some((
+                self.tree.compute_offset(position) - 1 + u32::from(preceding_count),
+                range.contains(&index),
+            ))
+        };
+        characters.into_iter().map(map_character).collect()
+    }
+}

@@ -1,0 +1,205 @@
+//! Stretches, and the selected version.
+//!
+//! A stretch is a short range of one actor's sequence numbers. A version includes a prefix of each
+//! stretch, so it is one count for each, and testing a delta is one array load. Each stretch lists
+//! the leaves that it touched: those are the leaves to recount when its count changes.
+
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// Is in no version. Marks a piece without a deletion.
+pub const NO_STRETCH: u32 = 0;
+/// Is in every version. Inserts the base text.
+pub const BASE_STRETCH: u32 = 1;
+pub const RESERVED_STRETCH_COUNT: usize = 2;
+
+const MAX_STRETCH_LENGTH: u32 = if cfg!(test) { 12 } else { u16::MAX as u32 };
+
+/// The persistent part of a stretch.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    pub start: DeltaId,
+    pub length: u16,
+}
+
+#[derive(Default)]
+struct ActorStretches {
+    /// In ascending sequence order.
+    stretches: SmallVec<[u32; 4]>,
+    /// The number of `stretches` that start inside the selected version.
+    started_count: usize,
+}
+
+pub struct Stretches {
+    stretches: Vec<Stretch>,
+    /// For each stretch, the number of its deltas in the selected version.
+    pub counts: Vec<u16>,
+    touched_leaves: Vec<SmallVec<[u32; 4]>>,
+    last_touched_leaves: Vec<u32>,
+    actors: FxHashMap<ActorId, ActorStretches>,
+    clock: Clock,
+}
+
+impl Default for Stretches {
+    fn default() -> Self {
+        Self {
+            stretches: vec![
+                Stretch {
+                    start: DeltaId::new(ActorId(0), 0),
+                    length: 1
+                };
+                RESERVED_STRETCH_COUNT
+            ],
+            counts: vec![0, 1],
+            touched_leaves: vec![SmallVec::new(); RESERVED_STRETCH_COUNT],
+            last_touched_leaves: vec![u32::MAX; RESERVED_STRETCH_COUNT],
+            actors: FxHashMap::default(),
+            clock: Clock::default(),
+        }
+    }
+}
+
+impl Stretches {
+    pub fn list_stretches(&self) -> &[Stretch] {
+        &self.stretches
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        64 * (self.stretches.len() + self.actors.len())
+    }
+
+    #[inline]
+    pub fn get_delta(&self, stretch: u32, index: u16) -> DeltaId {
+        self.stretches[stretch as usize]
+            .start
+            .advance_by(index.into())
+    }
+
+    /// Returns the actor's latest stretch.
+    #[inline]
+    pub fn find_last_stretch(&self, actor: ActorId) -> Option<u32> {
+        self.actors.get(&actor)?.stretches.last().copied()
+    }
+
+    /// Returns the sequence number after the actor's last merged delta.
+    pub fn get_end_sequence(&self, actor: ActorId) -> u32 {
+        let stretch = self
+            .find_last_stretch(actor)
+            .map(|stretch| self.stretches[stretch as usize]);
+        stretch.map_or(0, |stretch| {
+            stretch.start.sequence + u32::from(stretch.length)
+        })
+    }
+
+    /// Adds a stretch outside the selected version.
+    pub fn add_stretch(&mut self, stretch: Stretch) -> u32 {
+        let number = self.stretches.len() as u32;
+        self.stretches.push(stretch);
+        self.counts.push(0);
+        self.touched_leaves.push(SmallVec::new());
+        self.last_touched_leaves.push(u32::MAX);
+        self.actors
+            .entry(stretch.start.actor)
+            .or_default()
+            .stretches
+            .push(number);
+        number
+    }
+
+    /// Adds `count` deltas from `id` to the selected version and returns the index of the first.
+    /// They join `*stretch`, the actor's latest, if it has room and has touched at most
+    /// `max_leaf_count` leaves. Otherwise `*stretch` becomes a new one.
+    #[inline]
+    pub fn append_deltas(
+        &mut self,
+        stretch: &mut u32,
+        id: DeltaId,
+        count: u32,
+        max_leaf_count: usize,
+    ) -> u16 {
+        let mut index = id.sequence - self.stretches[*stretch as usize].start.sequence;
+        if *stretch == NO_STRETCH
+            || index + count > MAX_STRETCH_LENGTH
+            || self.touched_leaves[*stretch as usize].len() > max_leaf_count
+        {
+            *stretch = self.start_stretch(id);
+            index = 0;
+        }
+        self.stretches[*stretch as usize].length = (index + count) as u16;
+        self.counts[*stretch as usize] = (index + count) as u16;
+        index as u16
+    }
+
+    #[inline(never)]
+    fn start_stretch(&mut self, start: DeltaId) -> u32 {
+        self.actors.entry(start.actor).or_default().started_count += 1;
+        self.add_stretch(Stretch { start, length: 0 })
+    }
+
+    pub fn get_clock(&self) -> Clock {
+        self.clock
+    }
+
+    /// Records that `clock` describes the version after [`Self::append_deltas`].
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
+    }
+
+    #[inline]
+    pub fn record_touch(&mut self, stretch: u32, leaf: u32) {
+        let last_leaf = std::mem::replace(&mut self.last_touched_leaves[stretch as usize], leaf);
+        if (last_leaf != leaf) & (stretch > BASE_STRETCH) {
+            self.touched_leaves[stretch as usize].push(leaf);
+        }
+    }
+
+    /// Selects the version `clock`, and passes the leaves of each changed stretch to `invalidate`.
+    #[inline]
+    pub fn select_version(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        mut invalidate: impl FnMut(&[u32]),
+    ) {
+        let previous_clock = std::mem::replace(&mut self.clock, clock);
+        if previous_clock == clock {
+            return;
+        }
+        let mut update_actor = |actor: &mut ActorStretches, included_count: u32| {
+            let is_started =
+                |stretch: &&u32| self.stretches[**stretch as usize].start.sequence < included_count;
+            let (before, after) = actor.stretches.split_at(actor.started_count);
+            let retreat_count = before
+                .iter()
+                .rev()
+                .take_while(|stretch| !is_started(stretch))
+                .count();
+            let advance_count = after.iter().take_while(is_started).count();
+            let affected =
+                (before.len() - retreat_count).saturating_sub(1)..before.len() + advance_count;
+            actor.started_count = before.len() + advance_count - retreat_count;
+            for &number in &actor.stretches[affected] {
+                let stretch = self.stretches[number as usize];
+                let count = included_count
+                    .saturating_sub(stretch.start.sequence)
+                    .min(stretch.length.into()) as u16;
+                if std::mem::replace(&mut self.counts[number as usize], count) != count {
+                    invalidate(&self.touched_leaves[number as usize]);
+                }
+            }
+        };
+        // The difference from the empty version has every actor of the thread, not only of this file.
+        if self.actors.len() <= 4 || previous_clock == Clock::default() {
+            for (&id, actor) in &mut self.actors {
+                update_actor(actor, graph.get_included_count(clock, id));
+            }
+        } else {
+            graph.diff_clocks(previous_clock, clock, |id, _, included_count| {
+                if let Some(actor) = self.actors.get_mut(&id) {
+                    update_actor(actor, included_count);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Compares the weave with the model on random histories. Test builds have tiny pieces, stretches,
+//! nodes and blocks, so every boundary is crossed often.
+
+mod model;
+
+use std::collections::BTreeSet;
+
+use cdg_delta::SpliceWriter;
+use cdg_delta::binary::append_checksum;
+use cdg_graph::{ActorId, DeltaId, Graph};
+use rand::prelude::*;
+
+use self::model::Model;
+use crate::{Span, SpliceRun, Weave};
+
+struct History {
+    rng: StdRng,
+    graph: Graph,
+    model: Model,
+    base_text: &'static str,
+    runs: Vec<SpliceRun>,
+    ids: Vec<DeltaId>,
+}
+
+fn list_origins(span: Span) -> impl Iterator<Item = Option<DeltaId>> {
+    (0..span.length).map(move |index| {
+        span.origin
+            .map(|origin| origin.advance_by(index * u32::from(span.is_typed)))
+    })
+}
+
+impl History {
+    fn generate(seed: u64, run_count: usize) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let base_text = *["", "base téxt of a file"].choose(&mut rng).unwrap();
+        let actor_count = *[2, 6, 100].choose(&mut rng).unwrap();
+        let parent_window = *[3, 30, 1000].choose(&mut rng).unwrap();
+        let mut history = Self {
+            rng,
+            graph: Graph::default(),
+            model: Model::new(base_text),
+            base_text,
+            runs: Vec::new(),
+            ids: Vec::new(),
+        };
+        (0..run_count).for_each(|_| history.add_run(actor_count, parent_window));
+        history
+    }
+
+    fn choose_tips(&mut self, end: usize, window: usize) -> Vec<DeltaId> {
+        let count = *[0, 1, 1, 1, 2, 2, 3].choose(&mut self.rng).unwrap();
+        self.ids[end.saturating_sub(window)..end]
+            .choose_multiple(&mut self.rng, count)
+            .copied()
+            .collect()
+    }
+
+    fn add_run(&mut self, actor_count: u64, parent_window: usize) {
+        let actor = ActorId(self.rng.random_range(0..actor_count));
+        let id = DeltaId::new(actor, self.graph.get_actor_length(actor));
+        let mut parents = self.choose_tips(self.ids.len(), parent_window);
+        parents.extend(
+            id.sequence
+                .checked_sub(1)
+                .map(|sequence| DeltaId::new(actor, sequence)),
+        );
+        let mut version = self.model.get_version(&parents);
+        let mut writer = SpliceWriter::default();
+        let rng = &mut self.rng;
+        for _ in 0..rng.random_range(1..4) {
+            let length = self.model.list_visible(&version).len();
+            let mut offset = *[
+                0,
+                length,
+                rng.random_range(0..=length),
+                rng.random_range(0..length + 3),
+            ]
+            .choose(rng)
+            .unwrap();
+            let (delete_count, text, step) = match rng.random_range(0..8) {
+                0 | 1 => (0, *["a", "b", "é", "😀"].choose(rng).unwrap(), 1),
+                2 => (0, "z", 0),
+                3 => (1, "", -1),
+                4 => (1, "", 0),
+                _ => (
+                    rng.random_range(0..3) * 4,
+                    *["", "pq", "0123456→8"].choose(rng).unwrap(),
+                    3,
+                ),
+            };
+            for _ in 0..*[1, 1, 2, 7].choose(rng).unwrap() {
+                let delta = id.advance_by(writer.get_count());
+                writer.push(offset as u32, delete_count as u32, text);
+                self.model
+                    .apply_splice(&mut version, delta, offset, delete_count, text);
+                self.ids.push(delta);
+                offset = offset.saturating_add_signed(step);
+            }
+        }
+        self.graph
+            .add_run(id, writer.get_count(), &parents)
+            .unwrap();
+        self.runs.push(SpliceRun {
+            id,
+            count: writer.get_count(),
+            body: writer.finish(),
+        });
+    }
+
+    fn check_version(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
+        let (clock, version) = (
+            self.graph.get_clock(tips).unwrap(),
+            self.model.get_version(tips),
+        );
+        let (graph, model) = (&self.graph, &self.model);
+        let visible = model.list_visible(&version);
+        assert_eq!(weave.read_text(graph, clock), model.read_text(&version));
+        assert_eq!(weave.get_length(graph, clock) as usize, visible.len());
+
+        let start = self.rng.random_range(0..=visible.len());
+        let end = self.rng.random_range(start..=visible.len());
+        let mut origins = Vec::new();
+        weave.visit_spans(graph, clock, start as u32..end as u32, |span| {
+            origins.extend(list_origins(span))
+        });
+        assert_eq!(
+            origins,
+            visible[start..end]
+                .iter()
+                .map(|&index| model.characters[index].origin)
+                .collect::<Vec<_>>()
+        );
+
+        let mut characters = Vec::new();
+        weave.visit_fragments(graph, clock, |fragment| {
+            for (origin, index) in list_origins(fragment.span).zip(0..) {
+                let deleters = fragment.deleters.iter();
+                let deleters = deleters.map(|deleter| {
+                    DeltaId::new(
+                        deleter.id.actor,
+                        deleter
+                            .id
+                            .sequence
+                            .wrapping_add_signed(deleter.step * index),
+                    )
+                });
+                characters.push((origin, deleters.collect::<BTreeSet<_>>()));
+            }
+        });
+        let inserted = model
+            .list_all()
+            .into_iter()
+            .skip(1)
+            .filter(|&index| model.is_inserted(&version, index));
+        let expected: Vec<_> = inserted
+            .map(|index| {
+                (
+                    model.characters[index].origin,
+                    &model.characters[index].deleters & &version,
+                )
+            })
+            .collect();
+        assert_eq!(characters, expected);
+    }
+
+    fn check_version_pair(&mut self, weave: &mut Weave, tips: [&[DeltaId]; 2]) {
+        let [from, to] = tips.map(|tips| self.graph.get_clock(tips).unwrap());
+        let [from_version, to_version] = tips.map(|tips| self.model.get_version(tips));
+        let mut text: Vec<_> = self.model.read_text(&from_version).chars().collect();
+        for change in weave.diff_versions(&self.graph, from, to) {
+            text.splice(
+                change.offset as usize..(change.offset + change.delete_count) as usize,
+                change.text.chars(),
+            );
+        }
+        assert_eq!(String::from_iter(text), self.model.read_text(&to_version));
+
+        let mut expected = Vec::new();
+        let mut offset = 0;
+        for index in self.model.list_all() {
+            let is_visible = self.model.is_visible(&to_version, index);
+            expected.extend(
+                self.model
+                    .is_visible(&from_version, index)
+                    .then_some(Some((offset, is_visible))),
+            );
+            offset += u32::from(is_visible);
+        }
+        expected.push(None);
+        let anchors: Vec<_> = (0..expected.len() as u32)
+            .map(|offset| (from, offset))
+            .collect();
+        assert_eq!(weave.map_anchors(&self.graph, &anchors, to), expected);
+    }
+}
+
+#[test]
+fn random_histories_match_the_model() {
+    for seed in 0..400 {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 40);
+        let mut weave = Weave::new(history.base_text);
+        let (mut run_count, mut delta_count) = (0, 0);
+        while run_count < history.runs.len() {
+            let end = history.rng.random_range(run_count + 1..=history.runs.len());
+            delta_count += history.runs[run_count..end]
+                .iter()
+                .map(|run| run.count as usize)
+                .sum::<usize>();
+            let mut batch = history.runs[run_count.saturating_sub(2)..end].to_vec();
+            batch.shuffle(&mut history.rng);
+            weave.merge_runs(&history.graph, &batch);
+            run_count = end;
+            assert_eq!(weave.get_run_count(), run_count as u64);
+            for _ in 0..4 {
+                let [first, second] =
+                    [(); 2].map(|()| history.choose_tips(delta_count, usize::MAX));
+                history.check_version(&mut weave, &first);
+                history.check_version_pair(&mut weave, [&first, &second]);
+                if history.rng.random_bool(0.3) {
+                    weave = Weave::decode_snapshot(weave.encode_snapshot()).unwrap();
+                }
+            }
+        }
+        history.check_version(&mut weave, &history.graph.get_frontier());
+        assert_eq!(
+            BTreeSet::from_iter(weave.list_invalid_deltas().iter().copied()),
+            history.model.invalid_deltas
+        );
+    }
+}
+
+#[test]
+fn a_small_merge_keeps_most_snapshot_blocks() {
+    let history = History::generate(1, 120);
+    let (last, others) = history.runs.split_last().unwrap();
+    let mut weave = Weave::new(history.base_text);
+    weave.merge_runs(&history.graph, others);
+    let old_blocks = weave.encode_snapshot();
+    let mut weave = Weave::decode_snapshot(old_blocks.clone()).unwrap();
+    weave.merge_runs(&history.graph, std::slice::from_ref(last));
+    let changed_count = weave
+        .encode_snapshot()
+        .iter()
+        .filter(|block| !old_blocks.contains(block))
+        .count();
+    assert!(
+        changed_count * 5 < old_blocks.len(),
+        "{changed_count} of {} blocks changed",
+        old_blocks.len()
+    );
+}
+
+#[test]
+fn damaged_snapshots_are_rejected_and_never_panic() {
+    let mut history = History::generate(2, 20);
+    let clock = history
+        .graph
+        .get_clock(&history.graph.get_frontier())
+        .unwrap();
+    let mut weave = Weave::new(history.base_text);
+    weave.merge_runs(&history.graph, &history.runs[..15]);
+    let blocks = weave.encode_snapshot();
+    assert!(Weave::decode_snapshot(blocks[..blocks.len() - 1].to_vec()).is_err());
+    for _ in 0..20_000 {
+        let mut blocks = blocks.clone();
+        let index = history.rng.random_range(1..blocks.len());
+        let mut block = blocks[index].to_vec();
+        *block.choose_mut(&mut history.rng).unwrap() ^= 1 << history.rng.random_range(0..8);
+        blocks[index] = block.clone().into();
+        assert!(Weave::decode_snapshot(blocks.clone()).is_err());
+
+        let replace_checksum = |mut block: Vec<u8>| {
+            block.truncate(block.len() - 4);
+            append_checksum(&mut block, 0);
+            block.into()
+        };
+        blocks[index] = replace_checksum(block);
+        let mut root = blocks[0].to_vec();
+        root[1..5].copy_from_slice(&crate::snapshot::hash_checksums(&blocks[1..]));
+        blocks[0] = replace_checksum(root);
+        if let Ok(mut weave) = Weave::decode_snapshot(blocks) {
+            weave.read_text(&history.graph, clock);
+            weave.merge_runs(&history.graph, &history.runs);
+            let text = weave.read_text(&history.graph, clock);
+            assert_eq!(
+                text.chars().count(),
+                weave.get_length(&history.graph, clock) as usize
+            );
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Node splits. They move lengths between siblings and leave the ancestors' totals unchanged.
+
+use super::{BRANCH_CAPACITY, Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree};
+
+impl PieceTree {
+    /// Splits the cursor's leaf, and moves the cursor to the start of the half that has its piece.
+    #[inline(never)]
+    pub(super) fn split_cursor_leaf(&mut self) {
+        let Cursor {
+            mut leaf,
+            mut leaf_start,
+            leaf_length: total_length,
+            index,
+            ..
+        } = self.cursor;
+        self.release_cursor();
+        let right = self.split_leaf(leaf, LEAF_CAPACITY / 2);
+        let mut leaf_length = self.leaves[leaf as usize].sum_visible_lengths();
+        if index >= LEAF_CAPACITY / 2 {
+            (leaf, leaf_start, leaf_length) =
+                (right, leaf_start + leaf_length, total_length - leaf_length);
+        }
+        self.cursor = Cursor {
+            leaf,
+            leaf_start,
+            leaf_length,
+            index: 0,
+            piece_start: leaf_start,
+            is_modified: false,
+        };
+    }
+
+    /// Moves the pieces from `index` on to a new leaf, and returns its number.
+    pub(super) fn split_leaf(&mut self, leaf: u32, index: usize) -> u32 {
+        let number = self.leaves.len() as u32;
+        let left = &mut self.leaves[leaf as usize];
+        let mut right = Leaf::new(left.parent, left.next);
+        let moved = index..usize::from(left.piece_count);
+        right.data.pieces[..moved.len()].copy_from_slice(&left.data.pieces[moved.clone()]);
+        right.data.visible_lengths[..moved.len()]
+            .swap_with_slice(&mut left.data.visible_lengths[moved.clone()]);
+        (left.piece_count, right.piece_count) = (index as u8, moved.len() as u8);
+        left.next = number;
+        let (link, moved_length) = (left.parent, right.sum_visible_lengths());
+        self.leaves.push(right);
+        self.record_touches(number);
+        self.insert_sibling(link, number, moved_length);
+        number
+    }
+
+    /// Adds `leaf` to the list of every stretch that has a stamp in it.
+    pub(super) fn record_touches(&mut self, leaf: u32) {
+        for piece in self.leaves[leaf as usize].get_pieces() {
+            self.stretches
+                .record_touch(piece.get_insertion().stretch, leaf);
+            self.stretches
+                .record_touch(piece.get_first_deletion().stretch, leaf);
+            for deletion in self.deletions.list_later_deletions(piece) {
+                self.stretches.record_touch(deletion.stretch, leaf);
+            }
+        }
+    }
+
+    /// Inserts `child` after the node at `left`, from which it takes `moved_length`.
+    fn insert_sibling(&mut self, left: ParentLink, child: u32, moved_length: u32) {
+        let branch = &mut self.branches[left.branch as usize];
+        let slot = left.slot as usize + 1;
+        branch
+            .children
+            .copy_within(slot..branch.child_count, slot + 1);
+        branch
+            .visible_lengths
+            .copy_within(slot..branch.child_count, slot + 1);
+        branch.children[slot] = child;
+        branch.visible_lengths[slot] = moved_length;
+        branch.visible_lengths[slot - 1] -= moved_length;
+        branch.child_count += 1;
+        branch.valid_summaries &= (1 << left.slot) - 1;
+        let is_full = branch.child_count == BRANCH_CAPACITY;
+        self.link_children(left.branch, slot);
+        if is_full {
+            self.split_branch(left.branch);
+        }
+    }
+
+    fn link_children(&mut self, number: u32, first_slot: usize) {
+        let Branch {
+            children,
+            child_count,
+            has_leaf_children,
+            ..
+        } = self.branches[number as usize];
+        for (slot, &child) in children[..child_count].iter().enumerate().skip(first_slot) {
+            let link = ParentLink {
+                branch: number,
+                slot: slot as u32,
+            };
+            if has_leaf_children {
+                self.leaves[child as usize].parent = link;
+            } else {
+                self.branches[child as usize].parent = link;
+            }
+        }
+    }
+
+    fn split_branch(&mut self, branch: u32) {
+        const HALF: usize = BRANCH_CAPACITY / 2;
+        if self.branches[branch as usize].parent.branch == NO_NODE {
+            let mut root = Branch::new(false);
+            (root.children[0], root.visible_lengths[0]) = (branch, self.visible_length);
+            self.root = self.branches.len() as u32;
+            self.branches.push(root);
+            self.link_children(self.root, 0);
+        }
+        let number = self.branches.len() as u32;
+        let left = &mut self.branches[branch as usize];
+        let mut right = Branch::new(left.has_leaf_children);
+        right.children[..HALF].copy_from_slice(&left.children[HALF..]);
+        right.visible_lengths[..HALF].swap_with_slice(&mut left.visible_lengths[HALF..]);
+        (left.child_count, right.child_count) = (HALF, HALF);
+        let (link, moved_length) = (left.parent, right.visible_lengths.iter().sum());
+        self.branches.push(right);
+        self.link_children(number, 0);
+        self.insert_sibling(link, number, moved_length);
+    }
+}

@@ -1,0 +1,109 @@
+//! Changes of the selected version. Their cost follows the difference between the two versions.
+
+use std::ops::Range;
+
+use cdg_graph::{Clock, Graph};
+
+use super::{LeafPieces, PieceTree, Position};
+use crate::piece::Piece;
+
+/// A leaf that a change of version may have affected.
+pub struct ChangedLeaf {
+    /// The tree offset at the new version.
+    pub start: u32,
+    /// Each piece with its visible range at the old and at the new version.
+    pub pieces: Vec<(Piece, Range<u16>, Range<u16>)>,
+}
+
+impl PieceTree {
+    #[inline]
+    pub fn select_version(&mut self, graph: &Graph, clock: Clock) {
+        self.queue_recounts(graph, clock);
+        if !self.recount_queue.is_empty() {
+            self.release_cursor();
+        }
+        while let Some(leaf) = self.recount_queue.pop() {
+            self.recount_leaf(leaf);
+        }
+    }
+
+    /// As [`Self::select_version`], and returns the affected leaves in order.
+    pub fn select_version_with_changes(&mut self, graph: &Graph, clock: Clock) -> Vec<ChangedLeaf> {
+        let old_clock = self.stretches.get_clock();
+        self.queue_recounts(graph, clock);
+        self.queue_recounts(graph, old_clock);
+        let mut leaves = self.recount_queue.clone();
+        leaves.sort_by_cached_key(|&leaf| self.get_path_key(leaf));
+        let pieces = leaves
+            .iter()
+            .flat_map(|&leaf| self.leaves[leaf as usize].get_pieces());
+        let old_ranges: Vec<_> = pieces
+            .map(|piece| {
+                self.deletions
+                    .get_visible_range(piece, &self.stretches.counts)
+            })
+            .collect();
+        let mut old_ranges = old_ranges.into_iter();
+        self.select_version(graph, clock);
+        let describe_leaf = |leaf: u32| {
+            let start = self.compute_offset(Position { leaf, index: 0 });
+            let pieces = self.leaves[leaf as usize]
+                .get_pieces()
+                .iter()
+                .zip(&mut old_ranges);
+            let pieces = pieces.map(|(piece, old)| {
+                (
+                    *piece,
+                    old,
+                    self.deletions
+                        .get_visible_range(piece, &self.stretches.counts),
+                )
+            });
+            ChangedLeaf {
+                start,
+                pieces: pieces.collect(),
+            }
+        };
+        leaves.into_iter().map(describe_leaf).collect()
+    }
+
+    /// Returns a key that sorts leaves in document order: their slots from the root down.
+    fn get_path_key(&self, leaf: u32) -> u128 {
+        let (mut key, mut link) = (0, self.leaves[leaf as usize].parent);
+        while let Some(branch) = self.branches.get(link.branch as usize) {
+            key = key >> 8 | u128::from(link.slot) << 120;
+            link = branch.parent;
+        }
+        key
+    }
+
+    #[inline]
+    fn queue_recounts(&mut self, graph: &Graph, clock: Clock) {
+        self.stretches.select_version(graph, clock, |leaves| {
+            for &leaf in leaves {
+                if !std::mem::replace(&mut self.leaves[leaf as usize].needs_recount, true) {
+                    self.recount_queue.push(leaf);
+                }
+            }
+        });
+    }
+
+    pub(super) fn recount_leaf(&mut self, number: u32) {
+        let leaf = &mut self.leaves[number as usize];
+        leaf.needs_recount = false;
+        let LeafPieces {
+            visible_lengths,
+            pieces,
+        } = &mut *leaf.data;
+        for (piece, visible_length) in pieces[..leaf.piece_count.into()]
+            .iter()
+            .zip(visible_lengths)
+        {
+            let range = self
+                .deletions
+                .get_visible_range(piece, &self.stretches.counts);
+            *visible_length = range.end - range.start;
+        }
+        self.publish_leaf_length(number);
+    }
+}
