@@ -1,1 +1,37 @@
 //! The state of a thread as a function of its deltas.
+//!
+//! A [`Document`] ingests run headers and answers queries at any version. It does no I/O: it reads
+//! chunks, blobs and snapshots through a [`Source`], and only those that a query needs.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `index` | what the headers say: graph, branch heads, file registers, messages |
+//! | `tree` | the visible files and their paths at one version |
+//! | `cache` | decoded chunks and merged files, under a memory budget |
+//! | `query` | every read |
+//! | `write` | [`Transaction`], which validates writes and turns them into runs |
+//!
+//! `docs/data-model.md` defines the semantics.
+
+mod cache;
+mod document;
+mod error;
+mod index;
+mod memory;
+mod query;
+mod source;
+mod tree;
+mod unit;
+mod write;
+
+pub use document::{Document, MAIN_BRANCH, Options};
+pub use error::{Error, ErrorKind, Result};
+pub use memory::MemorySource;
+pub use query::{
+    BlameSpan, ChangeSpan, Comment, Conflict, ConflictKind, FileDiff, FileReader, HistoryFilter,
+    Message, OriginSpan, Redaction, StateHash,
+};
+pub use source::{Source, SourceError};
+pub use tree::FileEntry;
+pub use unit::Unit;
+pub use write::{Commit, MAX_FILE_LENGTH, Transaction, Writer};

@@ -138,7 +138,7 @@ impl RunBody {
             .then_some(delta_count)
     }
 
-    pub(crate) fn redact(&mut self, mut ranges: Vec<TextRange>) -> bool {
+    pub fn redact(&mut self, mut ranges: Vec<TextRange>) -> bool {
         if ranges.is_empty() {
             return false;
         }

@@ -1,0 +1,164 @@
+//! [`Document`]: construction, ingestion and versions. Reads are in `query`, writes in `write`.
+
+use std::sync::Arc;
+
+use cdg_delta::{Run, RunHeader};
+use cdg_graph::{Clock, DeltaId, Frontier, Graph};
+
+use crate::cache::{Loader, WeaveCache};
+use crate::index::Index;
+use crate::tree::{FileState, Tree};
+use crate::{Error, Result, Source};
+
+/// The branch that exists in every thread.
+pub const MAIN_BRANCH: &str = "main";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The memory budget of merged files. The most recently used file stays even if it is larger.
+    pub weave_cache_bytes: usize,
+    /// The memory budget of decompressed chunks.
+    pub chunk_cache_bytes: usize,
+    /// Whether chunks are decoded and files are merged on the global `rayon` pool.
+    pub is_parallel: bool,
+    /// The number of replayed deltas at which a file's snapshot is worth rewriting.
+    pub snapshot_interval: u64,
+    /// Whether stored snapshots are used. Verification turns this off to replay every delta.
+    pub reads_snapshots: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            weave_cache_bytes: 96 << 20,
+            chunk_cache_bytes: 128 << 20,
+            is_parallel: true,
+            snapshot_interval: 1024,
+            reads_snapshots: true,
+        }
+    }
+}
+
+/// All known deltas of one thread, on all branches.
+///
+/// The result of a query depends only on the ancestors of its version and on the known redactions.
+/// Queries take `&mut self` because they fill caches.
+pub struct Document<S> {
+    pub(crate) options: Options,
+    pub(crate) index: Index,
+    pub(crate) tree: Tree,
+    pub(crate) loader: Loader<S>,
+    pub(crate) weaves: WeaveCache,
+}
+
+impl<S: Source> Document<S> {
+    pub fn new(source: S, options: Options) -> Self {
+        Self {
+            options,
+            index: Index::default(),
+            tree: Tree::default(),
+            loader: Loader::new(source, options),
+            weaves: WeaveCache::default(),
+        }
+    }
+
+    pub fn get_source(&self) -> &S {
+        &self.loader.source
+    }
+
+    pub fn get_source_mut(&mut self) -> &mut S {
+        &mut self.loader.source
+    }
+
+    /// Adds the runs that the source holds from `position` on, and returns the number of new deltas.
+    /// A known run only takes its new position. An error changes nothing.
+    pub fn ingest_headers(&mut self, position: u64, headers: &[RunHeader]) -> Result<u64> {
+        self.ingest(position, headers.iter())
+    }
+
+    /// Does what [`Self::ingest_headers`] does, and caches the bodies.
+    pub fn ingest_runs(&mut self, position: u64, runs: &[Run]) -> Result<u64> {
+        let delta_count = self.ingest(position, runs.iter().map(|run| &run.header))?;
+        self.loader
+            .cache_bodies(position, runs.iter().map(|run| run.body.clone()).collect());
+        Ok(delta_count)
+    }
+
+    fn ingest<'a>(
+        &mut self,
+        position: u64,
+        headers: impl Iterator<Item = &'a RunHeader> + Clone,
+    ) -> Result<u64> {
+        let delta_count = self.index.graph.get_delta_count();
+        let redaction_count = self.get_redaction_count();
+        self.index.add_runs(position, headers)?;
+        if self.get_redaction_count() != redaction_count {
+            self.loader.clear_bodies();
+            self.weaves = WeaveCache::default();
+            self.tree = Tree::default();
+        }
+        Ok(self.index.graph.get_delta_count() - delta_count)
+    }
+
+    pub fn get_graph(&self) -> &Graph {
+        &self.index.graph
+    }
+
+    /// Returns the frontier of the deltas that are labelled `branch`.
+    pub fn get_head(&mut self, branch: &str) -> Result<Frontier> {
+        let head = self.index.branches.get_head(&self.index.graph, branch);
+        head.ok_or_else(|| Error::BranchNotFound(branch.to_owned()))
+    }
+
+    /// Lists the branch names in sorted order.
+    pub fn list_branches(&self) -> Vec<Arc<str>> {
+        self.index.branches.list_names()
+    }
+
+    /// Returns whether `ancestor` is at or before `version`.
+    pub fn contains_version(&mut self, version: &[DeltaId], ancestor: &[DeltaId]) -> Result<bool> {
+        self.get_clock(ancestor)?;
+        let clock = self.get_clock(version)?;
+        Ok(ancestor
+            .iter()
+            .all(|&id| self.index.graph.includes(clock, id)))
+    }
+
+    /// Returns the number of known redactions. State hashes are comparable only at equal counts.
+    pub fn get_redaction_count(&self) -> usize {
+        self.index.redactions.count
+    }
+
+    /// Returns the commit name of the last import in `version`.
+    pub fn get_import_commit(&mut self, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
+        let clock = self.get_clock(version)?;
+        let imports = self
+            .index
+            .imports
+            .iter()
+            .filter(|import| self.index.graph.includes(clock, import.id));
+        let last_import = imports.max_by_key(|import| self.index.get_order_key(import.id));
+        Ok(last_import.map(|import| import.commit.clone()))
+    }
+
+    pub(crate) fn get_clock(&mut self, version: &[DeltaId]) -> Result<Clock> {
+        Ok(self.index.graph.get_clock(version)?)
+    }
+
+    /// Moves the file tree to `version`.
+    pub(crate) fn check_out(&mut self, version: &[DeltaId]) -> Result<Clock> {
+        let clock = self.get_clock(version)?;
+        self.tree.move_to(clock, &self.index, &mut self.loader)?;
+        Ok(clock)
+    }
+
+    /// Moves the file tree to `version` and returns the text file at `path`.
+    pub(crate) fn open_text_file(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+    ) -> Result<(Clock, FileState)> {
+        let clock = self.check_out(version)?;
+        Ok((clock, self.tree.get_text_file(path)?))
+    }
+}

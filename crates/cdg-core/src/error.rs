@@ -1,0 +1,109 @@
+//! Errors of reads, writes and ingestion.
+
+use cdg_delta::{BlobId, DecodeError, PathError};
+use cdg_graph::{DeltaId, GraphError};
+use serde::Serialize;
+
+use crate::{SourceError, Unit};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The class of an error, as reported to RPC clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorKind {
+    NotFound,
+    AlreadyExists,
+    OutOfRange,
+    InvalidArgument,
+    LimitExceeded,
+    Unavailable,
+    Unauthorized,
+    Corrupt,
+    Storage,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Graph(#[from] GraphError),
+    #[error("file {0:?} does not exist at this version")]
+    FileNotFound(String),
+    #[error("branch {0:?} does not exist")]
+    BranchNotFound(String),
+    #[error("message {0} does not exist")]
+    MessageNotFound(DeltaId),
+    #[error("file {0:?} already exists")]
+    FileExists(String),
+    #[error("directory {0:?} already exists")]
+    DirectoryExists(String),
+    #[error("branch {0:?} already exists")]
+    BranchExists(String),
+    #[error("offset {offset} is past the end of the text, which has {length} {unit}")]
+    OffsetPastEnd {
+        offset: u64,
+        length: u64,
+        unit: Unit,
+    },
+    #[error("offset {offset}, counted in {unit}, is inside a character")]
+    OffsetInsideCharacter { offset: u64, unit: Unit },
+    #[error("file {0:?} is binary")]
+    BinaryFile(String),
+    #[error("version is not at or before the head of branch {0:?}")]
+    VersionOutsideBranch(String),
+    #[error("branch name is empty")]
+    EmptyBranchName,
+    #[error("a merge must be the first write of its transaction")]
+    MergeAfterWrite,
+    #[error("an import must be the last file write of its transaction")]
+    WriteAfterImport,
+    #[error("the version already has an imported tree: record a later commit as file changes")]
+    RepeatedImport,
+    #[error("blob {0} lists the files of an import and cannot be redacted")]
+    ManifestRedaction(BlobId),
+    #[error(transparent)]
+    InvalidWrite(DecodeError),
+    #[error("run {run} depends on delta {dependency}, which is unknown")]
+    MissingDependency { run: DeltaId, dependency: DeltaId },
+    #[error("run {0} differs from the known deltas with the same IDs")]
+    ConflictingRun(DeltaId),
+    #[error("blob {0} is not in the local store: sync to download it")]
+    MissingBlob(BlobId),
+    #[error("cannot decode the chunk that holds run position {position}: {cause}")]
+    CorruptChunk { position: u64, cause: DecodeError },
+    #[error(transparent)]
+    Source(#[from] SourceError),
+}
+
+impl Error {
+    pub fn get_kind(&self) -> ErrorKind {
+        match self {
+            Self::Graph(GraphError::UnknownDelta(_))
+            | Self::FileNotFound(_)
+            | Self::BranchNotFound(_)
+            | Self::MessageNotFound(_) => ErrorKind::NotFound,
+            Self::FileExists(_) | Self::DirectoryExists(_) | Self::BranchExists(_) => {
+                ErrorKind::AlreadyExists
+            }
+            Self::OffsetPastEnd { .. } | Self::OffsetInsideCharacter { .. } => {
+                ErrorKind::OutOfRange
+            }
+            Self::InvalidWrite(
+                DecodeError::LimitExceeded { .. } | DecodeError::Path(PathError::TooLong(_)),
+            ) => ErrorKind::LimitExceeded,
+            Self::Graph(_)
+            | Self::BinaryFile(_)
+            | Self::VersionOutsideBranch(_)
+            | Self::EmptyBranchName
+            | Self::MergeAfterWrite
+            | Self::WriteAfterImport
+            | Self::RepeatedImport
+            | Self::ManifestRedaction(_)
+            | Self::InvalidWrite(_)
+            | Self::MissingDependency { .. } => ErrorKind::InvalidArgument,
+            Self::MissingBlob(_) => ErrorKind::Unavailable,
+            Self::ConflictingRun(_) | Self::CorruptChunk { .. } => ErrorKind::Corrupt,
+            Self::Source(error) => error.get_kind(),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Branch heads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cdg_delta::RunHeader;
+use cdg_graph::{ActorId, DeltaId, Frontier, Graph};
+use rustc_hash::FxHashMap;
+
+use crate::MAIN_BRANCH;
+
+#[derive(Default)]
+struct Branch {
+    /// A superset of the head. Ingestion removes only direct parents, so that its cost does not
+    /// depend on the number of tips.
+    candidates: BTreeMap<ActorId, u32>,
+    head: Option<Frontier>,
+}
+
+pub(crate) struct Branches(FxHashMap<Arc<str>, Branch>);
+
+impl Default for Branches {
+    fn default() -> Self {
+        Self(FxHashMap::from_iter([(
+            MAIN_BRANCH.into(),
+            Branch::default(),
+        )]))
+    }
+}
+
+impl Branches {
+    pub fn add_run(&mut self, header: &RunHeader) {
+        let branch = self.0.entry(header.branch.clone()).or_default();
+        branch
+            .candidates
+            .insert(header.id.actor, header.get_last_id().sequence);
+        for parent in header.parents.iter() {
+            if branch
+                .candidates
+                .get(&parent.actor)
+                .is_some_and(|&sequence| sequence <= parent.sequence)
+            {
+                branch.candidates.remove(&parent.actor);
+            }
+        }
+        branch.head = None;
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
+    pub fn get_head(&mut self, graph: &Graph, name: &str) -> Option<Frontier> {
+        let Branch { candidates, head } = self.0.get_mut(name)?;
+        let head = head.get_or_insert_with(|| {
+            let ids: Vec<_> = candidates
+                .iter()
+                .map(|(&actor, &sequence)| DeltaId::new(actor, sequence))
+                .collect();
+            let head = graph.reduce_frontier(&ids);
+            if head.len() < ids.len() {
+                *candidates = head.iter().map(|id| (id.actor, id.sequence)).collect();
+            }
+            head
+        });
+        Some(head.clone())
+    }
+
+    pub fn list_names(&self) -> Vec<Arc<str>> {
+        let mut names: Vec<_> = self.0.keys().cloned().collect();
+        names.sort_unstable();
+        names
+    }
+}

@@ -1,0 +1,132 @@
+//! The operations on each file, on all branches. An imported file has no record until it changes.
+
+use std::num::NonZeroU32;
+use std::ops::Index;
+use std::sync::Arc;
+
+use cdg_delta::{BlobId, FileId, FileMode, Operation, RunHeader};
+use cdg_graph::{DeltaId, Graph};
+use rustc_hash::FxHashMap;
+
+use super::{Register, RunNumber};
+
+/// The replica-local number of a file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct FileNumber(NonZeroU32);
+
+pub(crate) struct FileRecord {
+    pub id: FileId,
+    pub path: Register<Arc<str>>,
+    pub mode: Register<FileMode>,
+    pub blob: Register<Option<BlobId>>,
+    pub removals: Register<()>,
+    pub resolutions: Register<()>,
+    /// The splice runs, ancestors first.
+    pub splice_runs: Vec<RunNumber>,
+    pub splice_count: u64,
+    /// The runs that write `path`, `mode` or `blob`.
+    pub register_runs: Vec<RunNumber>,
+    /// Whether any two splices are concurrent. Otherwise no version of the file has an overlap.
+    pub has_concurrent_splices: bool,
+    last_splice: Option<DeltaId>,
+}
+
+#[derive(Default)]
+pub(crate) struct FileTable {
+    records: Vec<FileRecord>,
+    numbers: FxHashMap<FileId, FileNumber>,
+}
+
+impl FileTable {
+    pub fn find_record(&self, file: FileId) -> Option<&FileRecord> {
+        self.numbers.get(&file).map(|&number| &self[number])
+    }
+
+    pub fn list_records(&self) -> &[FileRecord] {
+        &self.records
+    }
+
+    /// Returns the file whose state or conflicts `header` changes.
+    pub fn get_changed_file(header: &RunHeader) -> Option<FileId> {
+        match header.operation {
+            Operation::CreateFile { .. } => Some(FileId::Created(header.id)),
+            Operation::Comment { .. } => None,
+            _ => header.operation.get_file(),
+        }
+    }
+
+    /// Records `header` if it changes a file, and returns that file.
+    pub fn add_run(
+        &mut self,
+        graph: &Graph,
+        header: &RunHeader,
+        run: RunNumber,
+    ) -> Option<FileNumber> {
+        let number = self.intern_file(Self::get_changed_file(header)?);
+        let record = &mut self.records[number.0.get() as usize - 1];
+        let id = header.id;
+        match &header.operation {
+            Operation::Splices { count, .. } => {
+                record.splice_runs.push(run);
+                record.splice_count += u64::from(*count);
+                let previous = record.last_splice.replace(header.get_last_id());
+                if !record.has_concurrent_splices {
+                    record.has_concurrent_splices =
+                        previous.is_some_and(|previous| !graph.is_ancestor(previous, id));
+                }
+            }
+            Operation::CreateFile { path, mode, blob } => {
+                record.register_runs.push(run);
+                record.path.add_write(graph, id, path.clone());
+                record.mode.add_write(graph, id, *mode);
+                if blob.is_some() {
+                    record.blob.add_write(graph, id, *blob);
+                }
+            }
+            Operation::RenameFile { path, .. } => {
+                record.register_runs.push(run);
+                record.path.add_write(graph, id, path.clone());
+            }
+            Operation::SetMode { mode, .. } => {
+                record.register_runs.push(run);
+                record.mode.add_write(graph, id, *mode);
+            }
+            Operation::SetBlob { blob, .. } => {
+                record.register_runs.push(run);
+                record.blob.add_write(graph, id, *blob);
+            }
+            Operation::RemoveFile { .. } => record.removals.add_write(graph, id, ()),
+            Operation::Resolve { .. } => record.resolutions.add_write(graph, id, ()),
+            operation => unreachable!("{operation:?} does not change a file"),
+        }
+        Some(number)
+    }
+
+    fn intern_file(&mut self, id: FileId) -> FileNumber {
+        *self.numbers.entry(id).or_insert_with(|| {
+            let number = FileNumber(NonZeroU32::MIN.saturating_add(self.records.len() as u32));
+            self.records.push(FileRecord {
+                id,
+                path: Register::default(),
+                mode: Register::default(),
+                blob: Register::default(),
+                removals: Register::default(),
+                resolutions: Register::default(),
+                splice_runs: Vec::new(),
+                splice_count: 0,
+                register_runs: Vec::new(),
+                has_concurrent_splices: false,
+                last_splice: None,
+            });
+            number
+        })
+    }
+}
+
+impl Index<FileNumber> for FileTable {
+    type Output = FileRecord;
+
+    fn index(&self, number: FileNumber) -> &FileRecord {
+        &self.records[number.0.get() as usize - 1]
+    }
+}

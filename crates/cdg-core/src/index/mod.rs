@@ -1,0 +1,256 @@
+//! Everything that run headers say, for all versions at once. It is append-only.
+
+mod branches;
+mod files;
+mod messages;
+mod register;
+mod runs;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cdg_delta::{BlobId, FileId, Operation, RunHeader, TextRange};
+use cdg_graph::{Clock, DeltaId, Graph, GraphError};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::{SmallVec, smallvec};
+
+use self::branches::Branches;
+use self::files::FileTable;
+pub(crate) use self::files::{FileNumber, FileRecord};
+pub(crate) use self::messages::MessageNumber;
+use self::messages::{MessageRecord, MessageTable};
+pub(crate) use self::register::Register;
+use self::runs::RunTable;
+pub(crate) use self::runs::{RunNumber, RunRecord};
+use crate::{Error, Result};
+
+/// Causal depth and ID: a total order that extends ancestry and is equal on every replica.
+pub(crate) type OrderKey = (u64, DeltaId);
+
+pub(crate) struct ImportRecord {
+    pub id: DeltaId,
+    pub commit: Arc<str>,
+    pub manifest: Box<[BlobId]>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct CommentRecord {
+    pub run: RunNumber,
+    pub offset: u32,
+    pub length: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Redactions {
+    pub count: usize,
+    pub ranges: FxHashMap<DeltaId, Vec<TextRange>>,
+    pub blobs: FxHashSet<BlobId>,
+    /// The redactions that name a splice run of each file.
+    pub files: FxHashMap<FileId, BTreeSet<DeltaId>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    pub graph: Graph,
+    pub runs: RunTable,
+    pub branches: Branches,
+    pub files: FileTable,
+    pub messages: MessageTable,
+    pub imports: Vec<ImportRecord>,
+    pub comments: FxHashMap<FileId, Vec<CommentRecord>>,
+    /// The fork and merge markers.
+    pub markers: Vec<RunNumber>,
+    pub redactions: Redactions,
+}
+
+impl Index {
+    /// Adds the runs stored from `position` on. An error changes nothing.
+    pub fn add_runs<'a>(
+        &mut self,
+        position: u64,
+        headers: impl Iterator<Item = &'a RunHeader> + Clone,
+    ) -> Result<()> {
+        self.validate_runs(headers.clone())?;
+        for (position, header) in (position..).zip(headers) {
+            if !self.graph.contains(header.id) {
+                self.add_run(position, header);
+            } else if let Some(run) = self.find_equal_run(header) {
+                self.runs[run].position = position;
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_runs<'a>(&self, headers: impl Iterator<Item = &'a RunHeader>) -> Result<()> {
+        let mut pending_lengths = FxHashMap::default();
+        for header in headers {
+            let (id, count) = (header.id, header.get_delta_count());
+            if count == 0 || id.sequence.checked_add(count).is_none() {
+                return Err(GraphError::InvalidCount { id, count }.into());
+            }
+            let is_pending = |id: DeltaId| {
+                pending_lengths
+                    .get(&id.actor)
+                    .is_some_and(|&length| id.sequence < length)
+            };
+            if self.graph.contains(id) {
+                self.find_equal_run(header)
+                    .ok_or(Error::ConflictingRun(id))?;
+            } else if !is_pending(id) {
+                let is_missing = |&id: &DeltaId| !is_pending(id) && !self.graph.contains(id);
+                if let Some(dependency) = header.list_dependencies().find(is_missing) {
+                    return Err(Error::MissingDependency {
+                        run: id,
+                        dependency,
+                    });
+                }
+                pending_lengths.insert(id.actor, header.get_end_sequence());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the known run that matches `header` in the fields that the index keeps.
+    fn find_equal_run(&self, header: &RunHeader) -> Option<RunNumber> {
+        self.runs.find_run(header.id).filter(|&run| {
+            let record = &self.runs[run];
+            record.get_id() == header.id
+                && record.delta_count == header.get_delta_count()
+                && record.file.map(|file| self.files[file].id)
+                    == FileTable::get_changed_file(header)
+        })
+    }
+
+    fn add_run(&mut self, position: u64, header: &RunHeader) {
+        let run = self.runs.get_next_number();
+        self.graph
+            .add_run(header.id, header.get_delta_count(), &header.parents)
+            .expect("the run was validated");
+        self.branches.add_run(header);
+        let file = self.files.add_run(&self.graph, header, run);
+        let message = self.link_message(header, run);
+        self.runs.add_run(header, position, message, file);
+        match &header.operation {
+            Operation::Splices { .. } => {
+                let edited_files = &mut self.messages[message].edited_files;
+                edited_files.extend(file.filter(|file| edited_files.last() != Some(file)));
+            }
+            Operation::ExtendMessage { message } => {
+                // A chunk for a delta that is not a message is a no-op.
+                if let Ok(message) = self.get_message_number(*message) {
+                    self.messages[message].text_runs.push(run);
+                }
+            }
+            Operation::Import { commit, manifest } => self.imports.push(ImportRecord {
+                id: header.id,
+                commit: commit.clone(),
+                manifest: manifest.clone(),
+            }),
+            &Operation::Comment {
+                file,
+                offset,
+                length,
+            } => {
+                self.comments.entry(file).or_default().push(CommentRecord {
+                    run,
+                    offset,
+                    length,
+                });
+            }
+            Operation::Fork | Operation::Merge { .. } => self.markers.push(run),
+            Operation::Redact { ranges, blobs } => self.add_redaction(header.id, ranges, blobs),
+            _ => {}
+        }
+    }
+
+    /// Adds the message that `header` creates, or finds its cause. A cause that is not a message
+    /// stands for its own cause, so every delta traces to a message.
+    fn link_message(&mut self, header: &RunHeader, run: RunNumber) -> MessageNumber {
+        let Operation::Message { role, external_id } = &header.operation else {
+            return self.runs[header.cause].message;
+        };
+        let record = MessageRecord {
+            id: header.id,
+            role: *role,
+            author: header.author.clone(),
+            time_ms: header.time_ms,
+            parent: (header.cause != header.id).then(|| self.runs[header.cause].message),
+            external_id: external_id.clone(),
+            text_runs: smallvec![run],
+            edited_files: SmallVec::new(),
+        };
+        self.messages
+            .add_message(self.get_order_key(header.id), record)
+    }
+
+    fn add_redaction(&mut self, id: DeltaId, ranges: &[TextRange], blobs: &[BlobId]) {
+        self.redactions.count += 1;
+        self.redactions.blobs.extend(blobs);
+        for range in ranges {
+            self.redactions
+                .ranges
+                .entry(range.run)
+                .or_default()
+                .push(*range);
+            if let Some(file) = self.runs[range.run].file {
+                self.redactions
+                    .files
+                    .entry(self.files[file].id)
+                    .or_default()
+                    .insert(id);
+            }
+        }
+    }
+
+    pub fn get_order_key(&self, id: DeltaId) -> OrderKey {
+        (
+            self.graph.get_depth(id).expect("the delta was ingested"),
+            id,
+        )
+    }
+
+    pub fn get_run_number(&self, id: DeltaId) -> Result<RunNumber> {
+        Ok(self.runs.find_run(id).ok_or(GraphError::UnknownDelta(id))?)
+    }
+
+    pub fn get_message_number(&self, id: DeltaId) -> Result<MessageNumber> {
+        let message = self.runs.find_run(id).map(|run| self.runs[run].message);
+        message
+            .filter(|&message| self.messages[message].id == id)
+            .ok_or(Error::MessageNotFound(id))
+    }
+
+    /// Returns the ID that `message` has in the version `clock`.
+    pub fn resolve_message(&self, message: MessageNumber, clock: Clock) -> DeltaId {
+        self.messages
+            .resolve_alias(message, |id| self.graph.includes(clock, id))
+    }
+
+    /// Returns the last delta of `run` that the version `clock` contains.
+    pub fn get_last_included_id(&self, run: &RunRecord, clock: Clock) -> Option<DeltaId> {
+        run.get_last_included_id(self.graph.get_included_count(clock, run.get_id().actor))
+    }
+
+    /// Lists the last included delta of each run that edits, creates, renames or rewrites `file`.
+    pub fn list_file_changes<'a>(
+        &'a self,
+        file: &'a FileRecord,
+        clock: Clock,
+    ) -> impl Iterator<Item = DeltaId> + 'a {
+        let runs = file.register_runs.iter().chain(&file.splice_runs).rev();
+        runs.filter_map(move |&run| self.get_last_included_id(&self.runs[run], clock))
+    }
+
+    /// Returns the files changed by deltas that only `first` contains, and those for `second`.
+    pub fn diff_files(&self, first: Clock, second: Clock) -> [FxHashSet<FileNumber>; 2] {
+        let mut files = [FxHashSet::default(), FxHashSet::default()];
+        self.graph
+            .diff_clocks(first, second, |actor, first_count, second_count| {
+                let sequences = first_count.min(second_count)..first_count.max(second_count);
+                let runs = self.runs.list_actor_runs(actor, sequences);
+                files[usize::from(first_count < second_count)]
+                    .extend(runs.filter_map(|run| run.file));
+            });
+        files
+    }
+}

@@ -1,0 +1,136 @@
+//! Provenance in both directions: from characters to messages, and from a message to its text.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_graph::DeltaId;
+use rustc_hash::FxHashSet;
+use serde::Serialize;
+
+use crate::{Document, FileReader, Result, Source, Unit};
+
+/// A maximal range of characters that one delta inserted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct BlameSpan {
+    pub offset: u64,
+    pub length: u64,
+    pub delta: DeltaId,
+    pub message: DeltaId,
+}
+
+/// A maximal range of characters that one message caused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ChangeSpan {
+    pub path: Arc<str>,
+    pub offset: u64,
+    pub length: u64,
+}
+
+impl FileReader<'_> {
+    fn list_blame_spans(&mut self, range: Range<u32>) -> Vec<BlameSpan> {
+        let mut spans = Vec::<BlameSpan>::new();
+        let mut offset = u64::from(range.start);
+        self.visit_spans(range, |span| {
+            let (delta_count, length) = if span.is_typed {
+                (span.length, 1)
+            } else {
+                (1, span.length.into())
+            };
+            for delta in (0..delta_count).map(|index| span.delta.advance_by(index)) {
+                match spans.last_mut() {
+                    Some(last) if last.delta == delta => last.length += length,
+                    _ => spans.push(BlameSpan {
+                        offset,
+                        length,
+                        delta,
+                        message: span.message,
+                    }),
+                }
+                offset += length;
+            }
+        });
+        spans
+    }
+
+    fn list_change_spans(&mut self, message: DeltaId, unit: Unit) -> Vec<ChangeSpan> {
+        let mut ranges = Vec::<Range<u32>>::new();
+        let (mut offset, length) = (0, self.get_length());
+        self.visit_spans(0..length, |span| {
+            if span.message == message {
+                match ranges.last_mut() {
+                    Some(last) if last.end == offset => last.end += span.length,
+                    _ => ranges.push(offset..offset + span.length),
+                }
+            }
+            offset += span.length;
+        });
+        let mut offsets = self.build_offset_map(unit);
+        let ranges = ranges
+            .into_iter()
+            .map(|range| offsets.convert_to_units(range));
+        ranges
+            .map(|(offset, length)| ChangeSpan {
+                path: self.state.entry.path.clone(),
+                offset,
+                length,
+            })
+            .collect()
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Traces a range of a file to deltas and messages. Without `length`, the range runs to the end.
+    pub fn blame_file(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+        unit: Unit,
+    ) -> Result<Vec<BlameSpan>> {
+        self.map_file(version, path, |reader| {
+            let mut offsets = reader.build_offset_map(unit);
+            let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
+            let mut spans = reader.list_blame_spans(offsets.convert_to_scalars(offset, length)?);
+            if unit != Unit::Scalar {
+                for span in &mut spans {
+                    (span.offset, span.length) = offsets
+                        .convert_to_units(span.offset as u32..(span.offset + span.length) as u32);
+                }
+            }
+            Ok(spans)
+        })?
+    }
+
+    /// Lists the text that `message` caused and that is visible at `version`, by path and offset.
+    pub fn list_changes(
+        &mut self,
+        version: &[DeltaId],
+        message: DeltaId,
+        unit: Unit,
+    ) -> Result<Vec<ChangeSpan>> {
+        let clock = self.check_out(version)?;
+        let index = &self.index;
+        let message = index.get_message_number(message)?;
+        let aliases = index.messages.list_aliases(&message);
+        let edited_files = aliases
+            .iter()
+            .flat_map(|&alias| &index.messages[alias].edited_files);
+        let mut files: FxHashSet<_> = edited_files.map(|&file| index.files[file].id).collect();
+        let is_caused = |&import: &DeltaId| aliases.contains(&index.runs[import].message);
+        if self.tree.list_imports().iter().any(is_caused) {
+            let imported = self
+                .tree
+                .list_claims()
+                .filter(|state| state.import.as_ref().is_some_and(is_caused));
+            files.extend(imported.map(|state| state.entry.file));
+        }
+        let message = index.resolve_message(message, clock);
+        let states = self.tree.select_states(files.into_iter());
+        Ok(self
+            .map_text_files(states, clock, |reader| {
+                reader.list_change_spans(message, unit)
+            })?
+            .concat())
+    }
+}

@@ -1,0 +1,315 @@
+//! Conflicts: concurrent changes that merged deterministically but may not have merged correctly.
+
+use std::sync::Arc;
+
+use cdg_delta::FileId;
+use cdg_graph::{Clock, DeltaId};
+use serde::Serialize;
+
+use super::overlaps::{find_overlaps, has_common_descendant};
+use crate::index::{FileRecord, Index, Register};
+use crate::tree::{FileState, Tree};
+use crate::{Document, FileReader, Result, Source, Unit};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictKind {
+    /// Concurrent splices deleted the same character, or one inserted inside the other's deletion.
+    Overlap,
+    /// Concurrent renames gave one file different paths.
+    Rename,
+    /// Several files, or a file and a directory, have the same path.
+    PathCollision,
+    /// A change that is concurrent with a removal kept the file.
+    EditRemove,
+    /// Concurrent writes gave one file different binary contents, or binary content and text.
+    Binary,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Conflict {
+    pub kind: ConflictKind,
+    pub path: Arc<str>,
+    /// The messages that caused the conflicting deltas, sorted.
+    pub messages: Vec<DeltaId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub length: Option<u64>,
+}
+
+/// Finds the conflicts of one version that need no text.
+#[derive(Clone, Copy)]
+struct ConflictFinder<'a> {
+    index: &'a Index,
+    clock: Clock,
+}
+
+impl ConflictFinder<'_> {
+    fn create_conflict(self, kind: ConflictKind, path: &Arc<str>, sides: &[DeltaId]) -> Conflict {
+        let mut causes: Vec<_> = sides
+            .iter()
+            .map(|&side| self.index.runs[side].message)
+            .collect();
+        causes.dedup();
+        let mut messages: Vec<_> = causes
+            .into_iter()
+            .map(|cause| self.index.resolve_message(cause, self.clock))
+            .collect();
+        messages.sort_unstable();
+        messages.dedup();
+        Conflict {
+            kind,
+            path: path.clone(),
+            messages,
+            offset: None,
+            length: None,
+        }
+    }
+
+    fn list_write_ids<T>(self, register: &Register<T>) -> Vec<DeltaId> {
+        register
+            .list_writes(&self.index.graph, self.clock)
+            .iter()
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    fn list_resolutions(self, file: FileId) -> Vec<DeltaId> {
+        self.index
+            .files
+            .find_record(file)
+            .map_or(Vec::new(), |record| {
+                self.list_write_ids(&record.resolutions)
+            })
+    }
+
+    fn is_resolved(self, file: FileId, sides: &[DeltaId]) -> bool {
+        has_common_descendant(&self.index.graph, sides, &self.list_resolutions(file))
+    }
+
+    /// Returns the causally maximal writes of `register` if their values differ.
+    fn find_competing_writes<T: PartialEq>(self, register: &Register<T>) -> Option<Vec<DeltaId>> {
+        let writes = register.list_writes(&self.index.graph, self.clock);
+        writes
+            .iter()
+            .any(|(_, value)| *value != writes[0].1)
+            .then(|| self.list_write_ids(register))
+    }
+
+    /// Returns `writes` and those of `changes` that are concurrent with them, if there are any.
+    fn find_concurrent_changes(
+        self,
+        mut writes: Vec<DeltaId>,
+        changes: impl Iterator<Item = DeltaId>,
+    ) -> Option<Vec<DeltaId>> {
+        let graph = &self.index.graph;
+        writes.first()?;
+        let is_concurrent = |&change: &DeltaId| {
+            !has_common_descendant(graph, &[change], &writes)
+                && !has_common_descendant(graph, &writes, &[change])
+        };
+        let concurrent_changes: Vec<_> = changes.filter(is_concurrent).collect();
+        concurrent_changes.first()?;
+        writes.extend(concurrent_changes);
+        Some(writes)
+    }
+
+    fn find_edit_remove(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
+        let list_changes = || self.index.list_file_changes(record, self.clock);
+        let sides =
+            self.find_concurrent_changes(self.list_write_ids(&record.removals), list_changes())?;
+        let latest_sides = self.index.graph.reduce_frontier(&sides);
+        let is_cleared = list_changes()
+            .any(|change| has_common_descendant(&self.index.graph, &latest_sides, &[change]));
+        (!is_cleared).then_some(sides)
+    }
+
+    /// Finds competing blobs, or splices that a concurrently written blob hides.
+    fn find_binary_conflict(self, record: &FileRecord, state: &FileState) -> Option<Vec<DeltaId>> {
+        self.find_competing_writes(&record.blob).or_else(|| {
+            state.entry.blob?;
+            let runs = record.splice_runs.iter().map(|&run| &self.index.runs[run]);
+            let splices = runs.filter_map(|run| self.index.get_last_included_id(run, self.clock));
+            self.find_concurrent_changes(self.list_write_ids(&record.blob), splices)
+        })
+    }
+
+    fn list_file_conflicts(self, state: &FileState) -> impl Iterator<Item = Conflict> {
+        let candidates = self
+            .index
+            .files
+            .find_record(state.entry.file)
+            .map(|record| {
+                [
+                    (
+                        ConflictKind::Rename,
+                        self.find_competing_writes(&record.path),
+                    ),
+                    (ConflictKind::EditRemove, self.find_edit_remove(record)),
+                    (
+                        ConflictKind::Binary,
+                        self.find_binary_conflict(record, state),
+                    ),
+                ]
+            });
+        candidates
+            .into_iter()
+            .flatten()
+            .filter_map(move |(kind, sides)| {
+                let sides = sides.filter(|sides| !self.is_resolved(state.entry.file, sides))?;
+                Some(self.create_conflict(kind, &state.entry.path, &sides))
+            })
+    }
+
+    fn find_path_collision(self, tree: &Tree, path: &Arc<str>) -> Option<Conflict> {
+        let files = tree.paths.list_claimants(path);
+        let mut sides: Vec<_> = files
+            .iter()
+            .filter_map(|&file| tree.find_claim(file))
+            .map(|state| state.path_write)
+            .collect();
+        if tree.paths.is_directory(path) {
+            // The directory's side is its oldest path, so that a later file does not reopen it.
+            let prefix = format!("{path}/");
+            let contents = tree
+                .list_claims()
+                .filter(|state| state.entry.path.starts_with(&prefix));
+            sides.extend(
+                contents
+                    .map(|state| state.path_write)
+                    .min_by_key(|&id| self.index.get_order_key(id)),
+            );
+        }
+        let is_resolved = files.iter().any(|&file| self.is_resolved(file, &sides));
+        (!is_resolved).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
+    }
+}
+
+impl FileReader<'_> {
+    fn list_overlaps(&mut self, limit: usize, unit: Unit) -> Vec<Conflict> {
+        let finder = ConflictFinder {
+            index: self.index,
+            clock: self.clock,
+        };
+        let resolutions = finder.list_resolutions(self.state.entry.file);
+        let overlaps = find_overlaps(self.weave, &self.index.graph, self.clock, &resolutions);
+        let mut offsets = self.build_offset_map(unit);
+        let conflicts = overlaps.iter().take(limit).map(|overlap| {
+            let (offset, length) =
+                offsets.convert_to_units(overlap.extent.start..overlap.extent.end);
+            let conflict = finder.create_conflict(
+                ConflictKind::Overlap,
+                &self.state.entry.path,
+                &overlap.sides,
+            );
+            Conflict {
+                offset: Some(offset),
+                length: Some(length),
+                ..conflict
+            }
+        });
+        conflicts.collect()
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Lists up to `limit` conflicts of the file at `path`, or of all files. File-tree conflicts come
+    /// first, by path, and then overlaps, by path and offset.
+    pub fn list_conflicts(
+        &mut self,
+        version: &[DeltaId],
+        path: Option<&str>,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        let clock = self.check_out(version)?;
+        let states = match path {
+            Some(path) => vec![self.tree.get_file(path)?],
+            None => self.tree.select_states(
+                self.index
+                    .files
+                    .list_records()
+                    .iter()
+                    .map(|record| record.id),
+            ),
+        };
+        let colliding_file = path.map(|_| states[0].entry.file);
+        self.collect_conflicts(clock, states, colliding_file, limit, unit)
+    }
+
+    /// Lists up to `limit` conflicts that the merge of `source` into `target` has: path collisions,
+    /// and the conflicts of files that both sides changed. No other file's history is read.
+    pub fn list_merge_conflicts(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        if self.contains_version(target, source)? {
+            return Ok(Vec::new());
+        }
+        let (target_clock, source_clock) = (self.get_clock(target)?, self.get_clock(source)?);
+        let [target_files, source_files] = self.index.diff_files(target_clock, source_clock);
+        let clock = self.check_out(&[target, source].concat())?;
+        let states = self.tree.select_states(
+            target_files
+                .intersection(&source_files)
+                .map(|&file| self.index.files[file].id),
+        );
+        self.collect_conflicts(clock, states, None, limit, unit)
+    }
+
+    /// Lists the conflicts of `states`, and the path collisions of `colliding_file` or of all files.
+    fn collect_conflicts(
+        &mut self,
+        clock: Clock,
+        mut states: Vec<FileState>,
+        colliding_file: Option<FileId>,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        let (finder, tree) = (
+            ConflictFinder {
+                index: &self.index,
+                clock,
+            },
+            &self.tree,
+        );
+        let is_selected = |path: &&Arc<str>| {
+            colliding_file.is_none_or(|file| tree.paths.list_claimants(path).contains(&file))
+        };
+        let contested_paths = tree.paths.list_contested_paths().filter(is_selected);
+        let mut conflicts: Vec<_> = contested_paths
+            .filter_map(|path| finder.find_path_collision(tree, path))
+            .collect();
+        conflicts.extend(
+            states
+                .iter()
+                .flat_map(|state| finder.list_file_conflicts(state)),
+        );
+        conflicts
+            .sort_by(|first, second| (&first.path, first.kind).cmp(&(&second.path, second.kind)));
+
+        let files = &self.index.files;
+        states.retain(|state| {
+            files
+                .find_record(state.entry.file)
+                .is_some_and(|record| record.has_concurrent_splices)
+        });
+        // With a limit, files are scanned one at a time, so that the scan can stop early.
+        let (batch_size, limit) = limit.map_or((usize::MAX, usize::MAX), |limit| (1, limit));
+        for batch in states.chunks(batch_size) {
+            if conflicts.len() >= limit {
+                break;
+            }
+            let overlaps = self.map_text_files(batch.to_vec(), clock, |reader| {
+                reader.list_overlaps(limit, unit)
+            })?;
+            conflicts.extend(overlaps.into_iter().flatten());
+        }
+        conflicts.truncate(limit);
+        Ok(conflicts)
+    }
+}

@@ -1,0 +1,238 @@
+//! File listings, contents and compact provenance.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use cdg_text::Weave;
+
+use crate::index::Index;
+use crate::tree::FileState;
+use crate::unit::OffsetMap;
+use crate::{Document, FileEntry, Result, Source, Unit};
+
+/// Consecutive visible characters that one message caused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OriginSpan {
+    pub length: u32,
+    /// The delta that inserted the first character.
+    pub delta: DeltaId,
+    /// Whether character `k` is from `delta.advance_by(k)`. Otherwise all are from `delta`.
+    pub is_typed: bool,
+    pub message: DeltaId,
+}
+
+/// One text file at one version. Offsets count Unicode scalar values.
+pub struct FileReader<'a> {
+    pub(super) index: &'a Index,
+    pub(super) state: &'a FileState,
+    pub(super) weave: &'a mut Weave,
+    pub(super) clock: Clock,
+}
+
+pub(crate) fn build_offset_map(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    unit: Unit,
+) -> OffsetMap {
+    match unit {
+        Unit::Scalar => OffsetMap::from_scalar_count(weave.get_length(graph, clock)),
+        _ => OffsetMap::from_text(&weave.read_text(graph, clock), unit),
+    }
+}
+
+impl FileReader<'_> {
+    pub fn get_entry(&self) -> &FileEntry {
+        &self.state.entry
+    }
+
+    pub fn get_length(&mut self) -> u32 {
+        self.weave.get_length(&self.index.graph, self.clock)
+    }
+
+    pub fn read_text(&mut self) -> String {
+        self.weave.read_text(&self.index.graph, self.clock)
+    }
+
+    /// Visits the provenance of the characters in `range`, in order. Spans need not be maximal.
+    pub fn visit_spans(&mut self, range: Range<u32>, mut visit: impl FnMut(OriginSpan)) {
+        let (index, state, clock) = (self.index, self.state, self.clock);
+        let splice_count = index
+            .files
+            .find_record(state.entry.file)
+            .map_or(0, |record| record.splice_count);
+        let mut causes = CauseCache::new(index, clock, range.len().min(splice_count as usize));
+        self.weave.visit_spans(&index.graph, clock, range, |span| {
+            let mut delta = span
+                .origin
+                .or(state.import)
+                .expect("only an imported file has base text");
+            let is_typed = span.is_typed && span.origin.is_some();
+            let mut remaining = span.length;
+            // Typed characters can cross from one run, and so from one cause, into the next.
+            while remaining > 0 {
+                let (message, run_end) = causes.find_cause(delta);
+                let length = if is_typed {
+                    remaining.min(run_end - delta.sequence)
+                } else {
+                    remaining
+                };
+                visit(OriginSpan {
+                    length,
+                    delta,
+                    is_typed,
+                    message,
+                });
+                remaining -= length;
+                delta.sequence = run_end;
+            }
+        });
+    }
+
+    pub(super) fn build_offset_map(&mut self, unit: Unit) -> OffsetMap {
+        build_offset_map(self.weave, &self.index.graph, self.clock, unit)
+    }
+}
+
+#[derive(Clone)]
+struct CachedCause {
+    actor: ActorId,
+    sequences: Range<u32>,
+    message: DeltaId,
+}
+
+/// A direct-mapped cache of the causes of runs. A run's spans are scattered over the file, and the
+/// uncached lookup is a hash probe, a binary search and two dependent loads.
+struct CauseCache<'a> {
+    index: &'a Index,
+    clock: Clock,
+    slots: Vec<CachedCause>,
+}
+
+impl<'a> CauseCache<'a> {
+    const MAX_SLOT_COUNT: usize = 8192;
+
+    fn new(index: &'a Index, clock: Clock, max_delta_count: usize) -> Self {
+        let empty_slot = CachedCause {
+            actor: ActorId(0),
+            sequences: 0..0,
+            message: DeltaId::new(ActorId(0), 0),
+        };
+        let slot_count = (max_delta_count / 16)
+            .next_power_of_two()
+            .min(Self::MAX_SLOT_COUNT);
+        Self {
+            index,
+            clock,
+            slots: vec![empty_slot; slot_count],
+        }
+    }
+
+    /// Returns the message that caused `delta`, and the end sequence number of its run.
+    #[inline]
+    fn find_cause(&mut self, delta: DeltaId) -> (DeltaId, u32) {
+        let hash = (delta.actor.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize
+            + (delta.sequence >> 9) as usize;
+        let slot_index = hash & (self.slots.len() - 1);
+        let slot = &mut self.slots[slot_index];
+        if slot.actor != delta.actor || !slot.sequences.contains(&delta.sequence) {
+            let run = &self.index.runs[delta];
+            let start = run.get_id().sequence;
+            let message = self.index.resolve_message(run.message, self.clock);
+            *slot = CachedCause {
+                actor: delta.actor,
+                sequences: start..start + run.delta_count,
+                message,
+            };
+        }
+        (slot.message, slot.sequences.end)
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Lists the files at `version`, sorted by path. No text is merged.
+    pub fn list_files(&mut self, version: &[DeltaId]) -> Result<Vec<FileEntry>> {
+        self.check_out(version)?;
+        Ok(self
+            .tree
+            .list_states()
+            .into_iter()
+            .map(|state| state.entry)
+            .collect())
+    }
+
+    pub fn find_file(&mut self, version: &[DeltaId], path: &str) -> Result<Option<FileEntry>> {
+        self.check_out(version)?;
+        Ok(self.tree.get_file(path).ok().map(|state| state.entry))
+    }
+
+    pub fn get_file_length(&mut self, version: &[DeltaId], path: &str, unit: Unit) -> Result<u64> {
+        self.map_file(version, path, |reader| {
+            reader.build_offset_map(unit).get_unit_count()
+        })
+    }
+
+    pub fn read_file(&mut self, version: &[DeltaId], path: &str) -> Result<String> {
+        self.map_file(version, path, |reader| reader.read_text())
+    }
+
+    /// Reads a text file or a binary file. A redacted binary file is empty.
+    pub fn read_file_bytes(&mut self, version: &[DeltaId], path: &str) -> Result<Bytes> {
+        self.check_out(version)?;
+        let entry = self.tree.get_file(path)?.entry;
+        match entry.blob.or(entry.imported_blob) {
+            Some(blob) => Ok(self
+                .loader
+                .read_blob(&self.index, blob)?
+                .unwrap_or_default()),
+            None => self.read_file(version, path).map(Bytes::from),
+        }
+    }
+
+    /// Calls `read` with the text file at `path`.
+    pub fn map_file<T>(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        read: impl FnOnce(&mut FileReader<'_>) -> T,
+    ) -> Result<T> {
+        let (clock, state) = self.open_text_file(version, path)?;
+        self.map_weave(&state, |index, weave| {
+            read(&mut FileReader {
+                index,
+                state: &state,
+                weave,
+                clock,
+            })
+        })
+    }
+
+    /// Calls `read` with each text file, in parallel, and returns the results in path order.
+    pub fn map_files<T: Send>(
+        &mut self,
+        version: &[DeltaId],
+        read: impl Fn(&mut FileReader<'_>) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let clock = self.check_out(version)?;
+        self.map_text_files(self.tree.list_states(), clock, read)
+    }
+
+    /// Calls `read` with each of `states` that is a text file.
+    pub(super) fn map_text_files<T: Send>(
+        &mut self,
+        mut states: Vec<FileState>,
+        clock: Clock,
+        read: impl Fn(&mut FileReader<'_>) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        states.retain(|state| state.entry.blob.is_none());
+        self.map_weaves(&states, |index, state, weave| {
+            read(&mut FileReader {
+                index,
+                state,
+                weave,
+                clock,
+            })
+        })
+    }
+}

@@ -1,0 +1,23 @@
+//! The reads of a [`crate::Document`], one module for each kind.
+
+mod blame;
+mod comments;
+mod conflicts;
+mod diff;
+mod files;
+mod history;
+mod overlaps;
+mod redaction;
+mod state_hash;
+mod transcript;
+
+pub use blame::{BlameSpan, ChangeSpan};
+pub use comments::Comment;
+pub use conflicts::{Conflict, ConflictKind};
+pub use diff::FileDiff;
+pub(crate) use files::build_offset_map;
+pub use files::{FileReader, OriginSpan};
+pub use history::HistoryFilter;
+pub use redaction::Redaction;
+pub use state_hash::StateHash;
+pub use transcript::Message;

@@ -1,0 +1,295 @@
+//! Finds the regions of one file where concurrent splices overlap.
+//!
+//! Everything is measured in the visible offsets of the version, where a tombstone is a point. The
+//! *extent* of a deletion runs from its first tombstone to its last. A character that is visible
+//! inside an extent is either a descendant of the deletion or concurrent with it.
+//!
+//! 1. Each character with several deleters, and each deletion with concurrent text in its extent,
+//!    is an overlap, unless an edit that touches it descends from all of its sides.
+//! 2. Overlaps that touch are joined into a region.
+//! 3. Fugue puts replacement text before the tombstones it replaces, so each region grows to the
+//!    left over text that descends from one of its deletions. It is checked and joined again.
+
+use cdg_graph::{Clock, DeltaId, Frontier, Graph};
+use cdg_text::{Deleter, Span, Weave};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// A closed interval of visible offsets.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Extent {
+    pub start: u32,
+    pub end: u32,
+}
+
+pub(super) struct Overlap {
+    pub extent: Extent,
+    /// The conflicting deltas. An ID may repeat.
+    pub sides: Vec<DeltaId>,
+    /// Those of `sides` that conflict by deleting.
+    deletions: Vec<DeltaId>,
+}
+
+/// Consecutive tombstones with more than one deleter.
+struct SharedDeletion {
+    offset: u32,
+    length: u32,
+    deleters: SmallVec<[Deleter; 2]>,
+}
+
+/// The edits of one version of a file, by visible offset.
+struct EditMap<'a> {
+    graph: &'a Graph,
+    resolutions: &'a [DeltaId],
+    visible_spans: Vec<(u32, Span)>,
+    /// Each actor's latest deletion at each offset.
+    deletions: Vec<(u32, DeltaId)>,
+    /// The causally maximal edits that touch each extent seen so far.
+    latest_edits: FxHashMap<Extent, Frontier>,
+}
+
+fn get_deleter_at(deleter: &Deleter, index: u32) -> DeltaId {
+    DeltaId::new(
+        deleter.id.actor,
+        deleter
+            .id
+            .sequence
+            .wrapping_add(index.wrapping_mul(deleter.step as u32)),
+    )
+}
+
+fn get_origin_at(span: &Span, index: u32) -> Option<DeltaId> {
+    span.origin.map(|origin| {
+        if span.is_typed {
+            origin.advance_by(index)
+        } else {
+            origin
+        }
+    })
+}
+
+/// Keeps the last delta of each actor, which descends from the others.
+fn retain_latest(ids: &mut Vec<DeltaId>) {
+    ids.sort_unstable_by(|first, second| second.cmp(first));
+    ids.dedup_by_key(|id| id.actor);
+}
+
+/// Returns whether one of `candidates` descends from all `sides`.
+pub(super) fn has_common_descendant(
+    graph: &Graph,
+    sides: &[DeltaId],
+    candidates: &[DeltaId],
+) -> bool {
+    let mut clocks = candidates
+        .iter()
+        .filter_map(|&id| graph.get_delta_clock(id));
+    clocks.any(|clock| sides.iter().all(|&side| graph.includes(clock, side)))
+}
+
+/// Lists the uncleared overlaps of the version `clock`, by offset.
+pub(super) fn find_overlaps(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    resolutions: &[DeltaId],
+) -> Vec<Overlap> {
+    let mut edits = EditMap {
+        graph,
+        resolutions,
+        visible_spans: Vec::new(),
+        deletions: Vec::new(),
+        latest_edits: FxHashMap::default(),
+    };
+    let mut extents = FxHashMap::<DeltaId, Extent>::default();
+    let mut shared_deletions = Vec::new();
+    let (mut offset, mut gap_deletions) = (0, Vec::new());
+    weave.visit_fragments(graph, clock, |fragment| {
+        let length = fragment.span.length;
+        if fragment.deleters.is_empty() {
+            edits.add_deletions(offset, &mut gap_deletions);
+            edits.visible_spans.push((offset, fragment.span));
+            offset += length;
+        } else if fragment.deleters.len() > 1 {
+            shared_deletions.push(SharedDeletion {
+                offset,
+                length,
+                deleters: fragment.deleters.into(),
+            });
+        }
+        for deleter in fragment.deleters {
+            // A delta between the first and the last deleted only its one character.
+            let ends = [deleter.id, get_deleter_at(deleter, length - 1)];
+            for &id in &ends[usize::from(ends[0] == ends[1])..] {
+                extents
+                    .entry(id)
+                    .or_insert(Extent {
+                        start: offset,
+                        end: offset,
+                    })
+                    .end = offset;
+            }
+            gap_deletions.push(ends[0].max(ends[1]));
+        }
+    });
+    edits.add_deletions(offset, &mut gap_deletions);
+    let extents: FxHashMap<_, _> = extents
+        .into_iter()
+        .filter(|(_, extent)| extent.start < extent.end)
+        .collect();
+
+    let mut overlaps: Vec<_> = extents
+        .iter()
+        .filter_map(|(&deletion, &extent)| edits.check_insertions(deletion, extent))
+        .collect();
+    for shared in &shared_deletions {
+        edits.check_shared_deletion(shared, &extents, &mut overlaps);
+    }
+    let mut regions = join_overlaps(overlaps);
+    regions.retain_mut(|region| {
+        edits.include_replacement_text(region);
+        let mut sides = region.sides.clone();
+        retain_latest(&mut sides);
+        !edits.is_cleared(region.extent, &sides)
+    });
+    join_overlaps(regions)
+}
+
+fn join_overlaps(mut overlaps: Vec<Overlap>) -> Vec<Overlap> {
+    overlaps.sort_unstable_by_key(|overlap| overlap.extent.start);
+    overlaps.dedup_by(|next, region| {
+        let is_touching = next.extent.start <= region.extent.end;
+        if is_touching {
+            region.extent.end = region.extent.end.max(next.extent.end);
+            region.sides.append(&mut next.sides);
+            region.deletions.append(&mut next.deletions);
+        }
+        is_touching
+    });
+    overlaps
+}
+
+impl EditMap<'_> {
+    fn add_deletions(&mut self, offset: u32, deletions: &mut Vec<DeltaId>) {
+        retain_latest(deletions);
+        self.deletions
+            .extend(deletions.drain(..).map(|id| (offset, id)));
+    }
+
+    /// Lists the visible spans, clipped to `start..end`, each after its offset.
+    fn list_spans(&self, start: u32, end: u32) -> impl DoubleEndedIterator<Item = (u32, Span)> {
+        let spans = &self.visible_spans[..self
+            .visible_spans
+            .partition_point(|(offset, _)| *offset < end)];
+        let spans = &spans[spans.partition_point(|(offset, span)| offset + span.length <= start)..];
+        spans.iter().map(move |(offset, span)| {
+            let clipped_start = start.max(*offset);
+            let length = end.min(offset + span.length) - clipped_start;
+            (
+                clipped_start,
+                Span {
+                    length,
+                    origin: get_origin_at(span, clipped_start - offset),
+                    ..*span
+                },
+            )
+        })
+    }
+
+    /// Returns the overlap of `deletion` with the concurrent text in its `extent`.
+    fn check_insertions(&mut self, deletion: DeltaId, extent: Extent) -> Option<Overlap> {
+        let mut sides = vec![deletion];
+        for (_, span) in self.list_spans(extent.start, extent.end) {
+            let origin_count = if span.is_typed { span.length } else { 1 };
+            let origins = (0..origin_count).map_while(|index| get_origin_at(&span, index));
+            sides.extend(origins.take_while(|&origin| !self.graph.is_ancestor(deletion, origin)));
+        }
+        (sides.len() > 1 && !self.is_cleared(extent, &sides)).then(|| Overlap {
+            extent,
+            sides,
+            deletions: vec![deletion],
+        })
+    }
+
+    fn check_shared_deletion(
+        &mut self,
+        shared: &SharedDeletion,
+        extents: &FxHashMap<DeltaId, Extent>,
+        overlaps: &mut Vec<Overlap>,
+    ) {
+        let is_uniform = shared.deleters.iter().all(|deleter| deleter.step == 0);
+        for index in 0..if is_uniform { 1 } else { shared.length } {
+            let sides: Vec<_> = shared
+                .deleters
+                .iter()
+                .map(|deleter| get_deleter_at(deleter, index))
+                .collect();
+            let mut extent = Extent {
+                start: shared.offset,
+                end: shared.offset,
+            };
+            for other in sides.iter().filter_map(|side| extents.get(side)) {
+                extent = Extent {
+                    start: extent.start.min(other.start),
+                    end: extent.end.max(other.end),
+                };
+            }
+            if !self.is_cleared(extent, &sides) {
+                overlaps.push(Overlap {
+                    extent,
+                    deletions: sides.clone(),
+                    sides,
+                });
+            }
+        }
+    }
+
+    fn include_replacement_text(&self, region: &mut Overlap) {
+        // A descendant of any deletion of an actor descends from that actor's first one.
+        region.deletions.sort_unstable();
+        region.deletions.dedup_by_key(|id| id.actor);
+        let is_replacement = |span: &Span, index| {
+            let clock =
+                get_origin_at(span, index).and_then(|origin| self.graph.get_delta_clock(origin));
+            clock.is_some_and(|clock| {
+                region
+                    .deletions
+                    .iter()
+                    .any(|&deletion| self.graph.includes(clock, deletion))
+            })
+        };
+        for (offset, span) in self.list_spans(0, region.extent.start).rev() {
+            if !is_replacement(&span, 0) {
+                let indexes = (1..span.length).rev();
+                region.extent.start -= indexes
+                    .take_while(|&index| is_replacement(&span, index))
+                    .count() as u32;
+                break;
+            }
+            region.extent.start = offset;
+        }
+    }
+
+    /// Returns whether a resolution, or an edit that touches `extent`, descends from all `sides`.
+    fn is_cleared(&mut self, extent: Extent, sides: &[DeltaId]) -> bool {
+        if has_common_descendant(self.graph, sides, self.resolutions) {
+            return true;
+        }
+        if !self.latest_edits.contains_key(&extent) {
+            let deletions = &self.deletions[self
+                .deletions
+                .partition_point(|(offset, _)| *offset < extent.start)..];
+            let deletions = deletions
+                .iter()
+                .take_while(|(offset, _)| *offset <= extent.end)
+                .map(|(_, id)| *id);
+            let spans = self.list_spans(extent.start.saturating_sub(1), extent.end + 1);
+            let mut edits = deletions
+                .chain(spans.filter_map(|(_, span)| get_origin_at(&span, span.length - 1)))
+                .collect();
+            retain_latest(&mut edits);
+            self.latest_edits
+                .insert(extent, self.graph.reduce_frontier(&edits));
+        }
+        has_common_descendant(self.graph, sides, &self.latest_edits[&extent])
+    }
+}

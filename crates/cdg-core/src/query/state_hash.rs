@@ -1,0 +1,191 @@
+//! A hash of everything that a version shows. Replicas compare it to detect divergence.
+//!
+//! The hash is BLAKE3 over these records, with varint integers and length-prefixed strings:
+//!
+//! ```text
+//! 'F' path mode blob-or-nothing            each file, by path
+//! 'T' BLAKE3(text provenance)              each text file, by path
+//! 'M' id role parent-or-id author text     each message, in transcript order
+//! 'C' id path offset length author text    each comment, in order
+//! ```
+//!
+//! Provenance is the greedy partition of the characters into [`OriginSpan`]s, so it does not depend
+//! on how a replica's weave happens to be fragmented.
+
+use std::fmt;
+
+use cdg_delta::binary::write_varint;
+use cdg_graph::DeltaId;
+
+use crate::{Document, FileReader, OriginSpan, Result, Source, Unit};
+
+/// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
+const BUFFER_BYTES: usize = 32 << 10;
+/// The number of messages whose text is in memory at once.
+const MESSAGE_PAGE_SIZE: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StateHash(pub [u8; 32]);
+
+impl fmt::Display for StateHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for StateHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl serde::Serialize for StateHash {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+#[derive(Default)]
+struct RecordHasher {
+    hasher: blake3::Hasher,
+    buffer: Vec<u8>,
+}
+
+impl RecordHasher {
+    #[inline]
+    fn write_integer(&mut self, value: impl Into<u64>) -> &mut Self {
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.flush();
+        }
+        write_varint(&mut self.buffer, value.into());
+        self
+    }
+
+    #[inline]
+    fn write_id(&mut self, id: DeltaId) -> &mut Self {
+        self.buffer.extend_from_slice(&id.actor.0.to_le_bytes());
+        self.buffer.extend_from_slice(&id.sequence.to_le_bytes());
+        self
+    }
+
+    fn write_bytes(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
+        let bytes = bytes.as_ref();
+        self.write_integer(bytes.len() as u64);
+        if bytes.len() < BUFFER_BYTES {
+            self.buffer.extend_from_slice(bytes);
+        } else {
+            self.flush();
+            self.hasher.update(bytes);
+        }
+        self
+    }
+
+    #[inline]
+    fn write_span(&mut self, span: OriginSpan) {
+        self.write_integer(u64::from(span.length) << 1 | u64::from(span.is_typed));
+        self.write_id(span.delta).write_id(span.message);
+    }
+
+    fn flush(&mut self) {
+        self.hasher.update(&self.buffer);
+        self.buffer.clear();
+    }
+
+    fn finish(mut self) -> [u8; 32] {
+        self.flush();
+        self.hasher.finalize().into()
+    }
+}
+
+/// Moves as many characters as possible from the start of `next` to the end of `span`.
+#[inline]
+fn extend_span(span: &mut OriginSpan, next: &mut OriginSpan) {
+    if span.delta.actor != next.delta.actor || span.message != next.message {
+        return;
+    }
+    let step = next.delta.sequence.wrapping_sub(span.delta.sequence);
+    let is_typed = if span.length == 1 {
+        step == 1
+    } else {
+        span.is_typed
+    };
+    if step == if is_typed { span.length } else { 0 } {
+        let moved_count = if next.is_typed == is_typed {
+            next.length
+        } else {
+            1
+        };
+        span.is_typed = is_typed;
+        span.length += moved_count;
+        next.length -= moved_count;
+        next.delta = next
+            .delta
+            .advance_by(if next.is_typed { moved_count } else { 0 });
+    }
+}
+
+fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
+    let mut hasher = RecordHasher::default();
+    hasher.write_bytes(reader.read_text());
+    let mut pending = None;
+    let length = reader.get_length();
+    reader.visit_spans(0..length, |mut span| {
+        if let Some(pending) = &mut pending {
+            extend_span(pending, &mut span);
+        }
+        span.is_typed &= span.length > 1;
+        if span.length > 0
+            && let Some(finished) = pending.replace(span)
+        {
+            hasher.write_span(finished);
+        }
+    });
+    if let Some(finished) = pending {
+        hasher.write_span(finished);
+    }
+    hasher.finish()
+}
+
+impl<S: Source> Document<S> {
+    /// Hashes the paths, contents, provenance, messages and comments of `version`.
+    pub fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
+        let mut hasher = RecordHasher::default();
+        for entry in self.list_files(version)? {
+            hasher
+                .write_integer(b'F')
+                .write_bytes(&*entry.path)
+                .write_integer(entry.mode as u8);
+            hasher.write_bytes(entry.blob.as_ref().map_or(&[][..], |blob| &blob.0));
+        }
+        for digest in self.map_files(version, hash_text_file)? {
+            hasher.write_integer(b'T').write_bytes(digest);
+        }
+        let mut page = self.list_messages(version, None, Some(MESSAGE_PAGE_SIZE))?;
+        while let Some(last) = page.last() {
+            for message in &page {
+                hasher
+                    .write_integer(b'M')
+                    .write_id(message.message)
+                    .write_integer(message.role as u8);
+                hasher.write_id(message.parent.unwrap_or(message.message));
+                hasher
+                    .write_bytes(&*message.author)
+                    .write_bytes(&message.text);
+            }
+            page = self.list_messages(version, Some(last.message), Some(MESSAGE_PAGE_SIZE))?;
+        }
+        for comment in self.list_comments(version, None, Unit::Scalar)? {
+            hasher
+                .write_integer(b'C')
+                .write_id(comment.comment)
+                .write_bytes(&*comment.path);
+            hasher
+                .write_integer(comment.offset)
+                .write_integer(comment.length);
+            hasher
+                .write_bytes(&*comment.author)
+                .write_bytes(&comment.text);
+        }
+        Ok(StateHash(hasher.finish()))
+    }
+}

@@ -1,0 +1,328 @@
+//! The file writes of a [`Transaction`].
+//!
+//! Later writes see earlier ones through overrides in the document's tree, which the next read
+//! discards, and through each edited file's pending splices.
+
+use bytes::Bytes;
+use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_RUN_BYTES, check_limit};
+use cdg_delta::{
+    BlobId, FileId, FileMode, ManifestEntry, Operation, RunBody, SpliceWriter, encode_manifest,
+    validate_path,
+};
+use cdg_graph::DeltaId;
+
+use crate::query::build_offset_map;
+use crate::tree::{FileState, Tree};
+use crate::unit::OffsetMap;
+use crate::{Document, Error, FileEntry, Result, Source, Transaction, Unit};
+
+/// The greatest length, in Unicode scalar values, to which an edit may grow a text file.
+pub const MAX_FILE_LENGTH: usize = 1 << 28;
+
+pub(super) enum TreeStatus {
+    /// No write has needed the tree yet. Transactions with only messages never load it.
+    Unloaded,
+    Loaded,
+    /// The tree lacks the files of an import in this transaction.
+    Outdated,
+}
+
+/// The splices of this transaction on one file.
+#[derive(Default)]
+pub(super) struct PendingText {
+    bodies: Vec<RunBody>,
+    scalar_count: u32,
+}
+
+fn check_path(path: &str) -> Result<()> {
+    validate_path(path).map_err(|error| Error::InvalidWrite(error.into()))
+}
+
+fn create_blob(content: Bytes) -> Result<(BlobId, Bytes)> {
+    check_limit("blob size in bytes", content.len(), MAX_BLOB_BYTES)
+        .map_err(Error::InvalidWrite)?;
+    Ok((BlobId::compute(&content), content))
+}
+
+/// Checks `splices` against `offsets`, applies them to it, and encodes them in scalars.
+fn encode_splices<T: AsRef<str>>(
+    offsets: &mut OffsetMap,
+    splices: &[(u64, u64, T)],
+) -> Result<RunBody> {
+    let max_length = MAX_FILE_LENGTH.max(offsets.get_scalar_count() as usize);
+    let mut writer = SpliceWriter::default();
+    for (offset, delete_count, text) in splices {
+        let range = offsets.convert_to_scalars(*offset, *delete_count)?;
+        offsets.apply_splice(range.clone(), text.as_ref());
+        check_limit(
+            "file length",
+            offsets.get_scalar_count() as usize,
+            max_length,
+        )
+        .map_err(Error::InvalidWrite)?;
+        writer.push(range.start, range.end - range.start, text.as_ref());
+    }
+    let body = writer.finish();
+    check_limit("edit size in bytes", body.get_byte_count(), MAX_RUN_BYTES)
+        .map_err(Error::InvalidWrite)?;
+    Ok(body)
+}
+
+impl<S: Source> Transaction<'_, S> {
+    pub fn create_file(&mut self, path: &str, text: &str, mode: FileMode) -> Result<()> {
+        let mut offsets = OffsetMap::default();
+        let body = encode_splices(&mut offsets, &[(0, 0, text)])?;
+        let file = self.add_file(path, mode, None)?;
+        self.add_splices(file, u32::from(!text.is_empty()), body, &offsets)
+    }
+
+    pub fn create_binary_file(&mut self, path: &str, bytes: Bytes, mode: FileMode) -> Result<()> {
+        let (blob, content) = create_blob(bytes)?;
+        self.add_file(path, mode, Some(blob))?;
+        self.commit.blobs.push((blob, content));
+        Ok(())
+    }
+
+    /// Applies `splices` of offset, delete count and text in order, as one delta each. Returns the
+    /// new length. Offsets, counts and the length are in `unit`.
+    pub fn edit_file<T: AsRef<str>>(
+        &mut self,
+        path: &str,
+        splices: &[(u64, u64, T)],
+        unit: Unit,
+    ) -> Result<u64> {
+        let state = self.load_tree()?.get_text_file(path)?;
+        let mut offsets = self.build_offset_map(&state, unit)?;
+        let body = encode_splices(&mut offsets, splices)?;
+        self.add_splices(state.entry.file, splices.len() as u32, body, &offsets)?;
+        Ok(offsets.get_unit_count())
+    }
+
+    /// Makes the file binary with the content `bytes`, or with `None` an empty text file.
+    pub fn set_blob(&mut self, path: &str, bytes: Option<Bytes>) -> Result<()> {
+        let mut state = self.get_claim(path)?;
+        let file = state.entry.file;
+        let new_blob = bytes.map(create_blob).transpose()?;
+        if new_blob.is_none() {
+            let mut offsets = self.build_offset_map(&state, Unit::Scalar)?;
+            let old_length = offsets.get_scalar_count();
+            let body = encode_splices(&mut offsets, &[(0, old_length, "")])?;
+            self.add_splices(file, u32::from(old_length > 0), body, &offsets)?;
+        }
+        state.entry.blob = new_blob.as_ref().map(|(blob, _)| *blob);
+        self.add_run(
+            Operation::SetBlob {
+                file,
+                blob: state.entry.blob,
+            },
+            RunBody::default(),
+        )?;
+        self.document.tree.override_state(file, Some(state));
+        self.commit.blobs.extend(new_blob);
+        Ok(())
+    }
+
+    pub fn set_mode(&mut self, path: &str, mode: FileMode) -> Result<()> {
+        let mut state = self.get_claim(path)?;
+        let file = state.entry.file;
+        self.add_run(Operation::SetMode { file, mode }, RunBody::default())?;
+        state.entry.mode = mode;
+        self.document.tree.override_state(file, Some(state));
+        Ok(())
+    }
+
+    pub fn rename_file(&mut self, path: &str, to: &str) -> Result<()> {
+        check_path(to)?;
+        let mut state = self.get_claim(path)?;
+        let (file, tree) = (state.entry.file, &mut self.document.tree);
+        if tree.paths.find_file(to).is_some() {
+            return Err(Error::FileExists(to.to_owned()));
+        }
+        // The file does not collide with its own old path, as in a rename of `a` to `a/b`.
+        tree.override_state(file, None);
+        let availability = tree.check_path_is_free(to);
+        tree.override_state(file, Some(state.clone()));
+        availability?;
+        state.entry.path = to.into();
+        state.path_write = self.add_run(
+            Operation::RenameFile {
+                file,
+                path: state.entry.path.clone(),
+            },
+            RunBody::default(),
+        )?;
+        self.document.tree.override_state(file, Some(state));
+        Ok(())
+    }
+
+    pub fn remove_file(&mut self, path: &str) -> Result<()> {
+        let file = self.load_tree()?.get_file(path)?.entry.file;
+        self.add_run(Operation::RemoveFile { file }, RunBody::default())?;
+        self.document.tree.override_state(file, None);
+        Ok(())
+    }
+
+    /// Records the import of `commit`, and creates `entries`, whose blobs the caller stores. Only
+    /// the first import in a version may have entries, and no file write may follow it here.
+    pub fn import_tree(&mut self, commit: &str, mut entries: Vec<ManifestEntry>) -> Result<()> {
+        let mut parts = Vec::new();
+        if !entries.is_empty() {
+            if !self.load_tree()?.list_imports().is_empty() {
+                return Err(Error::RepeatedImport);
+            }
+            entries
+                .iter()
+                .try_for_each(|entry| check_path(&entry.path))?;
+            entries.sort_unstable_by(|first, second| first.path.cmp(&second.path));
+            if let Some(pair) = entries.windows(2).find(|pair| pair[0].path == pair[1].path) {
+                return Err(Error::FileExists(pair[0].path.to_string()));
+            }
+            parts = encode_manifest(&entries)
+                .into_iter()
+                .map(create_blob)
+                .collect::<Result<_>>()?;
+        }
+        let manifest = parts.iter().map(|(blob, _)| *blob).collect();
+        self.add_run(
+            Operation::Import {
+                commit: commit.into(),
+                manifest,
+            },
+            RunBody::default(),
+        )?;
+        if !parts.is_empty() {
+            self.tree_status = TreeStatus::Outdated;
+        }
+        self.commit.blobs.extend(parts);
+        Ok(())
+    }
+
+    /// Attaches `text` to a range of a text file, and returns the comment's ID.
+    pub fn add_comment(
+        &mut self,
+        path: &str,
+        offset: u64,
+        length: u64,
+        text: &str,
+        unit: Unit,
+    ) -> Result<DeltaId> {
+        let state = self.load_tree()?.get_text_file(path)?;
+        let range = self
+            .build_offset_map(&state, unit)?
+            .convert_to_scalars(offset, length)?;
+        let operation = Operation::Comment {
+            file: state.entry.file,
+            offset: range.start,
+            length: range.end - range.start,
+        };
+        self.add_run(operation, RunBody::from_text(text))
+    }
+
+    /// Accepts the file as it is, which clears its current conflicts.
+    pub fn resolve_conflicts(&mut self, path: &str) -> Result<()> {
+        let tree = self.load_tree()?;
+        // A collision with a directory is reported at the path that the file claims and lost.
+        let file = tree
+            .paths
+            .find_file(path)
+            .or(tree.paths.list_claimants(path).first().copied());
+        let file = file.ok_or_else(|| Error::FileNotFound(path.to_owned()))?;
+        self.add_run(Operation::Resolve { file }, RunBody::default())?;
+        Ok(())
+    }
+
+    fn load_tree(&mut self) -> Result<&Tree> {
+        let Document {
+            tree,
+            index,
+            loader,
+            ..
+        } = &mut *self.document;
+        match self.tree_status {
+            TreeStatus::Unloaded => tree.move_to(self.clock, index, loader)?,
+            TreeStatus::Loaded => {}
+            TreeStatus::Outdated => return Err(Error::WriteAfterImport),
+        }
+        self.tree_status = TreeStatus::Loaded;
+        Ok(tree)
+    }
+
+    /// Returns the state of the file at `path`, with its claimed path.
+    fn get_claim(&mut self, path: &str) -> Result<FileState> {
+        let tree = self.load_tree()?;
+        Ok(tree
+            .find_claim(tree.get_file(path)?.entry.file)
+            .expect("the file is visible")
+            .clone())
+    }
+
+    fn add_file(&mut self, path: &str, mode: FileMode, blob: Option<BlobId>) -> Result<FileId> {
+        check_path(path)?;
+        self.load_tree()?.check_path_is_free(path)?;
+        let creation = self.add_run(
+            Operation::CreateFile {
+                path: path.into(),
+                mode,
+                blob,
+            },
+            RunBody::default(),
+        )?;
+        let file = FileId::Created(creation);
+        let entry = FileEntry {
+            file,
+            path: path.into(),
+            mode,
+            blob,
+            imported_blob: None,
+        };
+        self.document.tree.override_state(
+            file,
+            Some(FileState {
+                entry,
+                path_write: creation,
+                base: None,
+                import: None,
+            }),
+        );
+        Ok(file)
+    }
+
+    /// Adds `count` splices, after which the file has the length of `offsets`.
+    fn add_splices(
+        &mut self,
+        file: FileId,
+        count: u32,
+        body: RunBody,
+        offsets: &OffsetMap,
+    ) -> Result<()> {
+        if count > 0 {
+            self.add_run(Operation::Splices { file, count }, body.clone())?;
+            let pending = self.pending_texts.entry(file).or_default();
+            pending.bodies.push(body);
+            pending.scalar_count = offsets.get_scalar_count() as u32;
+        }
+        Ok(())
+    }
+
+    /// Returns the offsets of the file's text after this transaction's splices.
+    fn build_offset_map(&mut self, state: &FileState, unit: Unit) -> Result<OffsetMap> {
+        let pending = self.pending_texts.get(&state.entry.file);
+        if let (Some(pending), Unit::Scalar) = (pending, unit) {
+            return Ok(OffsetMap::from_scalar_count(pending.scalar_count));
+        }
+        let mut offsets = self.document.map_weave(state, |index, weave| {
+            build_offset_map(weave, &index.graph, self.clock, unit)
+        })?;
+        for splice in pending
+            .iter()
+            .flat_map(|pending| &pending.bodies)
+            .flat_map(RunBody::list_splices)
+        {
+            offsets.apply_splice(
+                splice.offset..splice.offset + splice.delete_count,
+                splice.text,
+            );
+        }
+        Ok(offsets)
+    }
+}

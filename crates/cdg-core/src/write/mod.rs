@@ -1,0 +1,9 @@
+//! Turns writes into runs.
+
+mod files;
+mod transaction;
+mod writer;
+
+pub use files::MAX_FILE_LENGTH;
+pub use transaction::{Commit, Transaction};
+pub use writer::Writer;

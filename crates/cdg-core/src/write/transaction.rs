@@ -1,0 +1,341 @@
+//! [`Transaction`]: its life cycle, causes, messages and branch markers. File writes are in `files`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_delta::limits::MAX_REFERENCE_COUNT;
+use cdg_delta::{BlobId, FileId, Operation, Role, Run, RunBody, RunHeader};
+use cdg_graph::{Clock, DeltaId, Frontier};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::files::{PendingText, TreeStatus};
+use crate::{Document, Error, Redaction, Result, Source, Writer};
+
+/// The result of a transaction. The caller saves the blobs and runs, and then ingests the runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    pub runs: Vec<Run>,
+    pub blobs: Vec<(BlobId, Bytes)>,
+    /// The last delta written, or the parents if there is none.
+    pub version: Frontier,
+}
+
+/// A chain of writes, each of which sees the earlier ones.
+///
+/// A refused write adds nothing. The document's deltas change only when the caller ingests the runs
+/// of the [`Commit`], so a transaction that is dropped or cannot be saved has no effect.
+pub struct Transaction<'a, S> {
+    pub(super) document: &'a mut Document<S>,
+    writer: &'a mut Writer,
+    /// The ingested deltas that the writes descend from.
+    pub(super) clock: Clock,
+    pub(super) commit: Commit,
+    time_ms: u64,
+    author: Arc<str>,
+    /// The cause of the next writes, and whether it is inferred.
+    cause: Option<(DeltaId, bool)>,
+    default_cause: Option<(DeltaId, Arc<str>)>,
+    new_messages: FxHashSet<DeltaId>,
+    new_external_ids: FxHashMap<Arc<str>, DeltaId>,
+    pub(super) tree_status: TreeStatus,
+    pub(super) pending_texts: FxHashMap<FileId, PendingText>,
+}
+
+impl<S: Source> Document<S> {
+    /// Starts writes whose parents are `version`, or the head of the writer's branch. `version` must
+    /// be at or before that head.
+    pub fn begin_transaction<'a>(
+        &'a mut self,
+        writer: &'a mut Writer,
+        version: Option<&[DeltaId]>,
+        time_ms: u64,
+    ) -> Result<Transaction<'a, S>> {
+        let head = self.get_head(writer.get_branch())?;
+        let parents = match version {
+            None => head.clone(),
+            Some(version) if self.contains_version(&head, version)? => {
+                self.index.graph.reduce_frontier(version)
+            }
+            Some(_) => return Err(Error::VersionOutsideBranch(writer.get_branch().to_string())),
+        };
+        Transaction::new(self, writer, parents, &head, time_ms)
+    }
+
+    /// Starts the writer's branch, which must not exist, with a fork marker at `version`.
+    pub fn begin_fork<'a>(
+        &'a mut self,
+        writer: &'a mut Writer,
+        version: &[DeltaId],
+        cause: Option<DeltaId>,
+        time_ms: u64,
+    ) -> Result<Transaction<'a, S>> {
+        if writer.get_branch().is_empty() {
+            return Err(Error::EmptyBranchName);
+        }
+        if self.index.branches.contains(writer.get_branch()) {
+            return Err(Error::BranchExists(writer.get_branch().to_string()));
+        }
+        let parents = self.index.graph.reduce_frontier(version);
+        let mut transaction = Transaction::new(self, writer, parents.clone(), &parents, time_ms)?;
+        transaction.set_cause(cause, false)?;
+        transaction.add_marker(Operation::Fork, &parents)?;
+        Ok(transaction)
+    }
+}
+
+impl<'a, S: Source> Transaction<'a, S> {
+    fn new(
+        document: &'a mut Document<S>,
+        writer: &'a mut Writer,
+        parents: Frontier,
+        head: &[DeltaId],
+        time_ms: u64,
+    ) -> Result<Self> {
+        let (clock, head_clock) = (document.get_clock(&parents)?, document.get_clock(head)?);
+        // Reusing a message from another branch would leave it out of this branch's transcript.
+        let default_cause = writer
+            .default_cause
+            .clone()
+            .filter(|(id, _)| document.index.graph.includes(head_clock, *id));
+        Ok(Self {
+            author: writer.get_author().clone(),
+            document,
+            writer,
+            clock,
+            commit: Commit {
+                version: parents,
+                ..Commit::default()
+            },
+            time_ms,
+            cause: None,
+            default_cause,
+            new_messages: FxHashSet::default(),
+            new_external_ids: FxHashMap::default(),
+            tree_status: TreeStatus::Unloaded,
+            pending_texts: FxHashMap::default(),
+        })
+    }
+
+    /// Sets the cause of the later writes. With `None`, it is a `system` message that names the author.
+    pub fn set_cause(&mut self, cause: Option<DeltaId>, is_inferred: bool) -> Result<()> {
+        cause.map_or(Ok(()), |cause| self.check_message(cause))?;
+        self.cause = cause.map(|cause| (cause, is_inferred));
+        Ok(())
+    }
+
+    /// Sets the author of the later writes.
+    pub fn set_author(&mut self, author: &str) {
+        self.author = author.into();
+    }
+
+    /// Returns the message that has `external_id`, in this transaction or on any branch.
+    pub fn find_external_message(&self, external_id: &str) -> Option<DeltaId> {
+        self.new_external_ids
+            .get(external_id)
+            .copied()
+            .or_else(|| self.document.find_external_message(external_id))
+    }
+
+    /// Adds a message and returns its ID. If a message has `external_id` already, returns that one.
+    pub fn append_message(
+        &mut self,
+        role: Role,
+        text: &str,
+        parent: Option<DeltaId>,
+        external_id: Option<&str>,
+    ) -> Result<DeltaId> {
+        if let Some(message) =
+            external_id.and_then(|external_id| self.find_external_message(external_id))
+        {
+            return Ok(message);
+        }
+        parent.map_or(Ok(()), |parent| self.check_message(parent))?;
+        let external_id = external_id.map(Arc::<str>::from);
+        let mut run = self.build_run(
+            Operation::Message {
+                role,
+                external_id: external_id.clone(),
+            },
+            RunBody::from_text(text),
+        )?;
+        run.header.cause = parent.unwrap_or(run.header.id);
+        let message = self.push_run(run);
+        self.new_messages.insert(message);
+        self.new_external_ids
+            .extend(external_id.map(|external_id| (external_id, message)));
+        Ok(message)
+    }
+
+    pub fn extend_message(&mut self, message: DeltaId, text: &str) -> Result<()> {
+        self.check_message(message)?;
+        self.add_caused_run(
+            Operation::ExtendMessage { message },
+            RunBody::from_text(text),
+            Some((message, false)),
+        )?;
+        Ok(())
+    }
+
+    /// Merges the head of `branch`. Returns `false`, and writes nothing, if it is already merged.
+    /// It must be the first write.
+    pub fn merge_branch(&mut self, branch: &str) -> Result<bool> {
+        let source_head = self.document.get_head(branch)?;
+        if source_head
+            .iter()
+            .all(|&id| self.document.index.graph.includes(self.clock, id))
+        {
+            return Ok(false);
+        }
+        if !self.commit.runs.is_empty() {
+            return Err(Error::MergeAfterWrite);
+        }
+        let parents: Frontier = self
+            .commit
+            .version
+            .iter()
+            .chain(&*source_head)
+            .copied()
+            .collect();
+        let merged_clock = self.document.get_clock(&parents)?;
+        let target_head = std::mem::replace(&mut self.commit.version, parents);
+        self.add_marker(
+            Operation::Merge {
+                source_branch: branch.into(),
+            },
+            &source_head,
+        )
+        .inspect_err(|_| self.commit.version = target_head)?;
+        self.clock = merged_clock;
+        self.tree_status = TreeStatus::Unloaded;
+        Ok(true)
+    }
+
+    /// Erases text and blobs from every version on every branch.
+    pub fn redact(&mut self, redaction: Redaction) -> Result<()> {
+        let index = &self.document.index;
+        for range in &redaction.ranges {
+            index.get_run_number(range.run)?;
+        }
+        let manifest_parts: FxHashSet<_> = index
+            .imports
+            .iter()
+            .flat_map(|import| &import.manifest)
+            .collect();
+        if let Some(&blob) = redaction
+            .blobs
+            .iter()
+            .find(|blob| manifest_parts.contains(blob))
+        {
+            return Err(Error::ManifestRedaction(blob));
+        }
+        let mut range_batches = redaction.ranges.chunks(MAX_REFERENCE_COUNT);
+        let mut blob_batches = redaction.blobs.chunks(MAX_REFERENCE_COUNT);
+        for _ in 0..range_batches.len().max(blob_batches.len()) {
+            let ranges = range_batches.next().unwrap_or_default().into();
+            let blobs = blob_batches.next().unwrap_or_default().into();
+            self.add_run(Operation::Redact { ranges, blobs }, RunBody::default())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the last delta written so far, or the parents if there is none.
+    pub fn get_version(&self) -> &Frontier {
+        &self.commit.version
+    }
+
+    /// Returns the writes. Their IDs are never issued again, even if the caller fails to save them.
+    pub fn finish(self) -> Commit {
+        if let Some(run) = self.commit.runs.last() {
+            self.writer.issued_count = run.header.get_end_sequence();
+        }
+        if self.default_cause.is_some() {
+            self.writer.default_cause = self.default_cause;
+        }
+        self.commit
+    }
+
+    fn check_message(&self, message: DeltaId) -> Result<()> {
+        if !self.new_messages.contains(&message) {
+            self.document.index.get_message_number(message)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a fork or merge marker. A marker must not change the state, so without a cause it
+    /// takes the message behind the last delta of `version` instead of adding a `system` message.
+    fn add_marker(&mut self, operation: Operation, version: &[DeltaId]) -> Result<DeltaId> {
+        let index = &self.document.index;
+        let last_delta = version.iter().max_by_key(|&&id| index.get_order_key(id));
+        let inferred_cause =
+            last_delta.map(|&id| (index.messages[index.runs[id].message].id, true));
+        self.add_caused_run(operation, RunBody::default(), self.cause.or(inferred_cause))
+    }
+
+    /// Validates and adds a run with the current cause. Returns the ID of its first delta.
+    pub(super) fn add_run(&mut self, operation: Operation, body: RunBody) -> Result<DeltaId> {
+        self.add_caused_run(operation, body, self.cause)
+    }
+
+    fn add_caused_run(
+        &mut self,
+        operation: Operation,
+        body: RunBody,
+        cause: Option<(DeltaId, bool)>,
+    ) -> Result<DeltaId> {
+        // Validation comes first, so that a refused write does not leave a `system` message.
+        let mut run = self.build_run(operation, body)?;
+        (run.header.cause, run.header.is_cause_inferred) = match cause {
+            Some(cause) => cause,
+            None => (self.ensure_default_cause()?, false),
+        };
+        run.header.id = self.get_next_id();
+        run.header.parents = self.commit.version.clone();
+        Ok(self.push_run(run))
+    }
+
+    fn ensure_default_cause(&mut self) -> Result<DeltaId> {
+        if let Some((message, author)) = &self.default_cause
+            && *author == self.author
+        {
+            return Ok(*message);
+        }
+        let text = format!("Changes by {} with no originating message.", self.author);
+        let message = self.append_message(Role::System, &text, None, None)?;
+        self.default_cause = Some((message, self.author.clone()));
+        Ok(message)
+    }
+
+    fn get_next_id(&mut self) -> DeltaId {
+        match self.commit.runs.last() {
+            Some(run) => run.header.get_last_id().advance_by(1),
+            None => self
+                .writer
+                .prepare_next_id(&self.document.index.graph, self.clock),
+        }
+    }
+
+    /// Returns the next run, validated, with itself as the cause.
+    fn build_run(&mut self, operation: Operation, body: RunBody) -> Result<Run> {
+        let id = self.get_next_id();
+        let header = RunHeader {
+            id,
+            parents: self.commit.version.clone(),
+            branch: self.writer.get_branch().clone(),
+            author: self.author.clone(),
+            time_ms: self.time_ms,
+            cause: id,
+            is_cause_inferred: false,
+            operation,
+        };
+        let run = Run { header, body };
+        run.validate().map_err(Error::InvalidWrite)?;
+        Ok(run)
+    }
+
+    fn push_run(&mut self, run: Run) -> DeltaId {
+        let id = run.header.id;
+        self.commit.version = run.header.get_last_id().into();
+        self.commit.runs.push(run);
+        id
+    }
+}

@@ -1,0 +1,73 @@
+//! The identity under which one process writes.
+
+use std::sync::Arc;
+
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+
+/// Leaves half of the sequence numbers for the transaction that crosses this count.
+const MAX_ISSUED_COUNT: u32 = 1 << 30;
+
+/// An author on a branch, and the actor that numbers their deltas.
+///
+/// The first actor must be random and never stored. Each later actor is a hash of the previous one,
+/// so the engine needs no source of randomness.
+#[derive(Debug)]
+pub struct Writer {
+    actor: ActorId,
+    /// The number of IDs that finished transactions have taken from `actor`, saved or not.
+    pub(super) issued_count: u32,
+    author: Arc<str>,
+    branch: Arc<str>,
+    /// The `system` message for writes without a cause, and the author that it names.
+    pub(super) default_cause: Option<(DeltaId, Arc<str>)>,
+}
+
+impl Writer {
+    pub fn new(actor: ActorId, author: &str, branch: &str) -> Self {
+        Self {
+            actor,
+            issued_count: 0,
+            author: author.into(),
+            branch: branch.into(),
+            default_cause: None,
+        }
+    }
+
+    pub fn get_actor(&self) -> ActorId {
+        self.actor
+    }
+
+    pub fn get_author(&self) -> &Arc<str> {
+        &self.author
+    }
+
+    pub fn get_branch(&self) -> &Arc<str> {
+        &self.branch
+    }
+
+    pub fn set_branch(&mut self, branch: &str) {
+        if *self.branch != *branch && self.issued_count > 0 {
+            self.rotate_actor();
+        }
+        self.branch = branch.into();
+    }
+
+    pub fn rotate_actor(&mut self) -> ActorId {
+        let hash = blake3::derive_key("cdg actor rotation", &self.actor.0.to_le_bytes());
+        self.actor = ActorId(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+        self.issued_count = 0;
+        self.actor
+    }
+
+    /// Returns the ID of a new delta whose parents are `clock`. The actor is replaced if the delta
+    /// would not descend from its last one, which includes the case that the last one was not saved.
+    pub(super) fn prepare_next_id(&mut self, graph: &Graph, clock: Clock) -> DeltaId {
+        while graph.get_actor_length(self.actor) != self.issued_count
+            || graph.get_included_count(clock, self.actor) != self.issued_count
+            || self.issued_count >= MAX_ISSUED_COUNT
+        {
+            self.rotate_actor();
+        }
+        DeltaId::new(self.actor, self.issued_count)
+    }
+}

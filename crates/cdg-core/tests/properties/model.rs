@@ -1,0 +1,527 @@
+//! A slow, direct implementation of `docs/data-model.md`: explicit ancestor sets, one tree node for
+//! each character, and a replay from nothing for each version.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_core::{Comment, Message};
+use cdg_delta::{
+    BlobId, FileId, FileMode, ManifestEntry, Operation, Run, RunHeader, decode_manifest_part,
+};
+use cdg_graph::{DeltaId, Frontier};
+
+pub struct Delta {
+    pub id: DeltaId,
+    pub header: RunHeader,
+    /// Includes `id`.
+    ancestors: BTreeSet<DeltaId>,
+    depth: u64,
+    offset: usize,
+    delete_count: usize,
+    text: Vec<char>,
+    /// The offset of `text` in the text of the run.
+    text_offset: u32,
+}
+
+#[derive(Default)]
+pub struct Model {
+    pub deltas: BTreeMap<DeltaId, Delta>,
+    pub blobs: HashMap<BlobId, Bytes>,
+    redacted_blobs: BTreeSet<BlobId>,
+}
+
+#[derive(Clone, Default)]
+pub struct Character {
+    pub value: char,
+    /// `None` for imported text.
+    pub origin: Option<DeltaId>,
+    /// The index among the characters of `origin`.
+    index: usize,
+    pub deleters: Vec<DeltaId>,
+    /// The left and the right children.
+    children: [Vec<usize>; 2],
+}
+
+pub struct File {
+    pub id: FileId,
+    pub claimed_path: String,
+    pub path_write: DeltaId,
+    pub mode: FileMode,
+    pub blob: Option<BlobId>,
+    pub import: Option<DeltaId>,
+    /// In text order, with tombstones.
+    pub characters: Vec<Character>,
+}
+
+/// The deltas of one version, by depth and ID.
+pub struct Version<'a> {
+    pub model: &'a Model,
+    pub deltas: Vec<&'a Delta>,
+}
+
+impl Model {
+    pub fn add_run(&mut self, run: &Run) {
+        let mut splices: Vec<_> = run
+            .body
+            .list_splices()
+            .map(|splice| (splice.offset, splice.delete_count, splice.text))
+            .collect();
+        if splices.is_empty() {
+            splices.push((0, 0, run.body.get_text()));
+        }
+        let (mut id, mut parents, mut text_offset) = (run.header.id, run.header.parents.clone(), 0);
+        for (offset, delete_count, text) in splices {
+            let mut ancestors = self.list_ancestors(&parents);
+            assert!(
+                id.sequence == 0 || ancestors.contains(&DeltaId::new(id.actor, id.sequence - 1)),
+                "{id} breaks its actor's chain"
+            );
+            ancestors.insert(id);
+            let delta = Delta {
+                id,
+                header: run.header.clone(),
+                ancestors,
+                depth: parents
+                    .iter()
+                    .map(|parent| self.deltas[parent].depth + 1)
+                    .max()
+                    .unwrap_or(0),
+                offset: offset as usize,
+                delete_count: delete_count as usize,
+                text: text.chars().collect(),
+                text_offset,
+            };
+            text_offset += delta.text.len() as u32;
+            assert!(
+                self.deltas.insert(id, delta).is_none(),
+                "{id} was issued twice"
+            );
+            (parents, id) = (id.into(), id.advance_by(1));
+        }
+        if let Operation::Redact { ranges, blobs } = &run.header.operation {
+            self.redacted_blobs.extend(blobs);
+            for delta in self.deltas.values_mut() {
+                for (character, offset) in delta.text.iter_mut().zip(delta.text_offset..) {
+                    if ranges.iter().any(|range| {
+                        range.run == delta.header.id
+                            && (range.offset..range.offset + range.length).contains(&offset)
+                    }) {
+                        *character = '*';
+                    }
+                }
+            }
+        }
+    }
+
+    fn list_ancestors(&self, version: &[DeltaId]) -> BTreeSet<DeltaId> {
+        version
+            .iter()
+            .flat_map(|id| &self.deltas[id].ancestors)
+            .copied()
+            .collect()
+    }
+
+    pub fn is_ancestor(&self, ancestor: DeltaId, descendant: DeltaId) -> bool {
+        self.deltas[&descendant].ancestors.contains(&ancestor)
+    }
+
+    pub fn get_order_key(&self, id: DeltaId) -> (u64, DeltaId) {
+        (self.deltas[&id].depth, id)
+    }
+
+    pub fn list_maximal(&self, ids: &[DeltaId]) -> Frontier {
+        let is_maximal = |&id: &DeltaId| {
+            ids.iter()
+                .all(|&other| other == id || !self.is_ancestor(id, other))
+        };
+        ids.iter().copied().filter(is_maximal).collect()
+    }
+
+    pub fn get_head(&self, branch: &str) -> Frontier {
+        let deltas = self
+            .deltas
+            .values()
+            .filter(|delta| *delta.header.branch == *branch);
+        self.list_maximal(&deltas.map(|delta| delta.id).collect::<Vec<_>>())
+    }
+
+    pub fn open_version(&self, version: &[DeltaId]) -> Version<'_> {
+        let mut deltas: Vec<_> = self
+            .list_ancestors(version)
+            .iter()
+            .map(|id| &self.deltas[id])
+            .collect();
+        deltas.sort_by_key(|delta| (delta.depth, delta.id));
+        Version {
+            model: self,
+            deltas,
+        }
+    }
+}
+
+impl Character {
+    fn is_inserted_before(&self, delta: &Delta) -> bool {
+        self.origin
+            .is_none_or(|origin| delta.ancestors.contains(&origin))
+    }
+
+    fn is_visible_before(&self, delta: &Delta) -> bool {
+        self.is_inserted_before(delta)
+            && !self.deleters.iter().any(|id| delta.ancestors.contains(id))
+    }
+}
+
+/// Node 0 is the root.
+struct FugueTree(Vec<Character>);
+
+const LEFT: usize = 0;
+const RIGHT: usize = 1;
+
+impl FugueTree {
+    fn list_in_order(&self, node: usize) -> Vec<usize> {
+        let list_side = |side: usize| {
+            self.0[node].children[side]
+                .iter()
+                .flat_map(|&child| self.list_in_order(child))
+        };
+        list_side(LEFT)
+            .chain([node])
+            .chain(list_side(RIGHT))
+            .collect()
+    }
+
+    fn insert_text(
+        &mut self,
+        mut parent: usize,
+        mut side: usize,
+        origin: Option<DeltaId>,
+        text: &[char],
+    ) {
+        for (index, &value) in text.iter().enumerate() {
+            let node = self.0.len();
+            self.0.push(Character {
+                value,
+                origin,
+                index,
+                ..Character::default()
+            });
+            let rank = self.0[parent].children[side]
+                .iter()
+                .filter(|&&sibling| self.0[sibling].origin < origin)
+                .count();
+            self.0[parent].children[side].insert(rank, node);
+            (parent, side) = (node, RIGHT);
+        }
+    }
+
+    fn apply_splice(&mut self, delta: &Delta) {
+        let mut known = self.list_in_order(0);
+        known.retain(|&node| self.0[node].is_inserted_before(delta));
+        let visible: Vec<_> = known
+            .iter()
+            .copied()
+            .filter(|&node| self.0[node].is_visible_before(delta))
+            .collect();
+        let Some((&previous, deleted)) = visible
+            .get(delta.offset..=delta.offset + delta.delete_count)
+            .and_then(<[_]>::split_first)
+        else {
+            return;
+        };
+        for &node in deleted {
+            self.0[node].deleters.push(delta.id);
+        }
+        if self.0[previous].children[RIGHT]
+            .iter()
+            .any(|child| known.contains(child))
+        {
+            let next = known[known.iter().position(|&node| node == previous).unwrap() + 1];
+            self.insert_text(next, LEFT, Some(delta.id), &delta.text);
+        } else {
+            self.insert_text(previous, RIGHT, Some(delta.id), &delta.text);
+        }
+    }
+}
+
+impl File {
+    pub fn list_visible(&self) -> impl Iterator<Item = &Character> {
+        self.characters
+            .iter()
+            .filter(|character| character.deleters.is_empty())
+    }
+}
+
+pub fn get_written_path(operation: &Operation) -> Option<Arc<str>> {
+    match operation {
+        Operation::CreateFile { path, .. } | Operation::RenameFile { path, .. } => {
+            Some(path.clone())
+        }
+        _ => None,
+    }
+}
+
+fn get_written_mode(operation: &Operation) -> Option<FileMode> {
+    match operation {
+        Operation::CreateFile { mode, .. } | Operation::SetMode { mode, .. } => Some(*mode),
+        _ => None,
+    }
+}
+
+pub fn get_written_blob(operation: &Operation) -> Option<Option<BlobId>> {
+    match operation {
+        Operation::CreateFile { blob, .. } | Operation::SetBlob { blob, .. } => Some(*blob),
+        _ => None,
+    }
+}
+
+pub fn is_splice(operation: &Operation) -> bool {
+    matches!(operation, Operation::Splices { .. })
+}
+
+pub fn is_removal(operation: &Operation) -> bool {
+    matches!(operation, Operation::RemoveFile { .. })
+}
+
+pub fn is_change(operation: &Operation) -> bool {
+    !matches!(
+        operation,
+        Operation::RemoveFile { .. } | Operation::Comment { .. } | Operation::Resolve { .. }
+    )
+}
+
+impl Version<'_> {
+    pub fn list_file_deltas(
+        &self,
+        file: FileId,
+        is_match: impl Fn(&Operation) -> bool,
+    ) -> Vec<DeltaId> {
+        let is_on_file = |delta: &Delta| {
+            delta
+                .header
+                .operation
+                .get_file()
+                .unwrap_or(FileId::Created(delta.id))
+                == file
+        };
+        self.deltas
+            .iter()
+            .filter(|delta| is_on_file(delta) && is_match(&delta.header.operation))
+            .map(|delta| delta.id)
+            .collect()
+    }
+
+    /// Lists the causally maximal writes of a register, by ID.
+    pub fn list_writes<T>(
+        &self,
+        file: FileId,
+        get_value: fn(&Operation) -> Option<T>,
+    ) -> Vec<(DeltaId, T)> {
+        let writes = self
+            .model
+            .list_maximal(&self.list_file_deltas(file, |operation| get_value(operation).is_some()));
+        writes
+            .iter()
+            .map(|id| {
+                (
+                    *id,
+                    get_value(&self.model.deltas[id].header.operation).unwrap(),
+                )
+            })
+            .collect()
+    }
+
+    fn build_file(&self, id: FileId, imported: Option<(DeltaId, ManifestEntry)>) -> Option<File> {
+        let removals = self.list_file_deltas(id, is_removal);
+        let is_covered = |&change: &DeltaId| {
+            removals
+                .iter()
+                .any(|&removal| self.model.is_ancestor(change, removal))
+        };
+        if !removals.is_empty() && self.list_file_deltas(id, is_change).iter().all(is_covered) {
+            return None;
+        }
+        let mut path = self.list_writes(id, get_written_path).pop();
+        let mut mode = self.list_writes(id, get_written_mode).pop();
+        let mut blob = self.list_writes(id, get_written_blob).pop();
+        let mut tree = FugueTree(vec![Character::default()]);
+        if let Some((import, entry)) = imported.clone() {
+            path.get_or_insert((import, entry.path));
+            mode.get_or_insert((import, entry.mode));
+            blob.get_or_insert((import, entry.scalar_count.is_none().then_some(entry.blob)));
+            if entry.scalar_count.is_some() {
+                let mut text: Vec<_> = str::from_utf8(&self.model.blobs[&entry.blob])
+                    .unwrap()
+                    .chars()
+                    .collect();
+                if self.model.redacted_blobs.contains(&entry.blob) {
+                    text.fill('*');
+                }
+                tree.insert_text(0, RIGHT, None, &text);
+            }
+        }
+        for splice in self.list_file_deltas(id, is_splice) {
+            tree.apply_splice(&self.model.deltas[&splice]);
+        }
+        let (path_write, path) = path.unwrap();
+        Some(File {
+            id,
+            claimed_path: path.to_string(),
+            path_write,
+            mode: mode.unwrap().1,
+            blob: blob.unwrap().1,
+            import: imported.map(|(import, _)| import),
+            characters: tree.list_in_order(0)[1..]
+                .iter()
+                .map(|&node| tree.0[node].clone())
+                .collect(),
+        })
+    }
+
+    /// Returns the visible files by path.
+    pub fn list_files(&self) -> BTreeMap<String, File> {
+        let mut origins = BTreeMap::new();
+        for id in BTreeSet::from_iter(self.deltas.iter().map(|delta| delta.id)) {
+            match &self.model.deltas[&id].header.operation {
+                Operation::CreateFile { .. } => drop(origins.insert(FileId::Created(id), None)),
+                Operation::Import { manifest, .. } => {
+                    for entry in manifest
+                        .iter()
+                        .flat_map(|part| decode_manifest_part(&self.model.blobs[part]).unwrap())
+                    {
+                        origins
+                            .entry(FileId::derive(&entry.path, entry.blob))
+                            .or_insert(Some((id, entry)));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let files: Vec<_> = origins
+            .into_iter()
+            .filter_map(|(id, imported)| self.build_file(id, imported))
+            .collect();
+        let claims: Vec<_> = files.iter().map(|file| file.claimed_path.clone()).collect();
+        let is_directory = |path: &str| {
+            claims
+                .iter()
+                .any(|claim| claim.starts_with(&format!("{path}/")))
+        };
+        let mut files_by_path = BTreeMap::new();
+        for file in files {
+            let mut path = file.claimed_path.clone();
+            if is_directory(&path) || files_by_path.contains_key(&path) {
+                while is_directory(&path) || claims.contains(&path) {
+                    path = format!("{path}~{}", file.id);
+                }
+            }
+            assert!(files_by_path.insert(path, file).is_none());
+        }
+        files_by_path
+    }
+
+    fn get_external_id(&self, id: DeltaId) -> Option<&Arc<str>> {
+        match &self.model.deltas[&id].header.operation {
+            Operation::Message { external_id, .. } => external_id.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn resolve_alias(&self, message: DeltaId) -> DeltaId {
+        let external_id = self.get_external_id(message);
+        let ids = self.deltas.iter().map(|delta| delta.id);
+        ids.filter(|&id| external_id.is_some() && self.get_external_id(id) == external_id)
+            .min()
+            .unwrap_or(message)
+    }
+
+    /// Returns the message that caused `id`.
+    pub fn get_cause(&self, id: DeltaId) -> DeltaId {
+        let cause = self.model.deltas[&id].header.cause;
+        match self.model.deltas[&cause].header.operation {
+            Operation::Message { .. } => self.resolve_alias(cause),
+            _ => self.get_cause(cause),
+        }
+    }
+
+    pub fn list_messages(&self) -> Vec<Message> {
+        let mut messages = Vec::new();
+        for delta in self
+            .deltas
+            .iter()
+            .filter(|delta| self.resolve_alias(delta.id) == delta.id)
+        {
+            let Operation::Message { role, .. } = delta.header.operation else {
+                continue;
+            };
+            let chunks = self.deltas.iter().filter(|chunk| {
+                matches!(chunk.header.operation, Operation::ExtendMessage { message } if self.resolve_alias(message) == delta.id)
+            });
+            messages.push(Message {
+                message: delta.id,
+                role,
+                text: delta
+                    .text
+                    .iter()
+                    .chain(chunks.flat_map(|chunk| &chunk.text))
+                    .collect(),
+                parent: (delta.header.cause != delta.id).then(|| self.get_cause(delta.id)),
+                author: delta.header.author.clone(),
+                time: delta.header.time_ms,
+            });
+        }
+        messages
+    }
+
+    pub fn list_comments(&self, files: &BTreeMap<String, File>) -> Vec<Comment> {
+        let mut comments = Vec::new();
+        for delta in &self.deltas {
+            let Operation::Comment {
+                file: id,
+                offset,
+                length,
+            } = delta.header.operation
+            else {
+                continue;
+            };
+            let Some((path, file)) = files
+                .iter()
+                .find(|(_, file)| file.id == id && file.blob.is_none())
+            else {
+                continue;
+            };
+            let old_text: Vec<_> = file
+                .characters
+                .iter()
+                .filter(|character| character.is_visible_before(delta))
+                .collect();
+            let get_start = |anchor: &Character| {
+                let before = file.characters.iter().take_while(|other| {
+                    (other.origin, other.index) != (anchor.origin, anchor.index)
+                });
+                before
+                    .filter(|character| character.deleters.is_empty())
+                    .count() as u64
+            };
+            let get_end =
+                |anchor: &Character| get_start(anchor) + u64::from(anchor.deleters.is_empty());
+            let (start, end) = match old_text
+                .get(..(offset + length) as usize)
+                .and_then(<[_]>::last)
+            {
+                None => (0, 0),
+                Some(last) if length == 0 => (get_end(last), get_end(last)),
+                Some(last) => (get_start(old_text[offset as usize]), get_end(last)),
+            };
+            comments.push(Comment {
+                comment: delta.id,
+                path: path.as_str().into(),
+                offset: start,
+                length: end - start,
+                text: delta.text.iter().collect(),
+                author: delta.header.author.clone(),
+            });
+        }
+        comments
+    }
+}
