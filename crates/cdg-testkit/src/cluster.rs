@@ -11,8 +11,8 @@ use tempfile::TempDir;
 
 use crate::endpoint::clear_client_environment;
 use crate::{
-    DEFAULT_TIMEOUT, Endpoint, Error, PortRange, Result, RpcProcess, Signal, is_process_running,
-    reserve_ports, run_json_command, send_signal, spawn_server, wait_until,
+    DEFAULT_TIMEOUT, Endpoint, Error, PortRange, Result, RpcProcess, Signal, fetch_http,
+    is_process_running, reserve_ports, run_json_command, send_signal, spawn_server, wait_until,
 };
 
 const PORTS_PER_NODE: usize = 10;
@@ -122,6 +122,18 @@ impl Cluster {
             binary,
             ClusterOptions {
                 node_count,
+                ..ClusterOptions::default()
+            },
+        )
+    }
+
+    /// Starts three nodes, with further arguments for `cdg cluster up`.
+    pub fn start_with_arguments(binary: impl AsRef<Path>, arguments: &[&str]) -> Result<Self> {
+        let extra_arguments = arguments.iter().map(ToString::to_string).collect();
+        Self::start_with(
+            binary,
+            ClusterOptions {
+                extra_arguments,
                 ..ClusterOptions::default()
             },
         )
@@ -284,6 +296,30 @@ impl Cluster {
         fs::remove_dir_all(&directory)
             .and_then(|()| fs::create_dir(&directory))
             .map_err(Error::wrap_io("empty a node's data directory"))
+    }
+
+    /// Replaces the text of the node's TOML file. The change takes effect at its next start.
+    pub fn edit_config(&self, index: usize, edit: impl FnOnce(String) -> String) -> Result<()> {
+        let path = self.get_node(index).config_file;
+        fs::read_to_string(&path)
+            .and_then(|text| fs::write(&path, edit(text)))
+            .map_err(Error::wrap_io("edit a node's configuration"))
+    }
+
+    /// Returns one Prometheus sample of the node, or `None` when it does not answer.
+    pub fn get_metric(&self, index: usize, name: &str) -> Option<u64> {
+        let response = fetch_http(&self.get_node(index).http_address, "/metrics", None).ok()?;
+        response
+            .body
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    pub fn wait_until_node_ready(&self, index: usize) -> Result<()> {
+        let address = self.get_node(index).http_address;
+        wait_until("the node is ready", DEFAULT_TIMEOUT, || {
+            (fetch_http(&address, "/readyz", None).ok()?.status == 200).then_some(())
+        })
     }
 
     /// Returns the output of `cdg cluster status --json`.
