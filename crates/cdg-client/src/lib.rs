@@ -1,1 +1,40 @@
 //! The local store and the public replica API.
+//!
+//! A [`Store`] holds the durable bytes of one thread. A [`Replica`] reads and edits them through a
+//! `cdg_core` document. Neither ever waits for the network.
+//!
+//! ```
+//! use cdg_client::Replica;
+//! use cdg_core::Unit;
+//! use cdg_delta::{FileMode, Role};
+//!
+//! # let directory = tempfile::tempdir()?;
+//! let mut replica = Replica::open(directory.path(), "project/thread", "joelle")?;
+//! let prompt = replica.write(|transaction| {
+//!     let prompt = transaction.append_message(Role::User, "Add a greeting", None, None)?;
+//!     transaction.set_cause(Some(prompt), false)?;
+//!     transaction.create_file("greeting.txt", "hello", FileMode::Regular)?;
+//!     Ok(prompt)
+//! })?;
+//!
+//! let head = replica.get_head()?;
+//! let spans = replica.read()?.blame_file(&head, "greeting.txt", 0, Some(1), Unit::Scalar)?;
+//! assert_eq!(spans[0].message, prompt);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod error;
+mod replica;
+mod store;
+mod verify;
+
+pub use cdg_core::ErrorKind;
+pub use error::Error;
+pub use replica::{Replica, get_default_author};
+pub use store::{ActorState, Batch, Commit, Counts, Listener, Store, StoreError, Upload};
+pub use verify::{VerifyReport, verify_store};
+
+/// Every read of a thread's state and history.
+pub type Document = cdg_core::Document<Store>;
+/// Any number of writes that are saved atomically.
+pub type Transaction<'a> = cdg_core::Transaction<'a, Store>;

@@ -1,0 +1,22 @@
+//! Errors of the replica API.
+
+use cdg_core::ErrorKind;
+
+use crate::StoreError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Document(#[from] cdg_core::Error),
+}
+
+impl Error {
+    pub fn get_kind(&self) -> ErrorKind {
+        match self {
+            Self::Store(error) => error.get_kind(),
+            Self::Document(error) => error.get_kind(),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The full consistency check of the stored history.
+
+use std::ops::ControlFlow;
+
+use cdg_delta::BlobId;
+use cdg_graph::ActorId;
+use rusqlite::Connection;
+use rustc_hash::FxHashMap;
+
+use super::Store;
+use super::actors::{ActorTable, list_actors};
+use super::chunks::{
+    Boundary, ChunkFilter, count_deltas, read_chunk, read_end, report_corrupt_chunk, scan_headers,
+};
+use super::database::CachedQueries;
+use super::error::{Result, StoreError};
+
+impl Store {
+    /// Checks the database's structure, every checksum, and the indexes against the chunks.
+    pub fn check_integrity(&self) -> Result<()> {
+        let blobs: Vec<([u8; 32],)> = self.shared.database.use_connection(|connection| {
+            let transaction = connection.transaction()?;
+            let result: String =
+                transaction.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+            if result != "ok" {
+                return Err(StoreError::new_corrupt("database", result));
+            }
+            self.check_chunks(&transaction)?;
+            transaction.list_rows("SELECT id FROM blobs", [])
+        })?;
+        for (id,) in blobs {
+            self.read_blob(BlobId(id))?;
+        }
+        self.list_metadata("").map(drop)
+    }
+
+    fn check_chunks(&self, connection: &Connection) -> Result<()> {
+        let mut actors = ActorTable::new(connection);
+        let mut lengths = FxHashMap::<ActorId, u32>::default();
+        let mut end = Boundary::default();
+        scan_headers(connection, ChunkFilter::All, 0, |position, headers| {
+            if position != end.position {
+                return Err(report_corrupt_chunk(end.position, "missing"));
+            }
+            let (_, chunk) = read_chunk(connection, &self.shared.pack, position)?;
+            let runs = chunk
+                .decode_runs()
+                .map_err(|error| report_corrupt_chunk(position, error))?;
+            if !runs.iter().map(|run| &run.header).eq(&headers) {
+                return Err(report_corrupt_chunk(
+                    position,
+                    "differs from its header section",
+                ));
+            }
+            let sql = "SELECT is_pending FROM chunks WHERE position = ?1";
+            if actors.has_unacknowledged_run(&headers)?
+                && connection.find_row(sql, [position])? != Some((true,))
+            {
+                return Err(report_corrupt_chunk(
+                    position,
+                    "unacknowledged but not pending",
+                ));
+            }
+            lengths.extend(
+                headers
+                    .iter()
+                    .map(|header| (header.id.actor, header.get_end_sequence())),
+            );
+            end.position += headers.len() as u64;
+            end.delta_count += count_deltas(&headers);
+            Ok(ControlFlow::<()>::Continue(()))
+        })?;
+        let stored_lengths = list_actors(connection)?
+            .into_iter()
+            .map(|(actor, state)| (actor, state.length));
+        if end != read_end(connection)? || lengths != stored_lengths.collect() {
+            return Err(StoreError::new_corrupt(
+                "delta counts",
+                "differ from the chunks",
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,316 @@
+//! Rows of the `chunks` table: writing them, and reading headers, bodies and pending uploads.
+
+use std::ops::ControlFlow;
+
+use cdg_delta::{Chunk, DecodeError, Run, RunHeader, decode_header_section};
+use cdg_graph::{ActorId, DeltaId};
+use rusqlite::{Connection, Row};
+use rustc_hash::FxHashMap;
+
+use super::Store;
+use super::actors::ActorTable;
+use super::database::CachedQueries;
+use super::error::{Result, StoreError};
+use super::pack::Pack;
+
+/// An inline chunk below this size is stored without a copy of its header section.
+const TINY_CHUNK_BYTES: usize = 1024;
+
+/// A point between two chunks, as the number of runs and deltas before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Boundary {
+    pub position: u64,
+    pub delta_count: u64,
+}
+
+/// A chunk with its decoded headers, on its way into the table.
+pub(super) struct DecodedChunk {
+    pub chunk: Chunk,
+    pub headers: Vec<RunHeader>,
+    /// Set once the chunk's bytes are in the pack file.
+    pub pack_offset: Option<u64>,
+}
+
+impl DecodedChunk {
+    pub fn new(chunk: Chunk) -> Result<Self, DecodeError> {
+        Ok(Self {
+            headers: chunk.decode_headers()?,
+            chunk,
+            pack_offset: None,
+        })
+    }
+
+    /// Keeps the runs whose entry in `mask` is true. Returns `None` when there is none.
+    pub fn retain_runs(self, mask: &[bool]) -> Result<Option<Self>, DecodeError> {
+        if !mask.contains(&true) {
+            return Ok(None);
+        }
+        if !mask.contains(&false) {
+            return Ok(Some(self));
+        }
+        let runs = self.chunk.decode_runs()?.into_iter().zip(mask);
+        let runs: Vec<Run> = runs
+            .filter_map(|(run, is_kept)| is_kept.then_some(run))
+            .collect();
+        Self::new(Chunk::encode(&runs)).map(Some)
+    }
+
+    /// Writes the row that starts at `start`, replacing any there, and returns where it ends.
+    pub fn write_row(
+        &self,
+        connection: &Connection,
+        actors: &mut ActorTable,
+        start: Boundary,
+    ) -> Result<Boundary> {
+        let end = Boundary {
+            position: start.position + self.headers.len() as u64,
+            delta_count: start.delta_count + count_deltas(&self.headers),
+        };
+        let bytes = &self.chunk.as_bytes()[..];
+        let is_inline = self.pack_offset.is_none();
+        let is_tiny = is_inline && bytes.len() < TINY_CHUNK_BYTES;
+        let row = (
+            start.position,
+            self.headers.len(),
+            end.delta_count,
+            actors.has_unacknowledged_run(&self.headers)?,
+            bytes.len(),
+            self.pack_offset,
+            (!is_tiny).then(|| self.chunk.get_header_section()),
+            is_inline.then_some(bytes),
+        );
+        connection.execute_cached(
+            "INSERT OR REPLACE INTO chunks VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)",
+            row,
+        )?;
+        Ok(end)
+    }
+}
+
+impl Store {
+    /// Returns the number of stored runs.
+    pub fn get_end_position(&self) -> Result<u64> {
+        self.shared
+            .database
+            .use_connection(|connection| Ok(read_end(connection)?.position))
+    }
+
+    /// Passes the headers of all runs from `from_position` on to `visit`, in order, in groups that
+    /// each come with the position of their first run. Reads no body.
+    pub fn read_headers<E: From<StoreError>>(
+        &self,
+        from_position: u64,
+        mut visit: impl FnMut(u64, Vec<RunHeader>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut next_position = from_position;
+        let failure = self.shared.database.use_connection(|connection| {
+            scan_headers(
+                connection,
+                ChunkFilter::All,
+                from_position,
+                |start, mut headers| {
+                    let position = start.max(from_position);
+                    if position != next_position {
+                        return Err(report_corrupt_chunk(next_position, "missing"));
+                    }
+                    next_position = start + headers.len() as u64;
+                    headers.drain(..(position - start) as usize);
+                    Ok(visit(position, headers)
+                        .map_or_else(ControlFlow::Break, ControlFlow::Continue))
+                },
+            )
+        })?;
+        failure.map_or(Ok(()), Err)
+    }
+
+    /// Returns the chunk that holds the run at `position`, and the position of its first run.
+    pub fn read_chunk(&self, position: u64) -> Result<(u64, Chunk)> {
+        self.shared
+            .database
+            .use_connection(|connection| read_chunk(connection, &self.shared.pack, position))
+    }
+
+    /// Returns, in order and up to about `max_bytes`, the chunks with a run that is neither
+    /// acknowledged nor within the prefix of its actor that `get_sent_length` gives.
+    pub fn read_unsent_chunks(
+        &self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+        max_bytes: usize,
+    ) -> Result<Vec<Chunk>> {
+        self.shared.database.use_connection(|connection| {
+            let mut actors = ActorTable::new(connection);
+            let mut chunks = Vec::new();
+            let mut byte_count = 0;
+            scan_headers(
+                connection,
+                ChunkFilter::Pending,
+                0,
+                |position, mut headers| {
+                    headers.retain(|header| {
+                        header.get_end_sequence() > get_sent_length(header.id.actor)
+                    });
+                    if actors.has_unacknowledged_run(&headers)? {
+                        let (_, chunk) = read_chunk(connection, &self.shared.pack, position)?;
+                        byte_count += chunk.as_bytes().len();
+                        chunks.push(chunk);
+                        if byte_count >= max_bytes {
+                            return Ok(ControlFlow::Break(()));
+                        }
+                    }
+                    Ok(ControlFlow::Continue(()))
+                },
+            )?;
+            Ok(chunks)
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum ChunkFilter {
+    All,
+    /// Chunks that may hold an unacknowledged run.
+    Pending,
+}
+
+/// Visits each chunk that ends after `from_position`, with its position and all its headers.
+/// Other reads on `connection` during the scan see the same commit as the scan.
+pub(super) fn scan_headers<B>(
+    connection: &Connection,
+    filter: ChunkFilter,
+    from_position: u64,
+    mut visit: impl FnMut(u64, Vec<RunHeader>) -> Result<ControlFlow<B>>,
+) -> Result<Option<B>> {
+    macro_rules! select_headers {
+        ($source:literal) => {
+            concat!(
+                "SELECT position, run_count, headers IS NULL, coalesce(headers, data) FROM ",
+                $source,
+                " position >= (SELECT coalesce(max(position), 0) FROM chunks WHERE position <= ?1)
+                 AND position + run_count > ?1 ORDER BY position"
+            )
+        };
+    }
+    let mut statement = connection.prepare_cached(match filter {
+        ChunkFilter::All => select_headers!("chunks WHERE"),
+        ChunkFilter::Pending => {
+            select_headers!("chunks INDEXED BY pending_chunks WHERE is_pending AND")
+        }
+    })?;
+    let mut rows = statement.query([from_position])?;
+    while let Some(row) = rows.next()? {
+        let position = row.get(0)?;
+        if let ControlFlow::Break(value) = visit(position, decode_row_headers(position, row)?)? {
+            return Ok(Some(value));
+        }
+    }
+    Ok(None)
+}
+
+fn decode_row_headers(position: u64, row: &Row) -> Result<Vec<RunHeader>> {
+    let (run_count, is_tiny): (usize, bool) = (row.get(1)?, row.get(2)?);
+    let bytes = row
+        .get_ref(3)?
+        .as_blob()
+        .map_err(|error| report_corrupt_chunk(position, error))?;
+    let headers = if is_tiny {
+        Chunk::from_bytes(bytes.to_vec().into()).and_then(|chunk| chunk.decode_headers())
+    } else {
+        decode_header_section(bytes)
+    };
+    let headers = headers.map_err(|error| report_corrupt_chunk(position, error))?;
+    if headers.len() != run_count {
+        return Err(report_corrupt_chunk(position, "wrong run count"));
+    }
+    Ok(headers)
+}
+
+pub(super) fn read_chunk(
+    connection: &Connection,
+    pack: &Pack,
+    position: u64,
+) -> Result<(u64, Chunk)> {
+    let sql = "SELECT position, run_count, byte_count, pack_offset, data FROM chunks
+               WHERE position <= ?1 ORDER BY position DESC LIMIT 1";
+    let mut statement = connection.prepare_cached(sql)?;
+    let mut rows = statement.query([position])?;
+    let report_missing = || report_corrupt_chunk(position, "missing");
+    let row = rows.next()?.ok_or_else(report_missing)?;
+    let (start, run_count): (u64, u64) = (row.get(0)?, row.get(1)?);
+    let payload = pack
+        .read_payload(row, 2)?
+        .filter(|_| position - start < run_count);
+    let chunk = Chunk::from_bytes(payload.ok_or_else(report_missing)?);
+    Ok((
+        start,
+        chunk.map_err(|error| report_corrupt_chunk(start, error))?,
+    ))
+}
+
+pub(super) fn read_end(connection: &Connection) -> Result<Boundary> {
+    read_boundary(connection, i64::MAX as u64)
+}
+
+/// Returns the end of the last chunk that starts before `position`.
+pub(super) fn read_boundary(connection: &Connection, position: u64) -> Result<Boundary> {
+    let sql = "SELECT position + run_count, total_delta_count FROM chunks
+               WHERE position < ?1 ORDER BY position DESC LIMIT 1";
+    let (position, delta_count) = connection.find_row(sql, [position])?.unwrap_or_default();
+    Ok(Boundary {
+        position,
+        delta_count,
+    })
+}
+
+/// Clears `is_pending` up to the first chunk that still has an unacknowledged run. Uploads go in
+/// position order, so stopping there keeps the cost proportional to the acknowledged chunks.
+pub(super) fn clear_pending_flags(connection: &Connection, actors: &mut ActorTable) -> Result<()> {
+    let mut end_position = 0;
+    scan_headers(connection, ChunkFilter::Pending, 0, |position, headers| {
+        if actors.has_unacknowledged_run(&headers)? {
+            return Ok(ControlFlow::Break(()));
+        }
+        end_position = position + 1;
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let sql = "UPDATE chunks INDEXED BY pending_chunks SET is_pending = 0
+               WHERE is_pending AND position < ?1";
+    connection.execute_cached(sql, [end_position])
+}
+
+/// Checks that each of `duplicates` equals the stored, unacknowledged run with its ID. Otherwise a
+/// download could acknowledge a local run that the host has never received.
+pub(super) fn compare_pending_runs(
+    connection: &Connection,
+    mut duplicates: FxHashMap<DeltaId, RunHeader>,
+) -> Result<()> {
+    if duplicates.is_empty() {
+        return Ok(());
+    }
+    scan_headers(connection, ChunkFilter::Pending, 0, |_, headers| {
+        for header in &headers {
+            if duplicates.get(&header.id) == Some(header) {
+                duplicates.remove(&header.id);
+            }
+        }
+        Ok(if duplicates.is_empty() {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        })
+    })?;
+    duplicates
+        .into_keys()
+        .min()
+        .map_or(Ok(()), |id| Err(StoreError::ConflictingRun(id)))
+}
+
+pub(super) fn count_deltas(headers: &[RunHeader]) -> u64 {
+    headers
+        .iter()
+        .map(|header| u64::from(header.get_delta_count()))
+        .sum()
+}
+
+pub(super) fn report_corrupt_chunk(position: u64, reason: impl ToString) -> StoreError {
+    StoreError::new_corrupt(format!("chunk at position {position}"), reason)
+}

@@ -1,0 +1,203 @@
+//! SQLite connections, the write lock and durability.
+//!
+//! SQLite's own write lock polls with sleeps and, with `synchronous=FULL`, is held during the
+//! fsync. Here writers queue on a blocking file lock, commit with `synchronous=NORMAL`, and sync
+//! the write-ahead log after they release the lock, so the fsyncs of several processes overlap.
+//! A checkpoint in between is safe, because it syncs both files before the log is reused.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Row, TransactionBehavior};
+
+use super::error::{IoContext, Result, StoreError};
+use super::lock::{FileGuard, LockableFile};
+use super::sync_path;
+
+const DATABASE_FILE: &str = "store.db";
+const LOG_FILE: &str = "store.db-wal";
+const FORMAT_VERSION: u32 = 1;
+/// Bounds waits on SQLite's own locks, which only recovery, closing and erasure contend for.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct Database {
+    directory: PathBuf,
+    /// Connections stay open until drop, which keeps SQLite from deleting the file behind `log`.
+    idle_connections: Mutex<Vec<Connection>>,
+    queue_lock: LockableFile,
+    write_lock: LockableFile,
+    log: File,
+    commit_count: AtomicU64,
+    synced_commit_count: Mutex<u64>,
+    has_sync_failed: AtomicBool,
+}
+
+impl Database {
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(DATABASE_FILE).exists()
+    }
+
+    /// Creates the database under a temporary name, so that no process sees it incomplete.
+    pub fn create(directory: &Path, thread: &str) -> Result<()> {
+        let write_lock = LockableFile::open(directory, "write.lock")?;
+        let _guard = write_lock.lock()?;
+        if Self::exists(directory) {
+            return Ok(());
+        }
+        if directory.join(LOG_FILE).exists() {
+            return Err(StoreError::new_corrupt(
+                DATABASE_FILE,
+                "missing, but its write-ahead log exists",
+            ));
+        }
+        let temporary_path = directory.join("store.db.new");
+        File::create(&temporary_path).describe("create", &temporary_path)?;
+        let connection =
+            open_connection(&std::path::absolute(&temporary_path).describe("resolve", directory)?)?;
+        connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
+        connection.execute_batch(include_str!("schema.sql"))?;
+        connection.execute("INSERT INTO state (thread) VALUES (?1)", [thread])?;
+        connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        connection.execute_batch("COMMIT; PRAGMA journal_mode = WAL")?;
+        connection.close().map_err(|(_, error)| error)?;
+        sync_path(&temporary_path).describe("sync", &temporary_path)?;
+        fs::rename(&temporary_path, directory.join(DATABASE_FILE))
+            .describe("rename", &temporary_path)?;
+        sync_path(directory).describe("sync", directory)
+    }
+
+    /// Opens the database, and returns it with the name of its thread.
+    pub fn open(directory: &Path) -> Result<(Self, String)> {
+        let connection = open_connection(&directory.join(DATABASE_FILE))?;
+        match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            FORMAT_VERSION => {}
+            0 => return Err(StoreError::new_corrupt(DATABASE_FILE, "no format version")),
+            version => return Err(StoreError::UnsupportedFormat(version)),
+        }
+        let thread = connection.query_row("SELECT thread FROM state", [], |row| row.get(0))?;
+        let log_path = directory.join(LOG_FILE);
+        let database = Self {
+            directory: directory.to_owned(),
+            queue_lock: LockableFile::open(directory, "queue.lock")?,
+            write_lock: LockableFile::open(directory, "write.lock")?,
+            // SQLite holds no POSIX lock on this file, so closing a second descriptor is harmless.
+            log: File::open(&log_path).describe("open", &log_path)?,
+            idle_connections: Mutex::new(vec![connection]),
+            commit_count: AtomicU64::new(0),
+            synced_commit_count: Mutex::new(0),
+            has_sync_failed: AtomicBool::new(false),
+        };
+        Ok((database, thread))
+    }
+
+    /// Lends a connection to `operation`. Each statement sees the latest commit.
+    pub fn use_connection<T>(
+        &self,
+        operation: impl FnOnce(&mut Connection) -> Result<T>,
+    ) -> Result<T> {
+        let idle_connection = self.idle_connections.lock().pop();
+        let mut connection = match idle_connection {
+            Some(connection) => connection,
+            None => open_connection(&self.directory.join(DATABASE_FILE))?,
+        };
+        let result = operation(&mut connection);
+        self.idle_connections.lock().push(connection);
+        result
+    }
+
+    /// Takes the write lock. The next writer holds `queue_lock` while it waits, so a process that
+    /// writes in a loop cannot take the write lock again before that writer has woken.
+    pub fn lock(&self) -> Result<FileGuard<'_>> {
+        self.check_poison()?;
+        let _queue_guard = self.queue_lock.lock()?;
+        self.write_lock.lock()
+    }
+
+    /// Runs `operation` in one transaction, which is durable after the next `flush`.
+    pub fn write<T>(&self, operation: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        self.use_connection(|connection| {
+            let _guard = self.lock()?;
+            let transaction =
+                connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            let value = operation(&transaction)?;
+            transaction.commit()?;
+            self.commit_count.fetch_add(1, Ordering::SeqCst);
+            Ok(value)
+        })
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        let required_count = self.commit_count.load(Ordering::SeqCst);
+        let mut synced_count = self.synced_commit_count.lock();
+        if *synced_count >= required_count {
+            return Ok(());
+        }
+        self.check_poison()?;
+        let covered_count = self.commit_count.load(Ordering::SeqCst);
+        if let Err(error) = self.log.sync_data() {
+            // The kernel may have dropped the dirty pages, so a retry could report a false success.
+            self.has_sync_failed.store(true, Ordering::SeqCst);
+            return Err(error).describe("sync", &self.directory.join(LOG_FILE));
+        }
+        *synced_count = covered_count;
+        Ok(())
+    }
+
+    fn check_poison(&self) -> Result<()> {
+        if self.has_sync_failed.load(Ordering::SeqCst) {
+            return Err(StoreError::Poisoned);
+        }
+        Ok(())
+    }
+}
+
+fn open_connection(path: &Path) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_prepared_statement_cache_capacity(48);
+    connection.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON; PRAGMA journal_size_limit = 8388608")?;
+    Ok(connection)
+}
+
+/// Shorthands that run cached statements.
+pub(super) trait CachedQueries {
+    fn execute_cached(&self, sql: &str, parameters: impl Params) -> Result<()>;
+
+    fn find_row<T>(&self, sql: &str, parameters: impl Params) -> Result<Option<T>>
+    where
+        T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>;
+
+    fn list_rows<T>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>>
+    where
+        T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>;
+}
+
+impl CachedQueries for Connection {
+    fn execute_cached(&self, sql: &str, parameters: impl Params) -> Result<()> {
+        self.prepare_cached(sql)?.execute(parameters)?;
+        Ok(())
+    }
+
+    fn find_row<T>(&self, sql: &str, parameters: impl Params) -> Result<Option<T>>
+    where
+        T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>,
+    {
+        let mut statement = self.prepare_cached(sql)?;
+        Ok(statement
+            .query_row(parameters, |row| row.try_into())
+            .optional()?)
+    }
+
+    fn list_rows<T>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>>
+    where
+        T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>,
+    {
+        let mut statement = self.prepare_cached(sql)?;
+        let rows = statement.query_map(parameters, |row| row.try_into())?;
+        Ok(rows.collect::<rusqlite::Result<_>>()?)
+    }
+}

@@ -1,0 +1,131 @@
+//! Physical erasure of redacted text and blobs.
+//!
+//! The transaction that stores a redaction run also rewrites its targets and sets
+//! `is_erasure_pending`. The old bytes then remain only in space that nothing refers to, and
+//! [`Store::finish_erasure`] removes them. After a crash the next process to open the store does.
+
+use std::ops::ControlFlow;
+
+use cdg_delta::{BlobId, Operation, RunHeader, TextRange};
+use rusqlite::Connection;
+use rustc_hash::FxHashSet;
+
+use super::Store;
+use super::actors::ActorTable;
+use super::blobs::redact_blob;
+use super::chunks::{
+    ChunkFilter, DecodedChunk, read_boundary, read_chunk, report_corrupt_chunk, scan_headers,
+};
+use super::database::CachedQueries;
+use super::error::{IoContext, Result};
+use super::pack::Pack;
+
+/// The targets of the redaction runs in one commit.
+#[derive(Default)]
+pub(super) struct Redactions {
+    ranges: Vec<TextRange>,
+    blobs: Vec<BlobId>,
+    run_count: usize,
+}
+
+impl Redactions {
+    pub fn is_empty(&self) -> bool {
+        self.run_count == 0
+    }
+
+    pub fn collect(&mut self, headers: &[RunHeader]) {
+        for header in headers {
+            if let Operation::Redact { ranges, blobs } = &header.operation {
+                self.ranges.extend_from_slice(ranges);
+                self.blobs.extend_from_slice(blobs);
+                self.run_count += 1;
+            }
+        }
+    }
+
+    /// Rewrites the targets. Redactions are rare, so this scans all headers in place of an index.
+    pub fn apply(&self, connection: &Connection, pack: &Pack) -> Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let targets: FxHashSet<_> = self.ranges.iter().map(|range| range.run).collect();
+        let mut positions = Vec::new();
+        scan_headers(connection, ChunkFilter::All, 0, |position, headers| {
+            if headers.iter().any(|header| targets.contains(&header.id)) {
+                positions.push(position);
+            }
+            Ok(ControlFlow::<()>::Continue(()))
+        })?;
+        let mut actors = ActorTable::new(connection);
+        for position in positions {
+            let report = |error| report_corrupt_chunk(position, error);
+            let (_, chunk) = read_chunk(connection, pack, position)?;
+            if let Some(redacted) = chunk.redact(&self.ranges).map_err(report)? {
+                let start = read_boundary(connection, position)?;
+                DecodedChunk::new(redacted).map_err(report)?.write_row(
+                    connection,
+                    &mut actors,
+                    start,
+                )?;
+            }
+        }
+        for blob in &self.blobs {
+            redact_blob(connection, *blob)?;
+        }
+        let sql = "UPDATE state SET redaction_count = redaction_count + ?1, is_erasure_pending = 1";
+        connection.execute_cached(sql, [self.run_count])
+    }
+}
+
+impl Store {
+    /// Removes the remaining copies of redacted bytes from the store's files, if there are any.
+    /// Commits and opens do this by themselves, but only log a failure.
+    pub fn finish_erasure(&self) -> Result<()> {
+        self.shared.database.use_connection(|connection| {
+            let is_pending = || {
+                let row = connection.find_row("SELECT is_erasure_pending FROM state", []);
+                row.map(|row| row == Some((true,)))
+            };
+            if !is_pending()? {
+                return Ok(());
+            }
+            let pack_writer = self.shared.pack.lock()?;
+            let _guard = self.shared.database.lock()?;
+            if !is_pending()? {
+                return Ok(());
+            }
+            self.remove_snapshots()?;
+            // `secure_delete` would leave stale copies of cells in the gaps of rebalanced pages.
+            connection.execute_batch("VACUUM")?;
+            // The checkpoint makes the rewritten rows durable and waits for readers of the old
+            // ones. Both must precede the zeroing of the old extents.
+            if connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))? {
+                let timeout = std::io::ErrorKind::TimedOut.into();
+                return Err(timeout).describe("wait for the readers of", self.get_directory());
+            }
+            let sql = "SELECT pack_offset, byte_count FROM chunks WHERE pack_offset NOTNULL
+                       UNION ALL SELECT pack_offset, byte_count FROM blobs WHERE pack_offset NOTNULL
+                       ORDER BY 1";
+            let extents: Vec<(u64, u64)> = connection.list_rows(sql, [])?;
+            pack_writer.erase_gaps(
+                extents
+                    .into_iter()
+                    .map(|(offset, length)| offset..offset + length),
+            )?;
+            connection.execute_cached("UPDATE state SET is_erasure_pending = 0", [])
+        })
+    }
+
+    pub(super) fn try_finish_erasure(&self) {
+        if let Err(error) = self.finish_erasure() {
+            tracing::error!(%error, "redacted bytes remain on disk until the store is opened again");
+        }
+    }
+
+    pub(super) fn get_redaction_count(&self) -> Result<usize> {
+        self.shared.database.use_connection(|connection| {
+            let mut statement = connection.prepare_cached("SELECT redaction_count FROM state")?;
+            Ok(statement.query_row([], |row| row.get(0))?)
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! Errors of the local store.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use cdg_core::ErrorKind;
+use cdg_delta::{DecodeError, limits};
+use cdg_graph::DeltaId;
+use rusqlite::ErrorCode;
+
+pub(super) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("there is no store in {0}")]
+    NotFound(PathBuf),
+    #[error("the store in {directory} holds thread {stored:?}, not {requested:?}")]
+    ThreadMismatch {
+        directory: PathBuf,
+        stored: String,
+        requested: String,
+    },
+    #[error("the store has format version {0}, which this build does not support")]
+    UnsupportedFormat(u32),
+    #[error("run {run} depends on delta {dependency}, which is not stored")]
+    MissingDependency { run: DeltaId, dependency: DeltaId },
+    #[error("run {0} reuses the ID of a different stored delta")]
+    ConflictingRun(DeltaId),
+    #[error("metadata {0:?} does not have the expected value")]
+    MetadataChanged(String),
+    #[error("invalid chunk: {0}")]
+    InvalidChunk(DecodeError),
+    #[error("a blob of {0} bytes exceeds the limit of {limit} bytes", limit = limits::MAX_BLOB_BYTES)]
+    BlobTooLarge(usize),
+    #[error("the store is corrupt: {object}: {reason}")]
+    Corrupt { object: String, reason: String },
+    #[error("an earlier fsync of the store failed; reopen the store")]
+    Poisoned,
+    #[error("the store's database failed: {0}")]
+    Database(rusqlite::Error),
+    #[error("failed to {operation} {path}: {cause}")]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+}
+
+impl StoreError {
+    pub fn get_kind(&self) -> ErrorKind {
+        match self {
+            Self::NotFound(_) => ErrorKind::NotFound,
+            Self::ThreadMismatch { .. }
+            | Self::MissingDependency { .. }
+            | Self::ConflictingRun(_)
+            | Self::InvalidChunk(_) => ErrorKind::InvalidArgument,
+            Self::BlobTooLarge(_) => ErrorKind::LimitExceeded,
+            Self::MetadataChanged(_) => ErrorKind::Unavailable,
+            Self::Corrupt { .. } => ErrorKind::Corrupt,
+            Self::UnsupportedFormat(_) | Self::Poisoned | Self::Database(_) | Self::Io { .. } => {
+                ErrorKind::Storage
+            }
+        }
+    }
+
+    pub(super) fn new_corrupt(object: impl ToString, reason: impl ToString) -> Self {
+        Self::Corrupt {
+            object: object.to_string(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::*;
+        let is_corrupt = match &error {
+            SqliteFailure(failure, _) => matches!(
+                failure.code,
+                ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase
+            ),
+            FromSqlConversionFailure(..)
+            | IntegralValueOutOfRange(..)
+            | InvalidColumnType(..)
+            | QueryReturnedNoRows
+            | Utf8Error(..) => true,
+            _ => false,
+        };
+        if is_corrupt {
+            Self::new_corrupt("database", error)
+        } else {
+            Self::Database(error)
+        }
+    }
+}
+
+/// Adds the failed operation and its path to an I/O error.
+pub(super) trait IoContext<T> {
+    fn describe(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn describe(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| StoreError::Io {
+            operation,
+            path: path.to_owned(),
+            cause,
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! The local store: the durable bytes of one thread, shared by processes and threads.
+//!
+//! ```text
+//! store.db     SQLite: chunk index, small chunks and blobs, acknowledgements, metadata
+//! pack         append-only payloads of large commits, referenced from store.db
+//! snapshots/   one checksummed cache file for each snapshot; safe to delete
+//! *.lock       empty files that carry advisory locks
+//! ```
+//!
+//! Invariants:
+//! - Each run is stored once, after its dependencies. Its ordinal is its *position*, which never
+//!   changes. Chunk boundaries do change, because small chunks are repacked.
+//! - The store holds a prefix of each actor's deltas, and a prefix of that is acknowledged.
+//! - A payload is durable in `pack` before `store.db` refers to it.
+//! - No file names a path, a process or a writer's identity, so a store can be moved or copied.
+
+mod actors;
+mod blobs;
+mod check;
+mod chunks;
+mod commit;
+mod database;
+mod erasure;
+mod error;
+mod listeners;
+mod lock;
+mod metadata;
+mod pack;
+mod repack;
+mod snapshots;
+mod source;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use actors::{ActorState, Counts, Upload};
+pub use commit::{Batch, Commit};
+pub use error::StoreError;
+pub use listeners::Listener;
+
+use database::Database;
+use error::{IoContext, Result};
+use listeners::Listeners;
+use pack::Pack;
+
+/// A handle to a local store. Clones share connections, locks and listeners.
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<SharedState>,
+}
+
+struct SharedState {
+    directory: PathBuf,
+    thread: String,
+    database: Database,
+    pack: Pack,
+    listeners: Listeners,
+}
+
+impl Store {
+    /// Opens the store of `thread` in `directory`, and creates it on first use.
+    pub fn open(directory: &Path, thread: &str) -> Result<Self> {
+        if !Database::exists(directory) {
+            create_directory_durably(directory).describe("create", directory)?;
+            Database::create(directory, thread)?;
+        }
+        let store = Self::open_existing(directory)?;
+        if store.get_thread() != thread {
+            return Err(StoreError::ThreadMismatch {
+                directory: directory.to_owned(),
+                stored: store.get_thread().to_owned(),
+                requested: thread.to_owned(),
+            });
+        }
+        Ok(store)
+    }
+
+    /// Opens the store in `directory`, whichever thread it holds.
+    pub fn open_existing(directory: &Path) -> Result<Self> {
+        if !Database::exists(directory) {
+            return Err(StoreError::NotFound(directory.to_owned()));
+        }
+        let directory = std::path::absolute(directory).describe("resolve", directory)?;
+        let (database, thread) = Database::open(&directory)?;
+        let shared = Arc::new(SharedState {
+            pack: Pack::open(&directory)?,
+            listeners: Listeners::default(),
+            directory,
+            thread,
+            database,
+        });
+        let store = Self { shared };
+        store.try_finish_erasure();
+        Ok(store)
+    }
+
+    pub fn get_thread(&self) -> &str {
+        &self.shared.thread
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.shared.directory
+    }
+
+    /// Makes every commit of this handle and its clones survive power loss.
+    pub fn flush(&self) -> Result<()> {
+        self.shared.database.flush()
+    }
+}
+
+/// Creates `directory` and its missing ancestors, and syncs each new directory entry.
+fn create_directory_durably(directory: &Path) -> std::io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing_count = directory
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .count();
+    std::fs::create_dir_all(&directory)?;
+    let mut parents = directory.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(sync_path)
+}
+
+fn sync_path(path: &Path) -> std::io::Result<()> {
+    std::fs::File::open(path)?.sync_all()
+}

@@ -1,0 +1,38 @@
+//! The store as the source of a `cdg_core::Document`.
+
+use bytes::Bytes;
+use cdg_core::{Source, SourceError};
+use cdg_delta::{BlobId, Chunk, FileId};
+
+use super::{Store, StoreError};
+
+impl From<StoreError> for SourceError {
+    fn from(error: StoreError) -> Self {
+        Self::new(error.get_kind(), error)
+    }
+}
+
+impl Source for Store {
+    fn read_chunk(&mut self, position: u64) -> Result<(u64, Chunk), SourceError> {
+        Ok(Store::read_chunk(self, position)?)
+    }
+
+    fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
+        Ok(Store::read_blob(self, blob)?)
+    }
+
+    fn read_snapshot(&mut self, file: FileId) -> Result<Option<Vec<Bytes>>, SourceError> {
+        Ok(Store::read_snapshot(self, &file.to_string()))
+    }
+
+    fn write_snapshots(
+        &mut self,
+        snapshots: Vec<(FileId, Vec<Bytes>)>,
+        redaction_count: usize,
+    ) -> Result<(), SourceError> {
+        for (file, blocks) in snapshots {
+            self.write_snapshot(&file.to_string(), &blocks, redaction_count)?;
+        }
+        Ok(())
+    }
+}

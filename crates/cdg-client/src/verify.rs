@@ -1,0 +1,91 @@
+//! Checks a store's history, and checks its caches against a replay of that history.
+
+use std::collections::BTreeSet;
+
+use cdg_core::{Options, StateHash};
+use cdg_graph::{DeltaId, Frontier};
+
+use crate::{Error, Replica, Store};
+
+/// The number of past versions, evenly spaced over the history, whose states are compared.
+const SAMPLE_COUNT: u64 = 4;
+
+/// The findings of [`verify_store`].
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct VerifyReport {
+    pub delta_count: u64,
+    /// The union of all branches.
+    pub version: Frontier,
+    /// The replayed state at `version`.
+    pub hash: StateHash,
+    pub snapshot_count: usize,
+    /// Snapshot files that were torn or failed their checksums.
+    pub damaged_snapshot_count: usize,
+    /// Whether the caches gave a state that differs from the replay's.
+    pub has_state_mismatch: bool,
+    /// Deltas that every replica treats as no-ops, such as a splice past the end of its file.
+    pub invalid_deltas: Vec<DeltaId>,
+}
+
+/// Checks every checksum, replays all deltas without caches, and compares the result with the
+/// cached state. The caches are then replaced with the replay's, so none stays unchecked.
+/// Damaged history cannot be repaired locally, and is an error of kind `Corrupt`.
+pub fn verify_store(store: &Store) -> Result<VerifyReport, Error> {
+    store.check_integrity()?;
+    let snapshots = store.list_snapshots()?;
+    let damaged_snapshot_count = snapshots
+        .iter()
+        .filter(|name| store.read_snapshot(name).is_none())
+        .count();
+
+    let mut versions = sample_versions(store)?;
+    let options = Options {
+        reads_snapshots: false,
+        ..Options::default()
+    };
+    let mut replay = Replica::with_options(store.clone(), "verify", options)?;
+    let graph = replay.get_document().get_graph();
+    let (version, delta_count) = (graph.get_frontier(), graph.get_delta_count());
+    versions.insert(version.clone());
+
+    let cached_hashes = compute_hashes(
+        &mut Replica::from_store(store.clone(), "verify")?,
+        &versions,
+    )?;
+    store.remove_snapshots()?;
+    let report = VerifyReport {
+        delta_count,
+        has_state_mismatch: compute_hashes(&mut replay, &versions)? != cached_hashes,
+        hash: replay.get_document().compute_state_hash(&version)?,
+        invalid_deltas: replay.get_document().list_invalid_deltas()?,
+        version,
+        snapshot_count: snapshots.len(),
+        damaged_snapshot_count,
+    };
+    replay.save_snapshots()?;
+    Ok(report)
+}
+
+fn sample_versions(store: &Store) -> Result<BTreeSet<Frontier>, Error> {
+    let interval = store.get_end_position()? / SAMPLE_COUNT + 1;
+    let mut versions = BTreeSet::new();
+    store.read_headers(0, |first_position, headers| {
+        let samples = (first_position..)
+            .zip(headers)
+            .filter(|(position, _)| position % interval == interval / 2);
+        versions.extend(samples.map(|(_, header)| Frontier::from(header.get_last_id())));
+        Ok::<_, Error>(())
+    })?;
+    Ok(versions)
+}
+
+fn compute_hashes(
+    replica: &mut Replica,
+    versions: &BTreeSet<Frontier>,
+) -> cdg_core::Result<Vec<StateHash>> {
+    let document = replica.get_document();
+    versions
+        .iter()
+        .map(|version| document.compute_state_hash(version))
+        .collect()
+}

@@ -1,0 +1,280 @@
+//! Atomicity, deduplication, acknowledgements and repacking.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use cdg_client::{Counts, Upload};
+use cdg_delta::BlobId;
+use rand::Rng;
+
+use super::*;
+
+#[test]
+fn a_store_holds_one_thread() {
+    let (directory, _store) = create_store();
+    assert_eq!(
+        Store::open_existing(directory.path()).unwrap().get_thread(),
+        THREAD
+    );
+    assert!(matches!(
+        Store::open(directory.path(), "other"),
+        Err(StoreError::ThreadMismatch { .. })
+    ));
+    assert!(matches!(
+        Store::open_existing(&directory.path().join("missing")),
+        Err(StoreError::NotFound(_))
+    ));
+}
+
+#[test]
+fn a_failed_batch_changes_nothing() {
+    let (_directory, store) = create_store();
+    let content = Bytes::from("content");
+    let blob = BlobId::compute(&content);
+    let mut batch = create_batch(&[create_message(1, 0, "a"), create_message(2, 1, "b")]);
+    batch.blobs.push((blob, content));
+    batch.metadata.push(("key".into(), Some(vec![1])));
+    assert!(matches!(
+        store.commit(batch.clone()),
+        Err(StoreError::MissingDependency { .. })
+    ));
+
+    batch.chunks.clear();
+    batch.expected_metadata.push(("key".into(), Some(vec![0])));
+    assert!(matches!(
+        store.commit(batch),
+        Err(StoreError::MetadataChanged(_))
+    ));
+
+    assert_eq!(store.get_counts().unwrap(), Counts::default());
+    assert!(!store.has_blob(blob).unwrap());
+    assert_eq!(store.get_metadata("key").unwrap(), None);
+}
+
+#[test]
+fn a_different_run_with_the_same_id_acknowledges_nothing() {
+    let (_directory, store) = create_store();
+    let mut run = create_message(1, 0, "local");
+    store.commit(create_batch(&[run.clone()])).unwrap();
+    run.header.time_ms = 1;
+    let batch = Batch {
+        acknowledged: vec![run.header.id],
+        ..create_batch(&[run])
+    };
+    assert!(matches!(
+        store.commit(batch),
+        Err(StoreError::ConflictingRun(_))
+    ));
+    assert_eq!(store.get_counts().unwrap().unacknowledged_count, 1);
+}
+
+#[test]
+fn random_commits_match_a_list_of_runs() {
+    const ACTOR_COUNT: usize = 5;
+    for seed in 0..4 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (directory, first_store) = create_store();
+        let stores = [first_store, Store::open_existing(directory.path()).unwrap()];
+        let mut runs: Vec<Run> = Vec::new();
+        let mut lengths = [0; ACTOR_COUNT];
+        let mut acknowledged_lengths = [0; ACTOR_COUNT];
+        while runs.len() < 4500 {
+            let known_count = runs.len();
+            for _ in 0..random.random_range(0..12) {
+                let actor = random.random_range(0..ACTOR_COUNT);
+                let length = if random.random_ratio(1, 300) {
+                    100_000
+                } else {
+                    3
+                };
+                runs.push(create_message(
+                    actor as u64,
+                    lengths[actor],
+                    &generate_text(random.random(), length),
+                ));
+                lengths[actor] += 1;
+            }
+            let delivered = &runs[known_count.saturating_sub(random.random_range(0..4))..];
+            let mut batch = Batch::default();
+            batch.chunks.extend(
+                delivered
+                    .chunks(random.random_range(1..9))
+                    .map(Chunk::encode),
+            );
+            let actor = random.random_range(0..ACTOR_COUNT);
+            let sequence = random.random_range(acknowledged_lengths[actor]..lengths[actor] + 2);
+            batch.acknowledged.push(create_id(actor as u64, sequence));
+            acknowledged_lengths[actor] = lengths[actor].min(sequence + 1);
+
+            let store = &stores[random.random_range(0..2)];
+            let commit = store.commit_unsynced(batch).unwrap();
+            assert_eq!(
+                commit.positions,
+                known_count as u64..runs.len() as u64,
+                "seed {seed}"
+            );
+
+            let is_pending = |run: &&Run| {
+                run.header.id.sequence >= acknowledged_lengths[run.header.id.actor.0 as usize]
+            };
+            let expected: Vec<_> = runs.iter().filter(is_pending).collect();
+            let chunks = store.read_unsent_chunks(&|_| 0, usize::MAX).unwrap();
+            let offered: Vec<_> = chunks
+                .iter()
+                .flat_map(|chunk| chunk.decode_runs().unwrap())
+                .collect();
+            assert!(
+                offered
+                    .iter()
+                    .filter(is_pending)
+                    .eq(expected.iter().copied()),
+                "seed {seed}"
+            );
+            let counts = Counts {
+                delta_count: runs.len() as u64,
+                unacknowledged_count: expected.len() as u64,
+            };
+            assert_eq!(store.get_counts().unwrap(), counts, "seed {seed}");
+        }
+        assert!(read_all_runs(&stores[0]).unwrap() == runs, "seed {seed}");
+        assert_eq!(
+            stores[0]
+                .read_unsent_chunks(&|actor| lengths[actor.0 as usize], usize::MAX)
+                .unwrap(),
+            []
+        );
+        stores[0].check_integrity().unwrap();
+    }
+}
+
+#[test]
+fn single_runs_are_repacked_without_changing_positions() {
+    let (_directory, store) = create_store();
+    for sequence in 0..4200 {
+        store
+            .commit_unsynced(create_batch(&[create_message(1, sequence, "k")]))
+            .unwrap();
+    }
+    let mut chunk_sizes = Vec::new();
+    let visit = |position, headers: Vec<RunHeader>| {
+        assert_eq!(u64::from(headers[0].id.sequence), position);
+        chunk_sizes.push(headers.len());
+        Ok::<_, StoreError>(())
+    };
+    store.read_headers(96, visit).unwrap();
+    assert_eq!(chunk_sizes, [&[4000, 64][..], &[1; 40]].concat());
+}
+
+#[test]
+fn concurrent_handles_create_and_fill_one_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = &directory.path().join("new/store");
+    std::thread::scope(|scope| {
+        for actor in 0..8 {
+            scope.spawn(move || {
+                for sequence in 0..30 {
+                    let text = generate_text(actor, if sequence % 10 == 0 { 100_000 } else { 1 });
+                    let store = Store::open(path, THREAD).unwrap();
+                    store
+                        .commit(create_batch(&[create_message(actor, sequence, &text)]))
+                        .unwrap();
+                }
+            });
+        }
+    });
+    let store = Store::open_existing(path).unwrap();
+    assert_eq!(store.get_end_position().unwrap(), 240);
+    store.check_integrity().unwrap();
+}
+
+#[test]
+fn blobs_of_any_size_are_stored_once() {
+    let (directory, store) = create_store();
+    for lengths in [&[0, 5][..], &[0, 7, 200_000, 200_000], &[200_000]] {
+        let contents = lengths
+            .iter()
+            .map(|length| Bytes::from(generate_text(0, *length)));
+        let blobs: Vec<_> = contents
+            .map(|content| (BlobId::compute(&content), content))
+            .collect();
+        store
+            .commit(Batch {
+                blobs: blobs.clone(),
+                ..Batch::default()
+            })
+            .unwrap();
+        for (id, content) in blobs {
+            assert_eq!(store.read_blob(id).unwrap(), Some(content));
+        }
+    }
+    assert_eq!(
+        fs::metadata(directory.path().join("pack")).unwrap().len(),
+        200_007
+    );
+}
+
+#[test]
+fn metadata_is_listed_by_prefix() {
+    let (_directory, store) = create_store();
+    let mut batch = Batch::default();
+    batch.metadata.extend(
+        ["a", "a/", "a/\u{10ffff}", "a/deleted", "a0"].map(|key| (key.into(), Some(Vec::new()))),
+    );
+    batch.metadata.push(("a/deleted".into(), None));
+    store.commit(batch).unwrap();
+    let keys: Vec<_> = store
+        .list_metadata("a/")
+        .unwrap()
+        .into_iter()
+        .map(|(key, _)| key)
+        .collect();
+    assert_eq!(keys, ["a/", "a/\u{10ffff}"]);
+}
+
+#[test]
+fn the_first_reported_uploader_of_a_delta_is_kept() {
+    let (_directory, store) = create_store();
+    for (start, end, uploader) in [(1, 2, "ann"), (2, 3, "ann"), (1, 5, "bob"), (6, 7, "bob")] {
+        let uploads = vec![Upload {
+            actor: ActorId(1),
+            sequences: start..end,
+            uploader: uploader.into(),
+        }];
+        store
+            .commit(Batch {
+                uploads,
+                ..Batch::default()
+            })
+            .unwrap();
+    }
+    let get_uploader = |sequence| {
+        store
+            .get_uploader(create_id(1, sequence))
+            .unwrap()
+            .unwrap_or_default()
+    };
+    assert_eq!(
+        (0..8).map(get_uploader).collect::<Vec<_>>(),
+        ["", "ann", "ann", "bob", "bob", "", "bob", ""]
+    );
+}
+
+#[test]
+fn a_listener_is_called_until_it_is_dropped() {
+    let (_directory, store) = create_store();
+    let delta_count = Arc::new(AtomicU64::new(0));
+    let counter = delta_count.clone();
+    let listener = store.add_listener(move |commit| {
+        counter.fetch_add(commit.new_delta_count, Ordering::SeqCst);
+    });
+    store
+        .clone()
+        .commit(create_batch(&[create_message(1, 0, "a")]))
+        .unwrap();
+    drop(listener);
+    store
+        .commit(create_batch(&[create_message(1, 1, "b")]))
+        .unwrap();
+    assert_eq!(delta_count.load(Ordering::SeqCst), 1);
+}

@@ -1,0 +1,85 @@
+//! Damaged history is reported, and never read as different history.
+
+use cdg_client::ErrorKind;
+
+use super::*;
+
+#[test]
+fn a_flipped_bit_is_detected_or_harmless() {
+    let (directory, store) = create_store();
+    for (sequence, length) in (0..70).zip([5, 3000, 100_000].into_iter().chain([5; 67])) {
+        store
+            .commit_unsynced(create_batch(&[create_message(
+                1,
+                sequence,
+                &generate_text(0, length),
+            )]))
+            .unwrap();
+    }
+    let expected = read_all_runs(&store).unwrap();
+    drop(store);
+
+    for (name, stride) in [("store.db", 7), ("pack", 5003)] {
+        let path = directory.path().join(name);
+        let original = fs::read(&path).unwrap();
+        let mut detected_count = 0;
+        for offset in (0..original.len())
+            .filter(|offset| original[*offset] != 0)
+            .step_by(stride)
+        {
+            let mut damaged = original.clone();
+            damaged[offset] ^= 1 << (offset % 8);
+            fs::write(&path, damaged).unwrap();
+            let result = Store::open(directory.path(), THREAD).and_then(|store| {
+                let runs = read_all_runs(&store)?;
+                store.check_integrity().map(|()| runs)
+            });
+            match result {
+                Ok(runs) => assert!(runs == expected, "offset {offset} of {name}"),
+                Err(_) => detected_count += 1,
+            }
+        }
+        assert!(detected_count > 10, "{name}");
+        fs::write(&path, original).unwrap();
+    }
+}
+
+#[test]
+fn a_truncated_file_is_corrupt() {
+    for name in ["store.db", "pack"] {
+        for remaining_bytes in [0, 5000] {
+            let (directory, store) = create_store();
+            store
+                .commit(create_batch(&[create_message(
+                    1,
+                    0,
+                    &generate_text(0, 100_000),
+                )]))
+                .unwrap();
+            drop(store);
+            let file = fs::File::options()
+                .write(true)
+                .open(directory.path().join(name))
+                .unwrap();
+            file.set_len(remaining_bytes).unwrap();
+            let result =
+                Store::open(directory.path(), THREAD).and_then(|store| read_all_runs(&store));
+            assert_eq!(result.unwrap_err().get_kind(), ErrorKind::Corrupt, "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    const USER_VERSION_LOW_BYTE: usize = 63;
+    let (directory, store) = create_store();
+    drop(store);
+    let path = directory.path().join("store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[USER_VERSION_LOW_BYTE] = 99;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(
+        Store::open_existing(directory.path()),
+        Err(StoreError::UnsupportedFormat(99))
+    ));
+}

@@ -1,0 +1,99 @@
+//! A redaction leaves no copy of its target in any file of the store.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, TextRange};
+
+use super::*;
+
+const SECRET: &str = "hunter2-secret";
+
+fn create_redaction(ranges: &[TextRange], blobs: &[BlobId]) -> Batch {
+    let mut run = create_message(9, 1, "");
+    run.header.cause = create_id(9, 0);
+    run.header.operation = Operation::Redact {
+        ranges: ranges.into(),
+        blobs: blobs.into(),
+    };
+    create_batch(&[create_message(9, 0, "Redaction"), run])
+}
+
+#[test]
+fn redacted_text_leaves_repacked_and_packed_chunks() {
+    let (directory, store) = create_store();
+    let mut batches: Vec<_> = (0..100)
+        .map(|sequence| create_batch(&[create_message(1, sequence, SECRET)]))
+        .collect();
+    batches.push(create_batch(&[create_message(
+        1,
+        100,
+        &generate_text(0, 100_000),
+    )]));
+    let compressed_secret = batches[100].chunks[0].as_bytes().slice(50_000..50_032);
+    let kept_text = generate_text(1, 100_000);
+    batches.push(create_batch(&[create_message(1, 101, &kept_text)]));
+    let commit_all = || {
+        for batch in &batches {
+            store.commit_unsynced(batch.clone()).unwrap();
+        }
+    };
+    commit_all();
+    let find_secrets = || {
+        [SECRET.as_bytes(), &compressed_secret]
+            .map(|secret| contains_bytes(directory.path(), secret))
+    };
+    assert_eq!(find_secrets(), [true; 2]);
+
+    let ranges: Vec<_> = (0..=100)
+        .map(|sequence| TextRange {
+            run: create_id(1, sequence),
+            offset: 0,
+            length: if sequence < 100 {
+                SECRET.len() as u32
+            } else {
+                100_000
+            },
+        })
+        .collect();
+    store.commit(create_redaction(&ranges, &[])).unwrap();
+    commit_all();
+
+    assert_eq!(find_secrets(), [false; 2]);
+    let runs = read_all_runs(&store).unwrap();
+    assert!(
+        runs[..=100]
+            .iter()
+            .all(|run| run.body.get_text().chars().all(|scalar| scalar == '*'))
+    );
+    assert_eq!(runs[101].body.get_text(), kept_text);
+    store.check_integrity().unwrap();
+}
+
+#[test]
+fn a_redacted_blob_leaves_snapshots_and_the_remains_of_a_crashed_commit() {
+    let (directory, store) = create_store();
+    let content = Bytes::from(SECRET.repeat(10_000));
+    let blob = BlobId::compute(&content);
+    let batch = Batch {
+        blobs: vec![(blob, content)],
+        ..Batch::default()
+    };
+    let store_copies = || {
+        store.commit(batch.clone()).unwrap();
+        store.write_snapshot("file", &[SECRET.into()], 0).unwrap();
+    };
+    store_copies();
+    let mut pack = fs::File::options()
+        .append(true)
+        .open(directory.path().join("pack"))
+        .unwrap();
+    pack.write_all(SECRET.as_bytes()).unwrap();
+
+    store.commit(create_redaction(&[], &[blob])).unwrap();
+    store_copies();
+
+    assert!(!contains_bytes(directory.path(), SECRET.as_bytes()));
+    assert!(store.has_blob(blob).unwrap() && store.is_blob_redacted(blob).unwrap());
+    assert_eq!(store.read_blob(blob).unwrap(), None);
+}

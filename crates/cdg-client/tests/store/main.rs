@@ -1,0 +1,86 @@
+//! Tests of the local store through its public API.
+
+mod commits;
+mod damage;
+mod erasure;
+mod snapshots;
+
+use std::fs;
+use std::path::Path;
+
+use cdg_client::{Batch, Store, StoreError};
+use cdg_delta::{Chunk, Operation, Role, Run, RunBody, RunHeader};
+use cdg_graph::{ActorId, DeltaId};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::{SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+const THREAD: &str = "project/thread";
+
+fn create_store() -> (TempDir, Store) {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), THREAD).unwrap();
+    (directory, store)
+}
+
+fn create_id(actor: u64, sequence: u32) -> DeltaId {
+    DeltaId::new(ActorId(actor), sequence)
+}
+
+/// Returns a message whose only parent is its actor's previous delta.
+fn create_message(actor: u64, sequence: u32, text: &str) -> Run {
+    let id = create_id(actor, sequence);
+    let header = RunHeader {
+        id,
+        parents: sequence
+            .checked_sub(1)
+            .map(|previous| create_id(actor, previous))
+            .into_iter()
+            .collect(),
+        branch: "main".into(),
+        author: "joelle".into(),
+        time_ms: 0,
+        cause: id,
+        is_cause_inferred: false,
+        operation: Operation::Message {
+            role: Role::User,
+            external_id: None,
+        },
+    };
+    Run {
+        header,
+        body: RunBody::from_text(text),
+    }
+}
+
+fn create_batch(runs: &[Run]) -> Batch {
+    Batch {
+        chunks: Chunk::encode_all(runs),
+        ..Batch::default()
+    }
+}
+
+/// Returns text that barely compresses.
+fn generate_text(seed: u64, length: usize) -> String {
+    Alphanumeric.sample_string(&mut StdRng::seed_from_u64(seed), length)
+}
+
+fn read_all_runs(store: &Store) -> Result<Vec<Run>, StoreError> {
+    let mut runs = Vec::new();
+    store.read_headers(0, |position, _| {
+        runs.extend(store.read_chunk(position)?.1.decode_runs().unwrap());
+        Ok::<_, StoreError>(())
+    })?;
+    Ok(runs)
+}
+
+/// Returns whether any file below `path` contains `pattern`.
+fn contains_bytes(path: &Path, pattern: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| contains_bytes(&entry.unwrap().path(), pattern)),
+        Err(_) => fs::read(path)
+            .unwrap()
+            .windows(pattern.len())
+            .any(|window| window == pattern),
+    }
+}
