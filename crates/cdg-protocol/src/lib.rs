@@ -1,1 +1,19 @@
-//! Wire messages and the client and host sync state machines.
+//! Wire messages and the client and host sync state machines. `docs/protocol.md` describes the
+//! protocol.
+//!
+//! This crate has no sockets, files, threads or clocks. Drivers pass in bytes and the time, and
+//! carry out the outputs, so the server and the simulator run the same code.
+
+mod access;
+pub mod client;
+mod cursor;
+pub mod host;
+mod name;
+mod refusal;
+pub mod store;
+pub mod wire;
+
+pub use access::{AccessRole, Identity, compute_certificate_pin, split_token};
+pub use cursor::{Cursor, DeltaRange};
+pub use name::{ShardId, ThreadName, ThreadNameError, get_project_shard, get_thread_shard};
+pub use refusal::Refusal;

@@ -1,0 +1,84 @@
+//! A download that the host has delegated to a follower. Any failure returns it to the host.
+
+use super::SyncError;
+use super::inbox::Inbox;
+use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
+use crate::ThreadName;
+use crate::wire::ClientFrame;
+
+/// A follower that answers pings but sends no entries for this long is not receiving the log.
+const STALL_TIMEOUT_MS: u64 = 2 * RESPONSE_TIMEOUT_MS;
+
+struct Fetch {
+    end_offset: u64,
+    /// The received offset and the buffered bytes at the last check.
+    progress: (u64, usize),
+    /// Unset in a turn with progress, because the store may take long in that turn.
+    deadline_ms: Option<u64>,
+}
+
+pub struct FollowerConnection {
+    pub socket: Socket,
+    fetch: Option<Fetch>,
+}
+
+impl FollowerConnection {
+    pub fn connect(transport: &mut Transport, address: String) -> Self {
+        Self {
+            socket: Socket::connect(transport, address, RESPONSE_TIMEOUT_MS),
+            fetch: None,
+        }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.fetch.is_some()
+    }
+
+    pub fn start_fetch(&mut self, thread: &ThreadName, inbox: &Inbox, end_offset: u64) {
+        let start = inbox.get_received_cursor();
+        self.socket.send_frame(&ClientFrame::Fetch {
+            thread: thread.clone(),
+            start,
+            end_offset,
+        });
+        self.fetch = Some(Fetch {
+            end_offset,
+            progress: (start.offset, usize::MAX),
+            deadline_ms: None,
+        });
+    }
+
+    pub fn receive_entries(&mut self, now_ms: u64, inbox: &mut Inbox) -> Result<(), SyncError> {
+        self.socket.check_keepalive(now_ms)?;
+        while !inbox.is_full()
+            && let Some(frame) = self.socket.receive_frame()?
+        {
+            inbox.add_entry(frame)?;
+        }
+        let progress = (
+            inbox.get_received_cursor().offset,
+            self.socket.get_buffered_bytes(),
+        );
+        self.fetch.take_if(|fetch| progress.0 >= fetch.end_offset);
+        let Some(fetch) = &mut self.fetch else {
+            return Ok(());
+        };
+        if progress != fetch.progress {
+            (fetch.progress, fetch.deadline_ms) = (progress, None);
+        } else if now_ms >= *fetch.deadline_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS) {
+            return Err(SyncError::Unavailable(format!(
+                "follower {} is behind",
+                self.socket.address
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn get_deadline_ms(&self, now_ms: u64) -> u64 {
+        let fetch_deadline_ms = self
+            .fetch
+            .as_ref()
+            .map_or(u64::MAX, |fetch| fetch.deadline_ms.unwrap_or(now_ms));
+        fetch_deadline_ms.min(self.socket.get_deadline_ms(now_ms))
+    }
+}

@@ -1,0 +1,150 @@
+//! The entries and acknowledgements that a session has received and not yet stored.
+
+use std::sync::Arc;
+
+use super::blobs::BlobDownload;
+use super::{Download, Payload, Progress, ReplicaStore, SyncError, SyncState};
+use crate::wire::ServerFrame;
+use crate::{Cursor, DeltaRange};
+use cdg_graph::ActorId;
+
+/// At this size the session stops decoding frames, and so stops granting credit.
+const MAX_INBOX_BYTES: usize = 4 << 20;
+/// The memory of a decoded run header, approximately.
+const HEADER_BYTES: usize = 128;
+
+pub struct Inbox {
+    progress: Progress,
+    /// The state of the last commit.
+    pub stored: SyncState,
+    byte_count: usize,
+    /// The entries wait until these blobs are stored.
+    pub blobs: BlobDownload,
+}
+
+impl Inbox {
+    pub fn new(state: SyncState) -> Self {
+        Self {
+            progress: Progress {
+                state,
+                ..Progress::default()
+            },
+            stored: state,
+            byte_count: 0,
+            blobs: BlobDownload::default(),
+        }
+    }
+
+    pub fn get_received_cursor(&self) -> Cursor {
+        self.progress.state.downloaded
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_INBOX_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.progress.acknowledged.is_empty() && self.progress.state == self.stored
+    }
+
+    pub fn has_downloads(&self) -> bool {
+        !self.progress.downloads.is_empty()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.is_empty() && self.blobs.is_finished()
+    }
+
+    /// Records that the log up to `cursor` holds the actors up to `lengths`.
+    pub fn add_acknowledged(
+        &mut self,
+        cursor: Cursor,
+        lengths: impl IntoIterator<Item = (ActorId, u32)>,
+    ) {
+        for length in lengths {
+            self.progress.acknowledged.push(length);
+            self.progress.state.acknowledged.advance_to(cursor);
+        }
+    }
+
+    /// Records that the replica has received the log up to `end`.
+    pub fn advance_cursor(&mut self, end: Cursor) {
+        self.progress.state.downloaded.advance_to(end);
+    }
+
+    /// Adds a Chunk, Runs or Skip frame.
+    pub fn add_entry(&mut self, frame: ServerFrame) -> Result<(), SyncError> {
+        match frame {
+            ServerFrame::Chunk {
+                end,
+                uploaders,
+                chunk,
+            } => {
+                let headers = chunk
+                    .decode_headers()
+                    .map_err(SyncError::from_protocol_violation)?;
+                self.byte_count += chunk.as_bytes().len();
+                self.add_payload(end, Payload::Chunk { chunk, headers }, uploaders.iter())
+            }
+            ServerFrame::Runs {
+                end,
+                uploader,
+                runs,
+            } => self.add_payload(
+                end,
+                Payload::Runs(Arc::unwrap_or_clone(runs)),
+                std::iter::repeat(&uploader),
+            ),
+            ServerFrame::Skip { end } => {
+                self.advance_cursor(end);
+                Ok(())
+            }
+            _ => Err(SyncError::from_protocol_violation("unexpected frame")),
+        }
+    }
+
+    fn add_payload<'a>(
+        &mut self,
+        end: Cursor,
+        payload: Payload,
+        run_uploaders: impl Iterator<Item = &'a Arc<str>>,
+    ) -> Result<(), SyncError> {
+        let mut uploaders: Vec<(DeltaRange, Arc<str>)> = Vec::new();
+        let mut run_count = 0;
+        for (header, uploader) in payload.list_headers().zip(run_uploaders) {
+            run_count += 1;
+            self.blobs.add_header(header);
+            match uploaders.last_mut() {
+                Some((range, last_uploader))
+                    if range.actor == header.id.actor && last_uploader == uploader =>
+                {
+                    range.end = header.get_end_sequence();
+                }
+                _ => uploaders.push((header.into(), uploader.clone())),
+            }
+        }
+        let received_offset = self.get_received_cursor().offset;
+        if end.offset > received_offset + run_count {
+            return Err(SyncError::from_protocol_violation(format!(
+                "the log has a gap at offset {received_offset}"
+            )));
+        }
+        self.byte_count += run_count as usize * HEADER_BYTES;
+        self.add_acknowledged(
+            end,
+            uploaders.iter().map(|(range, _)| (range.actor, range.end)),
+        );
+        self.advance_cursor(end);
+        self.progress
+            .downloads
+            .push(Download { payload, uploaders });
+        Ok(())
+    }
+
+    /// Stores everything, and returns the number of new deltas.
+    pub fn commit_progress(&mut self, store: &mut dyn ReplicaStore) -> Result<u64, SyncError> {
+        let state = self.progress.state;
+        let progress = std::mem::replace(self, Self::new(state)).progress;
+        Ok(store.commit_progress(progress)?)
+    }
+}

@@ -1,0 +1,412 @@
+//! The client state machine: one-shot and live sync of one replica of one thread.
+
+mod blobs;
+mod dialer;
+mod error;
+mod follower;
+mod inbox;
+mod memory_store;
+mod requests;
+mod session;
+mod socket;
+mod store;
+mod uploader;
+
+use self::blobs::BlobConnection;
+use self::dialer::{Dialer, Failure};
+pub use self::error::SyncError;
+pub use self::memory_store::MemoryStore;
+use self::requests::SyncRequests;
+use self::session::Session;
+use self::socket::{Socket, Transport};
+pub use self::store::{Download, Payload, Progress, ReplicaStore, StoreError, SyncState};
+use crate::wire::ClientFrame;
+use crate::{ThreadName, split_token};
+
+/// How long the session stays open after a one-shot sync, for the next one to reuse.
+const SESSION_LINGER_MS: u64 = 5000;
+
+/// Chosen by the client, and never reused. Up to three sockets are open at once: to the thread's
+/// host, to a follower, and to the host of the project's blobs.
+pub type SocketId = u64;
+
+#[derive(Clone)]
+pub struct ClientConfig {
+    pub servers: Vec<String>,
+    pub token: String,
+    pub thread: ThreadName,
+    /// Seeds the jitter and the choice of the first server.
+    pub seed: u64,
+}
+
+impl ClientConfig {
+    pub fn new(servers: Vec<String>, token: String, thread: ThreadName, seed: u64) -> Self {
+        Self {
+            servers,
+            token,
+            thread,
+            seed,
+        }
+    }
+}
+
+/// What happened between the start and the end of a sync. Bytes are counted before TLS.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SyncReport {
+    pub uploaded_count: u64,
+    pub downloaded_count: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// This time and the following ones count from the start of the sync.
+    pub connected_ms: u64,
+    pub negotiated_ms: u64,
+    pub acknowledged_ms: u64,
+    pub completed_ms: u64,
+}
+
+/// The counts are totals since the client was created.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncStatus {
+    /// Whether live sync is on and has a session with the host.
+    pub is_connected: bool,
+    pub last_error: Option<SyncError>,
+    pub uploaded_count: u64,
+    pub downloaded_count: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub hash_mismatch_count: u64,
+}
+
+#[derive(Debug)]
+pub enum ClientOutput {
+    Connect {
+        socket: SocketId,
+        address: String,
+    },
+    /// Only follows [`SyncClient::handle_connected`].
+    Send {
+        socket: SocketId,
+        bytes: Vec<u8>,
+    },
+    /// May name a socket that the driver has already reported as closed.
+    Close {
+        socket: SocketId,
+    },
+    SyncFinished {
+        request: u64,
+        result: Result<SyncReport, SyncError>,
+    },
+}
+
+/// The input methods only record. In each turn, the driver passes inputs, calls [`Self::advance`],
+/// drains [`Self::poll_output`], and sleeps until an input arrives or [`Self::get_deadline_ms`].
+pub struct SyncClient {
+    thread: ThreadName,
+    transport: Transport,
+    status: SyncStatus,
+    requests: SyncRequests,
+    is_live: bool,
+    linger_deadline_ms: u64,
+    /// Whether the last turn stopped at a full inbox, with frames left to decode.
+    has_buffered_frames: bool,
+    state_hash_report: Option<ClientFrame>,
+    session_dialer: Dialer,
+    session: Option<Box<Session>>,
+    blob_dialer: Dialer,
+    blob_connection: Option<Box<BlobConnection>>,
+}
+
+impl SyncClient {
+    pub fn new(config: ClientConfig) -> Self {
+        let mut transport = Transport::new(split_token(&config.token).0.to_owned(), config.seed);
+        Self {
+            thread: config.thread,
+            status: SyncStatus::default(),
+            requests: SyncRequests::default(),
+            is_live: false,
+            linger_deadline_ms: 0,
+            has_buffered_frames: false,
+            state_hash_report: None,
+            session_dialer: Dialer::new(config.servers.clone(), &mut transport),
+            session: None,
+            blob_dialer: Dialer::new(config.servers, &mut transport),
+            blob_connection: None,
+            transport,
+        }
+    }
+
+    /// Starts a one-shot sync, and returns the ID that its [`ClientOutput::SyncFinished`] carries.
+    pub fn start_sync(&mut self, now_ms: u64, timeout_ms: u64) -> u64 {
+        if self.requests.is_empty() {
+            self.session_dialer.reset_backoff();
+            self.blob_dialer.reset_backoff();
+        }
+        self.handle_saved();
+        self.requests
+            .add_request(now_ms, timeout_ms, self.get_status())
+    }
+
+    /// Starts or stops live sync, which reconnects by itself.
+    pub fn set_live(&mut self, is_live: bool) {
+        if std::mem::replace(&mut self.is_live, is_live) != is_live {
+            self.linger_deadline_ms = 0;
+            self.session_dialer.reset_backoff();
+            self.handle_saved();
+        }
+    }
+
+    /// Reports that the store may have new local deltas.
+    pub fn handle_saved(&mut self) {
+        if let Some(session) = &mut self.session {
+            session.uploader.handle_saved();
+        }
+    }
+
+    /// Sends `hash` to the host in the next sync, to compare with other replicas. `key` is a digest
+    /// of everything that the state hash depends on: the version and the set of redactions.
+    pub fn report_state_hash(&mut self, key: [u8; 16], hash: [u8; 16]) {
+        self.state_hash_report = Some(ClientFrame::StateHash { key, hash });
+    }
+
+    pub fn handle_connected(&mut self, socket: SocketId) {
+        if let Some(socket) = self.find_socket(socket) {
+            socket.handle_connected();
+        }
+    }
+
+    pub fn handle_bytes(&mut self, socket: SocketId, bytes: &[u8]) {
+        self.status.bytes_received += bytes.len() as u64;
+        if let Some(socket) = self.find_socket(socket) {
+            socket.handle_bytes(bytes);
+        }
+    }
+
+    /// Reports that `socket` closed or failed to connect.
+    pub fn handle_closed(&mut self, socket: SocketId, error: SyncError) {
+        if let Some(socket) = self.find_socket(socket) {
+            socket.handle_closed(error);
+        }
+    }
+
+    fn find_socket(&mut self, id: SocketId) -> Option<&mut Socket> {
+        let session = self.session.as_mut()?;
+        let follower = session
+            .follower
+            .as_mut()
+            .map(|follower| &mut follower.socket);
+        let blob = self
+            .blob_connection
+            .as_mut()
+            .map(|connection| &mut connection.socket);
+        [Some(&mut session.socket), follower, blob]
+            .into_iter()
+            .flatten()
+            .find(|socket| socket.id == id)
+    }
+
+    /// Does all the work that the inputs and the monotonic time `now_ms` allow.
+    pub fn advance(&mut self, now_ms: u64, store: &mut dyn ReplicaStore) {
+        self.transport.now_ms = now_ms;
+        self.has_buffered_frames = false;
+        if !self.requests.is_empty() {
+            self.linger_deadline_ms = now_ms + SESSION_LINGER_MS;
+        } else if !self.is_live && now_ms >= self.linger_deadline_ms {
+            if let Some(socket) = self.end_session() {
+                socket.close(&mut self.transport);
+            }
+            return;
+        }
+        if let Err(failure) = self.advance_session(store) {
+            let socket = self.end_session();
+            let is_urgent = !self.requests.is_empty();
+            if let Some(error) =
+                self.session_dialer
+                    .handle_failure(&mut self.transport, socket, failure, is_urgent)
+            {
+                if !matches!(error, SyncError::Unavailable(_)) {
+                    self.requests.fail_all(&mut self.transport, &error);
+                }
+                self.status.last_error = Some(error);
+            }
+        }
+        self.requests
+            .fail_expired(&mut self.transport, self.status.last_error.as_ref());
+        if let Some(session) = &mut self.session {
+            session.flush_output(&mut self.transport, !self.requests.is_empty());
+        }
+        if let Some(connection) = &mut self.blob_connection {
+            connection.socket.flush_output(&mut self.transport, true);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<ClientOutput> {
+        self.transport.outputs.pop_front()
+    }
+
+    /// Returns the time of the next turn if no input arrives. It is never before the last turn.
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        let now_ms = self.transport.now_ms;
+        let Some(session) = &self.session else {
+            let retry_ms = self.is_active().then_some(self.session_dialer.retry_ms)?;
+            return Some(
+                retry_ms
+                    .min(self.requests.get_deadline_ms().unwrap_or(u64::MAX))
+                    .max(now_ms),
+            );
+        };
+        let deadlines = [
+            self.has_buffered_frames.then_some(now_ms),
+            self.requests.get_deadline_ms(),
+            (!self.is_active()).then_some(self.linger_deadline_ms),
+            match &self.blob_connection {
+                Some(connection) => Some(connection.socket.get_deadline_ms(now_ms)),
+                None => session.needs_blobs().then_some(self.blob_dialer.retry_ms),
+            },
+        ];
+        Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(session.get_deadline_ms(now_ms), u64::min)
+                .max(now_ms),
+        )
+    }
+
+    pub fn get_status(&self) -> SyncStatus {
+        SyncStatus {
+            is_connected: self.is_live
+                && self.session.as_ref().is_some_and(|session| session.is_open),
+            bytes_sent: self.transport.bytes_sent,
+            ..self.status.clone()
+        }
+    }
+
+    fn is_active(&self) -> bool {
+        self.is_live || !self.requests.is_empty()
+    }
+
+    fn advance_session(&mut self, store: &mut dyn ReplicaStore) -> Result<(), Failure> {
+        if self.session.is_some() {
+            self.receive_and_store(store)?;
+        } else if self.is_active() && self.session_dialer.retry_ms <= self.transport.now_ms {
+            let state = store.get_sync_state()?;
+            let socket = self.session_dialer.open_socket(&mut self.transport)?;
+            self.session = Some(Session::open(socket, self.thread.clone(), state).into());
+        }
+        let is_active = self.is_active();
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        if is_active {
+            session.uploader.send_uploads(
+                self.transport.now_ms,
+                &mut session.socket,
+                store,
+                session.inbox.is_empty(),
+            )?;
+            session.send_state_hash(&mut self.state_hash_report);
+        }
+        session.set_subscribed(self.is_live);
+        self.requests.send_barrier(&mut session.socket);
+        if session.is_open && !self.requests.is_empty() {
+            let (stored, status) = (session.inbox.stored, self.get_status());
+            self.requests
+                .finish_completed(&mut self.transport, store, &stored, &status)?;
+        }
+        Ok(())
+    }
+
+    fn receive_and_store(&mut self, store: &mut dyn ReplicaStore) -> Result<(), Failure> {
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        let was_ready = session.inbox.is_ready();
+        let received = session.receive_frames(
+            &mut self.transport,
+            store,
+            &mut self.requests,
+            &mut self.status,
+        );
+        session.inbox.blobs.find_missing(store)?;
+        if session.is_open {
+            self.session_dialer.reset_backoff();
+            session.send_state_hash(&mut self.state_hash_report);
+        }
+        if received.is_ok() {
+            self.transfer_blobs(store)?;
+        }
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        // Credit goes out a turn before the commit, so the next entries arrive during the commit.
+        let is_deferred =
+            received.is_ok() && !was_ready && session.inbox.has_downloads() && session.has_output();
+        if session.inbox.is_ready() && !is_deferred {
+            self.has_buffered_frames = session.inbox.is_full();
+            self.status.downloaded_count += session.inbox.commit_progress(store)?;
+        }
+        received
+    }
+
+    /// Runs the blob connection while the session needs it. Its transient failures leave the
+    /// session open.
+    fn transfer_blobs(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        let keepalive = match &mut self.blob_connection {
+            Some(connection) => connection.socket.check_keepalive(self.transport.now_ms),
+            None if session.needs_blobs() && self.blob_dialer.retry_ms <= self.transport.now_ms => {
+                let socket = self.blob_dialer.open_socket(&mut self.transport)?;
+                self.blob_connection = Some(BlobConnection::new(socket).into());
+                Ok(())
+            }
+            None => Ok(()),
+        };
+        let Some(mut connection) = self.blob_connection.take() else {
+            return Ok(());
+        };
+        let result = keepalive.map_err(Failure::from).and_then(|()| {
+            connection.advance_transfers(
+                store,
+                self.thread.get_project(),
+                &mut session.uploader.blobs,
+                &mut session.inbox.blobs,
+            )
+        });
+        match result {
+            Ok(has_succeeded) => {
+                if has_succeeded {
+                    self.blob_dialer.reset_backoff();
+                }
+                if session.needs_blobs() {
+                    self.blob_connection = Some(connection);
+                } else {
+                    connection.socket.close(&mut self.transport);
+                }
+            }
+            Err(failure) => match self.blob_dialer.handle_failure(
+                &mut self.transport,
+                Some(connection.socket),
+                failure,
+                !self.requests.is_empty(),
+            ) {
+                Some(error @ SyncError::Unavailable(_)) => self.status.last_error = Some(error),
+                Some(error) => return Err(error),
+                None => {}
+            },
+        }
+        Ok(())
+    }
+
+    /// Drops the session and closes its other connections. Returns its socket, to be closed.
+    fn end_session(&mut self) -> Option<Socket> {
+        self.requests.restart_requests();
+        if let Some(connection) = self.blob_connection.take() {
+            connection.socket.close(&mut self.transport);
+        }
+        let mut session = self.session.take()?;
+        session.close_follower(&mut self.transport);
+        Some(session.socket)
+    }
+}

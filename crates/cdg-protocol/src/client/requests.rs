@@ -1,0 +1,183 @@
+//! Pending one-shot syncs. Each finishes when the deltas saved before it are acknowledged, and the
+//! log is stored up to a barrier that was sent after it.
+
+use rustc_hash::FxHashMap;
+
+use super::socket::{Socket, Transport};
+use super::{ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncState, SyncStatus};
+use crate::DeltaRange;
+use crate::wire::ClientFrame;
+
+struct SyncRequest {
+    id: u64,
+    start_ms: u64,
+    deadline_ms: u64,
+    start_status: SyncStatus,
+    /// The deltas that must still be acknowledged. `None` until they are first listed.
+    unacknowledged: Option<Vec<DeltaRange>>,
+    is_barrier_sent: bool,
+    barrier_offset: Option<u64>,
+    connected_ms: Option<u64>,
+    negotiated_ms: Option<u64>,
+    acknowledged_ms: Option<u64>,
+}
+
+impl SyncRequest {
+    fn create_report(&self, now_ms: u64, status: &SyncStatus) -> SyncReport {
+        let get_elapsed_ms =
+            |time_ms: Option<u64>| time_ms.unwrap_or(now_ms).saturating_sub(self.start_ms);
+        SyncReport {
+            uploaded_count: status.uploaded_count - self.start_status.uploaded_count,
+            downloaded_count: status.downloaded_count - self.start_status.downloaded_count,
+            bytes_sent: status.bytes_sent - self.start_status.bytes_sent,
+            bytes_received: status.bytes_received - self.start_status.bytes_received,
+            connected_ms: get_elapsed_ms(self.connected_ms),
+            negotiated_ms: get_elapsed_ms(self.negotiated_ms.or(self.connected_ms)),
+            acknowledged_ms: get_elapsed_ms(self.acknowledged_ms),
+            completed_ms: get_elapsed_ms(None),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SyncRequests {
+    pending: Vec<SyncRequest>,
+    last_id: u64,
+}
+
+impl SyncRequests {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        self.pending.iter().map(|request| request.deadline_ms).min()
+    }
+
+    pub fn add_request(&mut self, now_ms: u64, timeout_ms: u64, start_status: SyncStatus) -> u64 {
+        self.last_id += 1;
+        self.pending.push(SyncRequest {
+            id: self.last_id,
+            start_ms: now_ms,
+            deadline_ms: now_ms.saturating_add(timeout_ms),
+            start_status,
+            unacknowledged: None,
+            is_barrier_sent: false,
+            barrier_offset: None,
+            connected_ms: None,
+            negotiated_ms: None,
+            acknowledged_ms: None,
+        });
+        self.last_id
+    }
+
+    /// Forgets what an ended session reported. The next host may have a restored, shorter log.
+    pub fn restart_requests(&mut self) {
+        for request in &mut self.pending {
+            (
+                request.unacknowledged,
+                request.is_barrier_sent,
+                request.barrier_offset,
+            ) = (None, false, None);
+        }
+    }
+
+    /// Sends one barrier for all requests that lack one.
+    pub fn send_barrier(&mut self, socket: &mut Socket) {
+        if self
+            .pending
+            .last()
+            .is_some_and(|request| !request.is_barrier_sent)
+        {
+            socket.send_frame(&ClientFrame::Barrier { id: self.last_id });
+            self.pending
+                .iter_mut()
+                .for_each(|request| request.is_barrier_sent = true);
+        }
+    }
+
+    pub fn handle_barrier(&mut self, id: u64, offset: u64) {
+        for request in self.pending.iter_mut().filter(|request| request.id <= id) {
+            request.barrier_offset.get_or_insert(offset);
+        }
+    }
+
+    pub fn record_negotiation(&mut self, now_ms: u64) {
+        self.pending
+            .iter_mut()
+            .for_each(|request| request.negotiated_ms = Some(now_ms));
+    }
+
+    /// Finishes the requests that are complete. `stored` is the state of an open session.
+    pub fn finish_completed(
+        &mut self,
+        transport: &mut Transport,
+        store: &mut dyn ReplicaStore,
+        stored: &SyncState,
+        status: &SyncStatus,
+    ) -> Result<(), StoreError> {
+        // The store is the authority, because another process may upload these deltas.
+        let ranges = store.list_unacknowledged()?;
+        if !store.get_sync_state()?.merge(stored) {
+            return Err(StoreError::Stale);
+        }
+        let starts: FxHashMap<_, _> = ranges
+            .iter()
+            .map(|range| (range.actor, range.start))
+            .collect();
+        let now_ms = transport.now_ms;
+        self.pending.retain_mut(|request| {
+            request.connected_ms.get_or_insert(now_ms);
+            let unacknowledged = request.unacknowledged.get_or_insert_with(|| ranges.clone());
+            unacknowledged.retain(|range| {
+                starts
+                    .get(&range.actor)
+                    .is_some_and(|&start| start < range.end)
+            });
+            request.acknowledged_ms = unacknowledged
+                .is_empty()
+                .then(|| request.acknowledged_ms.unwrap_or(now_ms));
+            let is_complete = unacknowledged.is_empty()
+                && request
+                    .barrier_offset
+                    .is_some_and(|offset| offset <= stored.downloaded.offset);
+            if is_complete {
+                let result = Ok(request.create_report(now_ms, status));
+                transport.outputs.push_back(ClientOutput::SyncFinished {
+                    request: request.id,
+                    result,
+                });
+            }
+            !is_complete
+        });
+        Ok(())
+    }
+
+    pub fn fail_all(&mut self, transport: &mut Transport, error: &SyncError) {
+        for request in self.pending.drain(..) {
+            transport.outputs.push_back(ClientOutput::SyncFinished {
+                request: request.id,
+                result: Err(error.clone()),
+            });
+        }
+    }
+
+    pub fn fail_expired(&mut self, transport: &mut Transport, last_error: Option<&SyncError>) {
+        for request in self
+            .pending
+            .extract_if(.., |request| request.deadline_ms <= transport.now_ms)
+        {
+            let cause = last_error
+                .map(|error| format!(": {error}"))
+                .unwrap_or_default();
+            let message = format!(
+                "sync did not finish within {} ms{cause}",
+                request.deadline_ms - request.start_ms
+            );
+            transport.outputs.push_back(ClientOutput::SyncFinished {
+                request: request.id,
+                result: Err(SyncError::Unavailable(message)),
+            });
+        }
+    }
+}

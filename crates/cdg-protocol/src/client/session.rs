@@ -1,0 +1,209 @@
+//! A session with the thread's host. It holds nothing that the next session cannot recover from
+//! the store.
+
+use super::dialer::Failure;
+use super::follower::FollowerConnection;
+use super::inbox::Inbox;
+use super::requests::SyncRequests;
+use super::socket::{Socket, Transport};
+use super::uploader::Uploader;
+use super::{ReplicaStore, SyncError, SyncState, SyncStatus};
+use crate::wire::{ClientFrame, ServerFrame};
+use crate::{DeltaRange, ThreadName};
+
+pub struct Session {
+    thread: ThreadName,
+    pub socket: Socket,
+    pub follower: Option<FollowerConnection>,
+    pub is_open: bool,
+    is_subscribed: bool,
+    sent_state_hash: Option<ClientFrame>,
+    pub uploader: Uploader,
+    pub inbox: Inbox,
+}
+
+impl Session {
+    pub fn open(mut socket: Socket, thread: ThreadName, state: SyncState) -> Self {
+        socket.send_frame(&ClientFrame::Open {
+            thread: thread.clone(),
+            downloaded: state.downloaded,
+            acknowledged: state.acknowledged,
+        });
+        Self {
+            thread,
+            socket,
+            follower: None,
+            is_open: false,
+            is_subscribed: false,
+            sent_state_hash: None,
+            uploader: Uploader::default(),
+            inbox: Inbox::new(state),
+        }
+    }
+
+    pub fn set_subscribed(&mut self, is_subscribed: bool) {
+        if std::mem::replace(&mut self.is_subscribed, is_subscribed) != is_subscribed {
+            self.socket
+                .send_frame(&ClientFrame::Subscribe(is_subscribed));
+        }
+    }
+
+    /// Sends `report` once, and clears it when the session is known to be with the host.
+    pub fn send_state_hash(&mut self, report: &mut Option<ClientFrame>) {
+        if let Some(frame) = report.as_ref().filter(|_| *report != self.sent_state_hash) {
+            self.socket.send_frame(frame);
+            self.sent_state_hash.clone_from(report);
+        }
+        report.take_if(|_| self.is_open);
+    }
+
+    /// Handles the frames from the follower and the host, until the inbox is full.
+    pub fn receive_frames(
+        &mut self,
+        transport: &mut Transport,
+        store: &mut dyn ReplicaStore,
+        requests: &mut SyncRequests,
+        status: &mut SyncStatus,
+    ) -> Result<(), Failure> {
+        self.socket.check_keepalive(transport.now_ms)?;
+        self.receive_from_follower(transport);
+        while !self.inbox.is_full()
+            && let Some(frame) = self.socket.receive_frame()?
+        {
+            match frame {
+                ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
+                ServerFrame::CursorMismatch => {
+                    store.reset_progress()?;
+                    return Err(SyncError::Unavailable(
+                        "the host's log lacks entries that this replica has seen".into(),
+                    )
+                    .into());
+                }
+                ServerFrame::Opened => (self.is_open, status.last_error) = (true, None),
+                ServerFrame::Inventory { cursor, lengths } => {
+                    self.inbox
+                        .add_acknowledged(cursor, self.uploader.handle_inventory(&lengths)?);
+                    requests.record_negotiation(transport.now_ms);
+                }
+                ServerFrame::Acknowledged {
+                    cursor,
+                    is_downloaded,
+                } => {
+                    let ranges = self.uploader.handle_acknowledgement()?;
+                    status.uploaded_count +=
+                        ranges.iter().map(DeltaRange::get_delta_count).sum::<u64>();
+                    status.last_error = None;
+                    self.inbox.add_acknowledged(
+                        cursor,
+                        ranges.iter().map(|range| (range.actor, range.end)),
+                    );
+                    if is_downloaded {
+                        self.inbox.advance_cursor(cursor);
+                    }
+                }
+                ServerFrame::UploadsRefused {
+                    accepted_count,
+                    delay_ms,
+                } => {
+                    let delay_ms =
+                        u64::from(delay_ms) + transport.draw_number(2 * u64::from(delay_ms));
+                    self.uploader
+                        .handle_refusal(accepted_count, transport.now_ms + delay_ms);
+                    status.last_error = Some(SyncError::Unavailable(format!(
+                        "{} refuses uploads: it is overloaded or its disk is full",
+                        self.socket.address
+                    )));
+                }
+                ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
+                ServerFrame::Delegate {
+                    address,
+                    end_offset,
+                } => self.start_delegation(transport, address, end_offset),
+                ServerFrame::StateHashMismatch => {
+                    status.hash_mismatch_count += 1;
+                    let message = "this replica's state hash differs from another replica's at the same version: run `cdg verify` on both";
+                    return Err(SyncError::Corrupt(message.into()).into());
+                }
+                entry => self.inbox.add_entry(entry)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn start_delegation(&mut self, transport: &mut Transport, address: String, end_offset: u64) {
+        if self
+            .follower
+            .as_ref()
+            .is_some_and(|follower| follower.socket.address != address)
+        {
+            self.close_follower(transport);
+        }
+        let follower = self
+            .follower
+            .get_or_insert_with(|| FollowerConnection::connect(transport, address));
+        follower.start_fetch(&self.thread, &self.inbox, end_offset);
+    }
+
+    fn receive_from_follower(&mut self, transport: &mut Transport) {
+        let Some(follower) = &mut self.follower else {
+            return;
+        };
+        let was_fetching = follower.is_fetching();
+        let result = follower.receive_entries(transport.now_ms, &mut self.inbox);
+        if was_fetching && (result.is_err() || !follower.is_fetching()) {
+            self.socket.send_frame(&ClientFrame::Resume {
+                offset: self.inbox.get_received_cursor().offset,
+            });
+        }
+        if result.is_err() {
+            self.close_follower(transport);
+        }
+    }
+
+    pub fn close_follower(&mut self, transport: &mut Transport) {
+        if let Some(follower) = self.follower.take() {
+            follower.socket.close(transport);
+        }
+    }
+
+    /// Ends a turn. `has_requests` is whether a sync is waiting.
+    pub fn flush_output(&mut self, transport: &mut Transport, has_requests: bool) {
+        self.socket.flush_output(
+            transport,
+            has_requests || !self.is_open || self.uploader.is_waiting_for_host(),
+        );
+        if let Some(follower) = &mut self.follower {
+            follower
+                .socket
+                .flush_output(transport, follower.is_fetching());
+        }
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.socket.has_output()
+            || self
+                .follower
+                .as_ref()
+                .is_some_and(|follower| follower.socket.has_output())
+    }
+
+    pub fn needs_blobs(&self) -> bool {
+        !(self.uploader.blobs.is_finished() && self.inbox.blobs.is_finished())
+    }
+
+    pub fn get_deadline_ms(&self, now_ms: u64) -> u64 {
+        let deadlines = [
+            self.inbox.is_ready().then_some(now_ms),
+            self.uploader
+                .get_deadline_ms()
+                .filter(|_| self.inbox.is_empty()),
+            self.follower
+                .as_ref()
+                .map(|follower| follower.get_deadline_ms(now_ms)),
+        ];
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.socket.get_deadline_ms(now_ms), u64::min)
+    }
+}

@@ -1,0 +1,256 @@
+//! The upload half of a session: negotiation, then a window of pipelined uploads.
+//!
+//! The store records each acknowledgement, so a new session resumes after the last one.
+
+use std::collections::VecDeque;
+
+use cdg_delta::{Chunk, DecodeError, Run};
+use cdg_graph::ActorId;
+use rustc_hash::FxHashMap;
+
+use super::blobs::BlobUpload;
+use super::socket::Socket;
+use super::{ReplicaStore, SyncError};
+use crate::DeltaRange;
+use crate::wire::{ClientFrame, DeltaRanges, MAX_OFFER_COUNT, Upload};
+
+const WINDOW_BYTES: usize = 2 << 20;
+/// When this many uploads are unacknowledged, further saves wait and then share one upload.
+const WINDOW_UPLOAD_COUNT: usize = 16;
+/// The most actors in a session's first offer. It keeps the handshake under 256 bytes.
+const SAMPLE_COUNT: usize = 10;
+/// Smaller stored chunks are repacked before an upload, because they compress poorly.
+const MIN_UNCHANGED_CHUNK_BYTES: usize = 32 << 10;
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Starting,
+    /// `is_sample` is whether the offer omits some unacknowledged actors.
+    Offered {
+        ranges: Vec<DeltaRange>,
+        is_sample: bool,
+    },
+    /// The next step is an offer of all actors, at `retry_ms` or later.
+    Paused {
+        retry_ms: u64,
+    },
+    Streaming,
+}
+
+#[derive(Default)]
+pub struct Uploader {
+    phase: Phase,
+    /// Whether every unacknowledged delta has been read from the store.
+    is_drained: bool,
+    /// The length of each actor in the uploads that are queued, in flight or just acknowledged.
+    sent_lengths: FxHashMap<ActorId, u32>,
+    queue: VecDeque<Upload>,
+    /// The ranges and the size of each unacknowledged upload.
+    in_flight: VecDeque<(DeltaRanges, usize)>,
+    acknowledged_count: u64,
+    /// The queue waits until these blobs are durable.
+    pub blobs: BlobUpload,
+}
+
+impl Uploader {
+    pub fn handle_saved(&mut self) {
+        self.is_drained = false;
+    }
+
+    pub fn is_waiting_for_host(&self) -> bool {
+        !self.in_flight.is_empty() || matches!(self.phase, Phase::Offered { .. })
+    }
+
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        match self.phase {
+            Phase::Paused { retry_ms } if self.in_flight.is_empty() => Some(retry_ms),
+            _ => None,
+        }
+    }
+
+    /// Returns the offered lengths that the host has already committed.
+    pub fn handle_inventory(&mut self, lengths: &[u32]) -> Result<Vec<(ActorId, u32)>, SyncError> {
+        let Phase::Offered { ranges, is_sample } = &self.phase else {
+            return Err(SyncError::from_protocol_violation(
+                "inventory without an offer",
+            ));
+        };
+        let known: Vec<_> = std::iter::zip(ranges, lengths)
+            .filter(|(range, length)| **length > range.start)
+            .map(|(range, &length)| (range.actor, length.min(range.end)))
+            .collect();
+        // If the host has some of the sample, it probably has some of the other actors too.
+        self.phase = if *is_sample && !known.is_empty() {
+            Phase::Paused { retry_ms: 0 }
+        } else {
+            Phase::Streaming
+        };
+        self.is_drained = false;
+        Ok(known)
+    }
+
+    /// Returns the ranges of the oldest upload, which is now committed.
+    pub fn handle_acknowledgement(&mut self) -> Result<DeltaRanges, SyncError> {
+        self.acknowledged_count += 1;
+        let oldest = self.in_flight.pop_front().map(|(ranges, _)| ranges);
+        oldest
+            .ok_or_else(|| SyncError::from_protocol_violation("acknowledgement without an upload"))
+    }
+
+    pub fn handle_refusal(&mut self, accepted_count: u64, retry_ms: u64) {
+        self.in_flight
+            .truncate(accepted_count.saturating_sub(self.acknowledged_count) as usize);
+        self.queue.clear();
+        self.phase = Phase::Paused { retry_ms };
+    }
+
+    /// Sends what the phase and the window allow. `is_store_current` is whether the store has
+    /// recorded every acknowledgement.
+    pub fn send_uploads(
+        &mut self,
+        now_ms: u64,
+        socket: &mut Socket,
+        store: &mut dyn ReplicaStore,
+        is_store_current: bool,
+    ) -> Result<(), SyncError> {
+        let is_settled = is_store_current && self.in_flight.is_empty() && self.queue.is_empty();
+        if is_settled {
+            self.sent_lengths.clear();
+        }
+        match self.phase {
+            Phase::Starting => self.send_offer(socket, store, SAMPLE_COUNT),
+            Phase::Paused { retry_ms } if is_settled && retry_ms <= now_ms => {
+                self.send_offer(socket, store, MAX_OFFER_COUNT)
+            }
+            Phase::Streaming if is_store_current => self.fill_window(socket, store),
+            _ => Ok(()),
+        }
+    }
+
+    fn send_offer(
+        &mut self,
+        socket: &mut Socket,
+        store: &mut dyn ReplicaStore,
+        max_count: usize,
+    ) -> Result<(), SyncError> {
+        let mut ranges = store.list_unacknowledged()?;
+        if ranges.is_empty() {
+            (self.phase, self.is_drained) = (Phase::Streaming, true);
+            return Ok(());
+        }
+        let is_sample = ranges.len() > max_count;
+        if is_sample {
+            ranges = sample_ranges(&ranges, max_count);
+        }
+        socket.send_frame(&ClientFrame::Offer(
+            ranges
+                .iter()
+                .map(|range| (range.actor, range.end))
+                .collect(),
+        ));
+        self.phase = Phase::Offered { ranges, is_sample };
+        Ok(())
+    }
+
+    fn fill_window(
+        &mut self,
+        socket: &mut Socket,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), SyncError> {
+        let mut window_bytes: usize = self
+            .in_flight
+            .iter()
+            .map(|(_, byte_count)| byte_count)
+            .sum();
+        while window_bytes < WINDOW_BYTES
+            && self.in_flight.len() < WINDOW_UPLOAD_COUNT
+            && self.blobs.is_finished()
+        {
+            if let Some(upload) = self.queue.pop_front() {
+                window_bytes += upload.get_byte_count();
+                self.in_flight
+                    .push_back((upload.ranges.clone(), upload.get_byte_count()));
+                socket.send_frame(&ClientFrame::Upload(upload.into()));
+            } else if self.is_drained {
+                break;
+            } else {
+                self.read_uploads(store)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_uploads(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
+        let get_sent_length = |actor| self.sent_lengths.get(&actor).copied().unwrap_or(0);
+        let chunks = store.read_unacknowledged(&get_sent_length, WINDOW_BYTES)?;
+        self.is_drained = chunks.is_empty();
+        if self.is_drained {
+            return Ok(());
+        }
+        // Listed after the read, so an actor that is absent here is acknowledged, not newer.
+        let starts = store
+            .list_unacknowledged()?
+            .iter()
+            .map(|range| (range.actor, range.start))
+            .collect();
+        self.queue_chunks(chunks, &starts)
+            .map_err(SyncError::from_stored_chunk)
+    }
+
+    /// Queues the runs of `chunks` that are neither sent nor before their actor's entry in `starts`.
+    fn queue_chunks(
+        &mut self,
+        chunks: Vec<Chunk>,
+        starts: &FxHashMap<ActorId, u32>,
+    ) -> Result<(), DecodeError> {
+        let is_single = chunks.len() == 1;
+        let mut loose_runs = Vec::new();
+        for chunk in chunks {
+            let mut runs = chunk.decode_runs()?;
+            let run_count = runs.len();
+            runs.retain(|Run { header, .. }| {
+                let sent_length = self.sent_lengths.entry(header.id.actor).or_default();
+                let is_new = starts
+                    .get(&header.id.actor)
+                    .is_some_and(|&start| header.id.sequence >= start.max(*sent_length));
+                *sent_length = header.get_end_sequence().max(*sent_length);
+                is_new
+            });
+            runs.iter()
+                .for_each(|run| self.blobs.add_header(&run.header));
+            if runs.len() == run_count
+                && (is_single || chunk.as_bytes().len() >= MIN_UNCHANGED_CHUNK_BYTES)
+            {
+                self.queue_runs(&std::mem::take(&mut loose_runs))?;
+                self.queue
+                    .push_back(Upload::from_decoded_chunk(chunk, runs)?);
+            } else {
+                loose_runs.extend(runs);
+            }
+        }
+        self.queue_runs(&loose_runs)
+    }
+
+    fn queue_runs(&mut self, runs: &[Run]) -> Result<(), DecodeError> {
+        for chunk in Chunk::encode_all(runs) {
+            self.queue.push_back(Upload::from_chunk(chunk)?);
+        }
+        Ok(())
+    }
+}
+
+/// Picks `count` of `ranges`: the newest, the oldest, and exponentially spaced ones between them.
+fn sample_ranges(ranges: &[DeltaRange], count: usize) -> Vec<DeltaRange> {
+    let last_index = ranges.len() - 1;
+    let get_distance = |rank: usize| {
+        last_index
+            .checked_shr((count - 1 - rank) as u32)
+            .unwrap_or(0)
+            .max(rank)
+    };
+    let distances = (1..count).rev().map(get_distance).chain([0]);
+    distances
+        .map(|distance| ranges[last_index - distance])
+        .collect()
+}

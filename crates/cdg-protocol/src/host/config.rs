@@ -1,0 +1,80 @@
+//! The host's limits and counters.
+
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    pub shard_count: u32,
+    /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
+    /// uploads are refused at three quarters of it, and one thread's uploads at half.
+    pub max_pending_bytes: usize,
+    /// The memory for the indexes of threads without sessions.
+    pub thread_cache_bytes: usize,
+    /// The memory for log entries that downloads have read.
+    pub entry_cache_bytes: usize,
+    /// The payload that one connection may have in transit to its client.
+    pub download_window_bytes: usize,
+    /// While all connections together have more than this in transit, each gets a sixteenth of
+    /// its window.
+    pub max_download_bytes: usize,
+    /// The least log growth between two checkpoints of a thread's index.
+    pub checkpoint_interval_bytes: u64,
+    /// The number of small entries that are repacked into one.
+    pub repack_entry_count: usize,
+    /// A download may be delegated to a follower if it is at least this large...
+    pub min_delegated_bytes: u64,
+    /// ...and its thread has at least this many sessions.
+    pub min_delegating_session_count: usize,
+}
+
+impl Default for HostConfig {
+    fn default() -> Self {
+        Self {
+            shard_count: 256,
+            max_pending_bytes: 128 << 20,
+            thread_cache_bytes: 128 << 20,
+            entry_cache_bytes: 256 << 20,
+            download_window_bytes: 2 << 20,
+            max_download_bytes: 1 << 30,
+            checkpoint_interval_bytes: 64 << 10,
+            repack_entry_count: 256,
+            min_delegated_bytes: 1 << 20,
+            min_delegating_session_count: 8,
+        }
+    }
+}
+
+impl HostConfig {
+    /// Returns limits so low that small tests reach every one of them.
+    pub fn new_tiny(shard_count: u32) -> Self {
+        Self {
+            shard_count,
+            max_pending_bytes: 8 << 10,
+            thread_cache_bytes: 2 << 10,
+            entry_cache_bytes: 8 << 10,
+            download_window_bytes: 4 << 10,
+            max_download_bytes: 8 << 10,
+            checkpoint_interval_bytes: 256,
+            repack_entry_count: 8,
+            min_delegated_bytes: 512,
+            min_delegating_session_count: 1,
+        }
+    }
+}
+
+/// The first four fields are gauges. The others count since the node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct HostMetrics {
+    pub connection_count: u64,
+    pub loaded_thread_count: u64,
+    pub cached_bytes: u64,
+    pub pending_bytes: u64,
+    pub upload_count: u64,
+    pub uploaded_delta_count: u64,
+    pub uploaded_bytes: u64,
+    pub duplicate_run_count: u64,
+    pub downloaded_bytes: u64,
+    pub delegation_count: u64,
+    pub refusal_count: u64,
+    pub redirect_count: u64,
+    pub cursor_mismatch_count: u64,
+    pub hash_mismatch_count: u64,
+}

@@ -1,0 +1,389 @@
+//! The download path. A session that is behind is only an offset into the log, so a slow reader
+//! costs its credit window and no more.
+//!
+//! A subscriber that is at the end of the log gets each entry as it commits. All other downloads
+//! are deferred work, served in round-robin order, and large ones are shared with the followers.
+
+use std::collections::VecDeque;
+
+use super::log::Entry;
+use super::sessions::{SessionContext, SessionKind};
+use super::shards::ConfirmedRead;
+use super::thread::Append;
+use super::thread_table::ThreadId;
+use super::{ConnectionId, Host};
+use crate::store::{ReadError, ShardReader};
+use crate::wire::ServerFrame;
+use crate::{Cursor, Refusal};
+
+/// The payload that a session receives in one round-robin turn.
+const TURN_BYTES: usize = 256 << 10;
+/// The number of turns in one call of [`Host::run_deferred_work`].
+const TURN_COUNT: usize = 8;
+/// Beyond this many ranges, a session's own uploads are sent back to it like any others.
+const MAX_OWN_RANGE_COUNT: usize = 1024;
+
+/// Entries that the session uploaded, ahead of its download offset.
+struct OwnRange {
+    start_offset: u64,
+    end: Cursor,
+    byte_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct DownloadState {
+    pub next_offset: u64,
+    /// The offset that barriers and fetches have asked for.
+    requested_offset: u64,
+    is_subscribed: bool,
+    is_queued: bool,
+    own_ranges: VecDeque<OwnRange>,
+    /// The start of a fetch, until it is compared with the log.
+    unverified_start: Option<Cursor>,
+    /// The end of the range that the client is fetching from a follower.
+    delegated_offset: Option<u64>,
+    /// Who serves large downloads: 0 is the host, and the followers count from 1.
+    source_index: Option<usize>,
+}
+
+impl DownloadState {
+    pub fn start_fetch(&mut self, start: Cursor, end_offset: u64) {
+        (self.next_offset, self.requested_offset) = (start.offset, end_offset);
+        self.unverified_start = Some(start);
+    }
+
+    /// Excludes the session's own `entry` from its download. Returns whether that was the next one.
+    pub fn skip_own_entry(&mut self, entry: &Entry) -> bool {
+        let is_next = self.is_next_entry(entry);
+        if is_next {
+            self.next_offset = entry.end.offset;
+        } else if self.own_ranges.len() < MAX_OWN_RANGE_COUNT {
+            let byte_count = entry.chunk.as_bytes().len() as u64;
+            self.own_ranges.push_back(OwnRange {
+                start_offset: entry.start.offset,
+                end: entry.end,
+                byte_count,
+            });
+        }
+        is_next
+    }
+
+    fn is_next_entry(&self, entry: &Entry) -> bool {
+        self.next_offset == entry.start.offset && self.delegated_offset.is_none()
+    }
+
+    /// Advances past the own ranges at the download offset, and returns the new cursor.
+    fn skip_own_ranges(&mut self) -> Option<Cursor> {
+        let mut end = None;
+        while let Some(range) = self
+            .own_ranges
+            .pop_front_if(|range| range.start_offset <= self.next_offset)
+        {
+            if range.end.offset > self.next_offset {
+                self.next_offset = range.end.offset;
+                end = Some(range.end);
+            }
+        }
+        end
+    }
+
+    fn join_queue(&mut self, connection: ConnectionId, queue: &mut VecDeque<ConnectionId>) {
+        if !std::mem::replace(&mut self.is_queued, true) {
+            queue.push_back(connection);
+        }
+    }
+}
+
+/// How a session's turn ended.
+enum Turn {
+    /// The session is at its target, out of credit or delegated. A later event queues it again.
+    Blocked,
+    Unfinished,
+    /// The applied log ends before the target.
+    Stalled,
+}
+
+impl SessionContext<'_> {
+    fn get_target_offset(&self) -> u64 {
+        let download = &self.session.download;
+        if download.is_subscribed {
+            self.thread.index.committed.offset
+        } else {
+            download.requested_offset
+        }
+    }
+
+    fn can_download(&self) -> bool {
+        let download = &self.session.download;
+        download.next_offset < self.get_target_offset()
+            && download.delegated_offset.is_none()
+            && self.outbox.has_credit(self.credit)
+    }
+
+    fn send_entries(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+    ) -> Result<Turn, Refusal> {
+        let mut sent_bytes = 0;
+        while self.can_download() {
+            if sent_bytes >= TURN_BYTES {
+                return Ok(Turn::Unfinished);
+            }
+            let download = &mut self.session.download;
+            if let Some(end) = download.skip_own_ranges() {
+                self.outbox
+                    .send_frame(connection, ServerFrame::Skip { end });
+                continue;
+            }
+            let Some(entry) = self.thread.log.read_entry(reader, download.next_offset)? else {
+                return match self.session.kind {
+                    SessionKind::Fetch => Ok(Turn::Stalled),
+                    _ => Err(ReadError(format!(
+                        "the log lacks committed offset {}",
+                        download.next_offset
+                    ))
+                    .into()),
+                };
+            };
+            if let Some(start) = download.unverified_start.take()
+                && start != entry.start
+                && !self.thread.log.contains_cursor(reader, start)?
+            {
+                return Err(Refusal::Invalid(format!(
+                    "the log has another hash at offset {}",
+                    start.offset
+                )));
+            }
+            download.next_offset = entry.end.offset;
+            sent_bytes += entry.get_memory_bytes();
+            self.outbox.send_payload(
+                connection,
+                self.credit,
+                entry.to_frame(),
+                entry.chunk.as_bytes().len(),
+            );
+        }
+        Ok(Turn::Blocked)
+    }
+}
+
+impl Host {
+    pub(super) fn handle_barrier(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+    ) -> Result<(), Refusal> {
+        let shard = self
+            .get_session(connection, SessionKind::Host)?
+            .thread
+            .log
+            .shard;
+        self.queue_read(shard, connection, ConfirmedRead::Barrier { id })
+    }
+
+    pub(super) fn answer_barrier(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+    ) -> Result<(), Refusal> {
+        let context = self.get_session(connection, SessionKind::Host)?;
+        let offset = context.thread.index.committed.offset;
+        context.session.download.requested_offset = offset;
+        self.outbox
+            .send_frame(connection, ServerFrame::Barrier { id, offset });
+        self.schedule_download(connection);
+        Ok(())
+    }
+
+    pub(super) fn handle_subscribe(
+        &mut self,
+        connection: ConnectionId,
+        is_subscribed: bool,
+    ) -> Result<(), Refusal> {
+        let context = self.get_session(connection, SessionKind::Host)?;
+        context.session.download.is_subscribed = is_subscribed;
+        if is_subscribed {
+            context.thread.subscribers.insert(connection);
+        } else {
+            context.thread.subscribers.remove(&connection);
+        }
+        self.schedule_download(connection);
+        Ok(())
+    }
+
+    pub(super) fn handle_resume(
+        &mut self,
+        connection: ConnectionId,
+        offset: u64,
+    ) -> Result<(), Refusal> {
+        let download = &mut self
+            .get_session(connection, SessionKind::Host)?
+            .session
+            .download;
+        let Some(delegated_offset) = download.delegated_offset.take() else {
+            return Err(Refusal::Invalid("Resume frame without a delegation".into()));
+        };
+        if offset < delegated_offset {
+            // The follower failed this client, so the host serves the rest of the session.
+            download.source_index = Some(0);
+        }
+        download.next_offset = offset;
+        self.schedule_download(connection);
+        Ok(())
+    }
+
+    pub(super) fn schedule_download(&mut self, connection: ConnectionId) {
+        if let Some(session) = self
+            .connections
+            .get_mut(&connection)
+            .and_then(|state| state.session.as_mut())
+        {
+            session
+                .download
+                .join_queue(connection, &mut self.download_queue);
+        }
+    }
+
+    /// Sends a newly committed entry to the subscribers at the end of the log, and queues the rest.
+    pub(super) fn broadcast_entry(
+        &mut self,
+        id: ThreadId,
+        Append {
+            entry, live_runs, ..
+        }: Append,
+    ) {
+        let Some(thread) = self.threads.get_mut(id) else {
+            return;
+        };
+        let live_frame = live_runs
+            .zip(entry.uploaders.iter().next())
+            .map(|(runs, uploader)| ServerFrame::Runs {
+                end: entry.end,
+                uploader: uploader.clone(),
+                runs,
+            });
+        for &connection in &thread.subscribers {
+            let Some(state) = self.connections.get_mut(&connection) else {
+                continue;
+            };
+            let Some(download) = state.session.as_mut().map(|session| &mut session.download) else {
+                continue;
+            };
+            if let Some(frame) = &live_frame
+                && download.is_next_entry(&entry)
+                && self.outbox.has_credit(&state.credit)
+            {
+                download.next_offset = entry.end.offset;
+                self.outbox.send_payload(
+                    connection,
+                    &mut state.credit,
+                    frame.clone(),
+                    entry.chunk.as_bytes().len(),
+                );
+            } else if download.next_offset < entry.end.offset {
+                download.join_queue(connection, &mut self.download_queue);
+            }
+        }
+    }
+
+    pub(super) fn serve_downloads(&mut self, reader: &mut dyn ShardReader) {
+        let mut turn_count = 0;
+        while turn_count < TURN_COUNT
+            && let Some(connection) = self.download_queue.pop_front()
+        {
+            let Some(context) = self.find_session(connection) else {
+                continue;
+            };
+            context.session.download.is_queued = false;
+            if !context.can_download() {
+                continue;
+            }
+            turn_count += 1;
+            let (thread, shard) = (context.session.thread, context.thread.log.shard);
+            match self.serve_turn(reader, connection) {
+                Ok(Turn::Blocked) => {}
+                Ok(Turn::Unfinished) => self.schedule_download(connection),
+                Ok(Turn::Stalled) => drop(
+                    self.shards[shard as usize]
+                        .stalled_fetches
+                        .insert(connection),
+                ),
+                Err(refusal) => self.refuse_connection(connection, refusal),
+            }
+            self.threads
+                .trim_entry_caches(thread, self.config.entry_cache_bytes);
+        }
+    }
+
+    fn serve_turn(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+    ) -> Result<Turn, Refusal> {
+        self.delegate_download(reader, connection)?;
+        self.find_session(connection)
+            .map_or(Ok(Turn::Blocked), |mut context| {
+                context.send_entries(reader, connection)
+            })
+    }
+
+    /// Hands a large download of a busy thread to a follower, if it is that follower's turn.
+    fn delegate_download(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+    ) -> Result<(), ReadError> {
+        let Some(session) = self
+            .connections
+            .get_mut(&connection)
+            .and_then(|state| state.session.as_mut())
+        else {
+            return Ok(());
+        };
+        let Some(thread) = self.threads.get_mut(session.thread) else {
+            return Ok(());
+        };
+        let download = &mut session.download;
+        if session.kind != SessionKind::Host
+            || download.source_index == Some(0)
+            || thread.sessions.len() < self.config.min_delegating_session_count
+        {
+            return Ok(());
+        }
+        let Some(entry) = thread.log.read_entry(reader, download.next_offset)? else {
+            return Ok(());
+        };
+        let backlog_bytes = thread.index.end_position - entry.end_position;
+        // A follower cannot skip the session's own uploads, so they must be a small share.
+        let own_bytes: u64 = download
+            .own_ranges
+            .iter()
+            .map(|range| range.byte_count)
+            .sum();
+        if backlog_bytes < self.config.min_delegated_bytes.max(4 * own_bytes) {
+            return Ok(());
+        }
+        let followers = &self.shards[thread.log.shard as usize].route.followers;
+        let source_index = *download.source_index.get_or_insert_with(|| {
+            self.assigned_source_count += 1;
+            self.assigned_source_count % (followers.len() + 1)
+        });
+        if let Some(address) = source_index
+            .checked_sub(1)
+            .and_then(|index| followers.get(index))
+        {
+            let end_offset = thread.index.committed.offset;
+            download.delegated_offset = Some(end_offset);
+            self.outbox.metrics.delegation_count += 1;
+            self.outbox.send_frame(
+                connection,
+                ServerFrame::Delegate {
+                    address: address.clone(),
+                    end_offset,
+                },
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! What the host knows about a log without reading it: its end, the length of each actor, and the
+//! approximate offsets of each actor's runs. Loading reads a checkpoint and the entries after it.
+//!
+//! ```text
+//! checkpoint = version end varint(end_position) varint(packed_offset) count actor*
+//! actor      = id varint(length) varint(sample_position) count (varint(sequence) varint(offset))*
+//! ```
+
+use cdg_delta::DecodeError;
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_graph::{ActorId, DeltaId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::keys::build_checkpoint_key;
+use super::log::{Entry, ThreadLog};
+use crate::Cursor;
+use crate::cursor::{read_actor, write_actor};
+use crate::store::{ReadError, ShardReader};
+use crate::wire::write_list;
+
+const FORMAT_VERSION: u8 = 1;
+/// The search for a run reads about this much of the log.
+const SAMPLE_INTERVAL_BYTES: u64 = 32 << 10;
+/// A checkpoint takes about 16 bytes a sample, so this keeps it under an eighth of the log writes.
+const CHECKPOINT_INTERVAL_BYTES_PER_SAMPLE: u64 = 128;
+
+#[derive(Default)]
+struct ActorRecord {
+    /// The number of deltas in committed and proposed entries.
+    length: u32,
+    committed_length: u32,
+    /// The log position of the last sample.
+    sample_position: u64,
+    /// Sequence numbers, each with the start offset of its entry, in ascending order.
+    samples: SmallVec<[(u32, u64); 1]>,
+}
+
+#[derive(Default)]
+pub struct LogIndex {
+    /// The end of the log, proposed entries included.
+    pub end: Cursor,
+    pub end_position: u64,
+    pub committed: Cursor,
+    /// The entries before this offset need no repacking.
+    pub packed_offset: u64,
+    checkpoint_position: u64,
+    sample_count: usize,
+    actors: FxHashMap<ActorId, ActorRecord>,
+}
+
+impl LogIndex {
+    pub fn load(reader: &mut dyn ShardReader, log: &ThreadLog) -> Result<Self, ReadError> {
+        let mut index = match reader.get(log.shard, &build_checkpoint_key(&log.name))? {
+            Some(checkpoint) => Self::decode_checkpoint(&checkpoint)?,
+            None => Self::default(),
+        };
+        log.scan_entries(reader, index.end.offset, |entry| {
+            index.append_entry(&entry);
+            index.commit_entry(&entry);
+            true
+        })?;
+        Ok(index)
+    }
+
+    /// Returns the number of deltas of `actor`, proposed entries included.
+    pub fn get_length(&self, actor: ActorId) -> u32 {
+        self.actors.get(&actor).map_or(0, |record| record.length)
+    }
+
+    pub fn get_committed_length(&self, actor: ActorId) -> u32 {
+        self.actors
+            .get(&actor)
+            .map_or(0, |record| record.committed_length)
+    }
+
+    /// Returns an offset at or shortly before the run with `id`, or `None` if the log lacks `id`.
+    pub fn find_search_offset(&self, id: DeltaId) -> Option<u64> {
+        let record = self
+            .actors
+            .get(&id.actor)
+            .filter(|record| id.sequence < record.length)?;
+        let count = record
+            .samples
+            .partition_point(|&(sequence, _)| sequence <= id.sequence);
+        record.samples[..count].last().map(|&(_, offset)| offset)
+    }
+
+    pub fn append_entry(&mut self, entry: &Entry) {
+        (self.end, self.end_position) = (entry.end, entry.end_position);
+        for range in &entry.ranges {
+            let record = self.actors.entry(range.actor).or_default();
+            if record.samples.is_empty()
+                || entry.end_position > record.sample_position + SAMPLE_INTERVAL_BYTES
+            {
+                record.samples.push((record.length, entry.start.offset));
+                record.sample_position = entry.end_position;
+                self.sample_count += 1;
+            }
+            record.length = range.end;
+        }
+    }
+
+    pub fn commit_entry(&mut self, entry: &Entry) {
+        self.committed = entry.end;
+        for range in &entry.ranges {
+            self.actors.entry(range.actor).or_default().committed_length = range.end;
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.actors.capacity() * size_of::<(ActorId, ActorRecord)>()
+            + self.sample_count * size_of::<(u32, u64)>()
+    }
+
+    /// Returns a checkpoint if the log has grown by at least `interval_bytes` since the last one.
+    pub fn take_checkpoint(&mut self, interval_bytes: u64) -> Option<Vec<u8>> {
+        let interval_bytes =
+            interval_bytes.max(self.sample_count as u64 * CHECKPOINT_INTERVAL_BYTES_PER_SAMPLE);
+        if self.end_position < self.checkpoint_position + interval_bytes {
+            return None;
+        }
+        self.checkpoint_position = self.end_position;
+        let mut output = vec![FORMAT_VERSION];
+        self.end.encode(&mut output);
+        for value in [
+            self.end_position,
+            self.packed_offset,
+            self.actors.len() as u64,
+        ] {
+            write_varint(&mut output, value);
+        }
+        for (&actor, record) in &self.actors {
+            write_actor(&mut output, actor);
+            write_varint(&mut output, record.length.into());
+            write_varint(&mut output, record.sample_position);
+            write_list(
+                &mut output,
+                &record.samples,
+                |output, &(sequence, offset)| {
+                    write_varint(output, sequence.into());
+                    write_varint(output, offset);
+                },
+            );
+        }
+        Some(output)
+    }
+
+    fn decode_checkpoint(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        reader.expect_version(FORMAT_VERSION)?;
+        let end = Cursor::decode(reader)?;
+        let (end_position, packed_offset) = (reader.read_varint()?, reader.read_varint()?);
+        let actors: FxHashMap<_, _> = reader.read_list("actor count", usize::MAX, |reader| {
+            let (actor, length, sample_position) = (
+                read_actor(reader)?,
+                reader.read_u32()?,
+                reader.read_varint()?,
+            );
+            let samples = reader.read_list("sample count", usize::MAX, |reader| {
+                Ok((reader.read_u32()?, reader.read_varint()?))
+            })?;
+            Ok((
+                actor,
+                ActorRecord {
+                    length,
+                    committed_length: length,
+                    sample_position,
+                    samples,
+                },
+            ))
+        })?;
+        reader.expect_end()?;
+        Ok(Self {
+            end,
+            end_position,
+            committed: end,
+            packed_offset,
+            checkpoint_position: end_position,
+            sample_count: actors.values().map(|record| record.samples.len()).sum(),
+            actors,
+        })
+    }
+}

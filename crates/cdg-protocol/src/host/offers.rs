@@ -1,0 +1,152 @@
+//! Negotiation: which of a replica's unacknowledged deltas the host lacks, and who uploads them.
+//!
+//! Replicas that were copied from one store offer the same deltas at the same time. The first gets
+//! a lease on their actors. The others' offers are answered when those deltas commit, or when the
+//! lease expires. Leases only save bandwidth: duplicate uploads are always safe.
+
+use cdg_graph::ActorId;
+use rustc_hash::FxHashMap;
+
+use super::index::LogIndex;
+use super::sessions::SessionKind;
+use super::thread_table::ThreadId;
+use super::{ConnectionId, Host};
+use crate::Refusal;
+use crate::wire::ServerFrame;
+
+/// A lease expires when its holder has uploaded nothing for this long.
+const LEASE_DURATION_MS: u64 = 2000;
+
+type Offer = Vec<(ActorId, u32)>;
+
+struct Lease {
+    expiry_ms: u64,
+    offer: Offer,
+}
+
+#[derive(Default)]
+pub struct Negotiation {
+    leases: FxHashMap<ConnectionId, Lease>,
+    /// The lease holder of each actor, and the length that it offered.
+    holders: FxHashMap<ActorId, (ConnectionId, u32)>,
+    /// A waiting connection holds no lease, so offers cannot wait for each other.
+    waiting_offers: Vec<(ConnectionId, Offer)>,
+}
+
+impl Negotiation {
+    pub fn renew_lease(&mut self, connection: ConnectionId, now_ms: u64) {
+        if let Some(lease) = self.leases.get_mut(&connection) {
+            lease.expiry_ms = now_ms + LEASE_DURATION_MS;
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.waiting_offers
+            .retain(|(other, _)| *other != connection);
+        for (actor, _) in self
+            .leases
+            .remove(&connection)
+            .into_iter()
+            .flat_map(|lease| lease.offer)
+        {
+            if self
+                .holders
+                .get(&actor)
+                .is_some_and(|(holder, _)| *holder == connection)
+            {
+                self.holders.remove(&actor);
+            }
+        }
+    }
+
+    /// Returns whether some offered delta is proposed, or leased to another connection.
+    fn is_blocked(&self, offer: &Offer, index: &LogIndex, now_ms: u64) -> bool {
+        offer.iter().any(|&(actor, length)| {
+            let leased_length = match self.holders.get(&actor) {
+                Some((holder, length)) if self.leases[holder].expiry_ms > now_ms => *length,
+                _ => 0,
+            };
+            index.get_committed_length(actor)
+                < length.min(leased_length.max(index.get_length(actor)))
+        })
+    }
+
+    fn grant_lease(
+        &mut self,
+        connection: ConnectionId,
+        mut offer: Offer,
+        index: &LogIndex,
+        now_ms: u64,
+    ) {
+        offer.retain(|&(actor, length)| length > index.get_length(actor));
+        self.holders.extend(
+            offer
+                .iter()
+                .map(|&(actor, length)| (actor, (connection, length))),
+        );
+        self.leases.insert(
+            connection,
+            Lease {
+                expiry_ms: now_ms + LEASE_DURATION_MS,
+                offer,
+            },
+        );
+    }
+}
+
+impl Host {
+    pub(super) fn handle_offer(
+        &mut self,
+        connection: ConnectionId,
+        offer: Offer,
+    ) -> Result<(), Refusal> {
+        let context = self.get_session(connection, SessionKind::Host)?;
+        // A reader may learn that others have uploaded the deltas that it holds.
+        if offer
+            .iter()
+            .any(|&(actor, length)| length > context.thread.index.get_length(actor))
+        {
+            context.check_write_role()?;
+        }
+        context.session.upload.is_refused = false;
+        context.thread.negotiation.remove_connection(connection);
+        context
+            .thread
+            .negotiation
+            .waiting_offers
+            .push((connection, offer));
+        let thread = context.session.thread;
+        self.negotiating_threads.insert(thread);
+        self.answer_offers(thread);
+        Ok(())
+    }
+
+    pub(super) fn answer_offers(&mut self, id: ThreadId) {
+        if !self.negotiating_threads.remove(&id) {
+            return;
+        }
+        let Some(thread) = self.threads.get_mut(id) else {
+            return;
+        };
+        let (negotiation, index) = (&mut thread.negotiation, &thread.index);
+        for (connection, offer) in std::mem::take(&mut negotiation.waiting_offers) {
+            if negotiation.is_blocked(&offer, index, self.now_ms) {
+                negotiation.waiting_offers.push((connection, offer));
+                self.negotiating_threads.insert(id);
+                continue;
+            }
+            let lengths = offer
+                .iter()
+                .map(|&(actor, _)| index.get_committed_length(actor))
+                .collect();
+            self.outbox.send_frame(
+                connection,
+                ServerFrame::Inventory {
+                    cursor: index.committed,
+                    lengths,
+                },
+            );
+            negotiation.grant_lease(connection, offer, index, self.now_ms);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The host's output queue, and the credit that bounds the payload in transit to each client.
+
+use std::collections::VecDeque;
+
+use super::log::ENTRY_OVERHEAD_BYTES;
+use super::{ConnectionId, HostConfig, HostMetrics, HostOutput};
+use crate::Refusal;
+use crate::wire::{Response, ServerFrame};
+
+/// The divisor of the window under memory pressure. A credit request follows each such fraction of
+/// the window, so a connection that is out of credit always has a request to answer.
+const MIN_WINDOW_DIVISOR: u64 = 16;
+
+/// Cumulative payload bytes of one connection.
+#[derive(Default)]
+pub struct Credit {
+    sent_bytes: u64,
+    requested_bytes: u64,
+    confirmed_bytes: u64,
+}
+
+pub struct Outbox {
+    pub outputs: VecDeque<HostOutput>,
+    pub metrics: HostMetrics,
+    window_bytes: u64,
+    max_total_bytes: u64,
+    /// The unconfirmed payload of all connections.
+    total_bytes: u64,
+}
+
+impl Outbox {
+    pub fn new(config: &HostConfig) -> Self {
+        Self {
+            outputs: VecDeque::new(),
+            metrics: HostMetrics::default(),
+            window_bytes: config.download_window_bytes as u64,
+            max_total_bytes: config.max_download_bytes as u64,
+            total_bytes: 0,
+        }
+    }
+
+    pub fn send_frame(&mut self, connection: ConnectionId, frame: ServerFrame) {
+        self.outputs
+            .push_back(HostOutput::Send { connection, frame });
+    }
+
+    pub fn send_response(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        result: Result<Response, Refusal>,
+    ) {
+        if let Err(refusal) = &result {
+            self.count_refusal(refusal);
+        }
+        self.send_frame(connection, ServerFrame::Response { id, result });
+    }
+
+    pub fn count_refusal(&mut self, refusal: &Refusal) {
+        match refusal {
+            Refusal::Redirect { .. } => self.metrics.redirect_count += 1,
+            _ => self.metrics.refusal_count += 1,
+        }
+    }
+
+    pub fn has_credit(&self, credit: &Credit) -> bool {
+        let divisor = if self.total_bytes > self.max_total_bytes {
+            MIN_WINDOW_DIVISOR
+        } else {
+            1
+        };
+        credit.sent_bytes - credit.confirmed_bytes <= self.window_bytes / divisor
+    }
+
+    /// Sends `frame`, whose payload has `byte_count` bytes, and charges it to `credit`.
+    pub fn send_payload(
+        &mut self,
+        connection: ConnectionId,
+        credit: &mut Credit,
+        frame: ServerFrame,
+        byte_count: usize,
+    ) {
+        self.send_frame(connection, frame);
+        self.metrics.downloaded_bytes += byte_count as u64;
+        let charged_bytes = (byte_count + ENTRY_OVERHEAD_BYTES) as u64;
+        self.total_bytes += charged_bytes;
+        credit.sent_bytes += charged_bytes;
+        if credit.sent_bytes - credit.requested_bytes > self.window_bytes / MIN_WINDOW_DIVISOR {
+            credit.requested_bytes = credit.sent_bytes;
+            self.send_frame(connection, ServerFrame::CreditRequest(credit.sent_bytes));
+        }
+    }
+
+    /// Records that the first `byte_count` payload bytes are no longer in transit.
+    pub fn confirm_payload(&mut self, credit: &mut Credit, byte_count: u64) {
+        let byte_count = byte_count.clamp(credit.confirmed_bytes, credit.sent_bytes);
+        self.total_bytes -= byte_count - credit.confirmed_bytes;
+        credit.confirmed_bytes = byte_count;
+    }
+}

@@ -1,0 +1,290 @@
+//! Requests outside a session: blobs, thread lists and thread deletion.
+
+use cdg_delta::BlobId;
+
+use super::catalog::{self, ThreadStatus};
+use super::keys::{build_blob_key, build_blob_marker_key};
+use super::sessions::create_deletion_refusal;
+use super::shards::{Completion, ConfirmedRead};
+use super::uploads::OVERLOAD_RETRY_DELAY_MS;
+use super::{ConnectionId, Host};
+use crate::store::{ReadError, ShardReader, WriteBatch};
+use crate::wire::{BlobContent, Request, Response, ServerFrame, TARGET_BLOB_BATCH_BYTES};
+use crate::{AccessRole, Refusal, ShardId, get_project_shard, get_thread_shard};
+
+enum Outcome {
+    /// A response, and its payload size.
+    Reply(Response, usize),
+    /// A batch whose commit answers the request.
+    Write(WriteBatch),
+}
+
+impl Host {
+    pub(super) fn handle_request(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+        id: u64,
+        request: Request,
+    ) {
+        let result = self
+            .route_request(connection, &request)
+            .and_then(|shard| match request {
+                // A deposed leader can at worst ask for a blob again, and its writes do not commit.
+                Request::FindMissingBlobs { .. }
+                | Request::PutBlobs { .. }
+                | Request::RedactBlobs { .. } => {
+                    self.run_request(reader, connection, shard, id, request);
+                    Ok(())
+                }
+                _ => self.queue_read(shard, connection, ConfirmedRead::Request { id, request }),
+            });
+        if let Err(refusal) = result {
+            self.answer_request(connection, id, Err(refusal));
+        }
+    }
+
+    /// Checks the role that `request` needs, and returns its shard if this node leads it.
+    fn route_request(
+        &self,
+        connection: ConnectionId,
+        request: &Request,
+    ) -> Result<ShardId, Refusal> {
+        let (identity, shard_count) = (
+            &self.connections[&connection].identity,
+            self.config.shard_count,
+        );
+        let route_project = |project, role| {
+            identity
+                .check_role(project, role)
+                .map(|()| get_project_shard(project, shard_count))
+        };
+        let shard = match request {
+            Request::FindMissingBlobs { project, .. } | Request::GetBlobs { project, .. } => {
+                route_project(project, AccessRole::Read)?
+            }
+            Request::PutBlobs { project, .. } | Request::RedactBlobs { project, .. } => {
+                route_project(project, AccessRole::Write)?
+            }
+            Request::DeleteThread { thread } => {
+                identity.check_role(thread.get_project(), AccessRole::Admin)?;
+                get_thread_shard(thread, shard_count)
+            }
+            Request::ListThreads { shard, .. } if *shard < shard_count => *shard,
+            Request::ListThreads { shard, .. } => {
+                return Err(Refusal::Invalid(format!(
+                    "shard {shard} is not below the shard count {shard_count}"
+                )));
+            }
+            Request::Admin(_) => {
+                return Err(Refusal::Invalid(
+                    "this node serves no administrative requests".into(),
+                ));
+            }
+        };
+        self.shards[shard as usize].check_leader().map(|()| shard)
+    }
+
+    pub(super) fn answer_request(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        result: Result<Response, Refusal>,
+    ) {
+        if self.connections.contains_key(&connection) {
+            self.outbox.send_response(connection, id, result);
+        }
+    }
+
+    pub(super) fn run_request(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+        shard: ShardId,
+        id: u64,
+        request: Request,
+    ) {
+        match self.execute_request(reader, connection, shard, request) {
+            Ok(Outcome::Reply(response, byte_count)) => {
+                if let Some(state) = self.connections.get_mut(&connection) {
+                    let frame = ServerFrame::Response {
+                        id,
+                        result: Ok(response),
+                    };
+                    self.outbox
+                        .send_payload(connection, &mut state.credit, frame, byte_count);
+                }
+            }
+            Ok(Outcome::Write(batch)) => {
+                let completion = Completion::Request {
+                    connection,
+                    id,
+                    is_erasure: batch.purge,
+                };
+                self.propose_batch(shard, batch, completion);
+            }
+            Err(refusal) => self.answer_request(connection, id, Err(refusal)),
+        }
+    }
+
+    fn execute_request(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+        shard: ShardId,
+        request: Request,
+    ) -> Result<Outcome, Refusal> {
+        let state = &self.connections[&connection];
+        if !self.outbox.has_credit(&state.credit) {
+            return Err(Refusal::Retry {
+                delay_ms: 0,
+                reason: "earlier responses are unread".into(),
+            });
+        }
+        let mut batch = WriteBatch::default();
+        match request {
+            Request::ListThreads { prefix, after, .. } => {
+                let (mut threads, next_after) =
+                    catalog::list_threads(reader, shard, &prefix, &after)?;
+                threads.retain(|thread| {
+                    state
+                        .identity
+                        .has_role(thread.name.get_project(), AccessRole::Read)
+                });
+                let byte_count = threads
+                    .iter()
+                    .map(|thread| thread.name.as_str().len() + thread.creator.len())
+                    .sum();
+                let response = Response::Threads {
+                    shard_count: self.config.shard_count,
+                    threads,
+                    next_after,
+                };
+                return Ok(Outcome::Reply(response, byte_count));
+            }
+            Request::FindMissingBlobs { project, ids } => {
+                return Ok(BlobReader {
+                    reader,
+                    shard,
+                    project: &project,
+                }
+                .find_missing(ids)?);
+            }
+            Request::GetBlobs { project, ids } => {
+                return Ok(BlobReader {
+                    reader,
+                    shard,
+                    project: &project,
+                }
+                .read_contents(&ids)?);
+            }
+            Request::PutBlobs { project, blobs } => {
+                self.shards[shard as usize].check_no_pending_erasure()?;
+                self.check_bulk_capacity()?;
+                let mut stored = BlobReader {
+                    reader,
+                    shard,
+                    project: &project,
+                };
+                for blob in blobs {
+                    if !stored.has_marker(&blob.id)? {
+                        batch.put(build_blob_key(&project, &blob.id), blob.compressed);
+                        batch.put(
+                            build_blob_marker_key(&project, &blob.id),
+                            vec![STORED_MARKER],
+                        );
+                    }
+                }
+            }
+            Request::RedactBlobs { project, ids } => {
+                self.check_bulk_capacity()?;
+                batch.purge = true;
+                for id in &ids {
+                    batch.delete(build_blob_key(&project, id));
+                    batch.put(build_blob_marker_key(&project, id), vec![REDACTED_MARKER]);
+                }
+            }
+            Request::DeleteThread { thread } => {
+                if catalog::read_status(reader, shard, &thread)? == ThreadStatus::Absent {
+                    return Err(Refusal::NotFound(format!("thread {thread} does not exist")));
+                }
+                catalog::write_deletion(&mut batch, &thread);
+                if let Some(id) = self.threads.find_id(shard, &thread) {
+                    self.unload_thread(id, &create_deletion_refusal(&thread));
+                }
+            }
+            Request::Admin(_) => unreachable!("route_request refuses administrative requests"),
+        }
+        Ok(Outcome::Write(batch))
+    }
+
+    fn check_bulk_capacity(&self) -> Result<(), Refusal> {
+        if self.has_bulk_capacity() {
+            return Ok(());
+        }
+        Err(Refusal::Retry {
+            delay_ms: OVERLOAD_RETRY_DELAY_MS,
+            reason: self
+                .overload_reason
+                .unwrap_or("the node is overloaded")
+                .into(),
+        })
+    }
+}
+
+const STORED_MARKER: u8 = 0;
+const REDACTED_MARKER: u8 = 1;
+
+/// Reads the blobs of one project. Markers answer existence checks without reading contents.
+struct BlobReader<'a> {
+    reader: &'a mut dyn ShardReader,
+    shard: ShardId,
+    project: &'a str,
+}
+
+impl BlobReader<'_> {
+    fn read_marker(&mut self, id: &BlobId) -> Result<Option<u8>, ReadError> {
+        let marker = self
+            .reader
+            .get(self.shard, &build_blob_marker_key(self.project, id))?;
+        Ok(marker.and_then(|marker| marker.first().copied()))
+    }
+
+    fn has_marker(&mut self, id: &BlobId) -> Result<bool, ReadError> {
+        Ok(self.read_marker(id)?.is_some())
+    }
+
+    fn find_missing(&mut self, ids: Vec<BlobId>) -> Result<Outcome, ReadError> {
+        let mut missing = Vec::new();
+        for id in ids {
+            if !self.has_marker(&id)? {
+                missing.push(id);
+            }
+        }
+        let byte_count = size_of_val(&missing[..]);
+        Ok(Outcome::Reply(Response::MissingBlobs(missing), byte_count))
+    }
+
+    fn read_contents(&mut self, ids: &[BlobId]) -> Result<Outcome, ReadError> {
+        let (mut contents, mut byte_count) = (Vec::new(), 0);
+        for id in ids {
+            contents.push(
+                match self
+                    .reader
+                    .get(self.shard, &build_blob_key(self.project, id))?
+                {
+                    Some(compressed) => {
+                        byte_count += compressed.len();
+                        BlobContent::Compressed(compressed)
+                    }
+                    None if self.read_marker(id)? == Some(REDACTED_MARKER) => BlobContent::Redacted,
+                    None => BlobContent::Missing,
+                },
+            );
+            if byte_count >= TARGET_BLOB_BATCH_BYTES {
+                break;
+            }
+        }
+        Ok(Outcome::Reply(Response::Blobs(contents), byte_count))
+    }
+}

@@ -1,0 +1,140 @@
+//! The upload path: admission, proposal, and acknowledgement after the commit.
+
+use super::sessions::SessionKind;
+use super::shards::Completion;
+use super::thread_table::ThreadId;
+use super::{ConnectionId, Host};
+use crate::Refusal;
+use crate::store::ShardReader;
+use crate::wire::{ServerFrame, Upload};
+
+pub(super) const OVERLOAD_RETRY_DELAY_MS: u32 = 100;
+
+#[derive(Default)]
+pub(super) struct UploadState {
+    accepted_count: u64,
+    /// Later uploads may depend on a refused one, so all are dropped until the next offer.
+    pub is_refused: bool,
+}
+
+impl Host {
+    /// Returns whether a large write is admitted. The remaining capacity is for live edits.
+    pub(super) fn has_bulk_capacity(&self) -> bool {
+        self.overload_reason.is_none() && self.pending_bytes < self.config.max_pending_bytes / 4 * 3
+    }
+
+    pub(super) fn handle_upload(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+        upload: Upload,
+    ) -> Result<(), Refusal> {
+        let (now_ms, max_pending_bytes) = (self.now_ms, self.config.max_pending_bytes);
+        let checkpoint_interval_bytes = self.config.checkpoint_interval_bytes;
+        let has_capacity = match upload.live_runs {
+            Some(_) => self.overload_reason.is_none() && self.pending_bytes < max_pending_bytes,
+            None => self.has_bulk_capacity(),
+        };
+        let context = self.get_session(connection, SessionKind::Host)?;
+        context.check_write_role()?;
+        let (thread, state, outbox) = (context.thread, &mut context.session.upload, context.outbox);
+        if state.is_refused {
+            return Ok(());
+        }
+        if !has_capacity || thread.pending_bytes >= max_pending_bytes / 2 {
+            state.is_refused = true;
+            outbox.metrics.refusal_count += 1;
+            let frame = ServerFrame::UploadsRefused {
+                accepted_count: state.accepted_count,
+                delay_ms: OVERLOAD_RETRY_DELAY_MS,
+            };
+            outbox.send_frame(connection, frame);
+            return Ok(());
+        }
+        state.accepted_count += 1;
+        thread.negotiation.renew_lease(connection, now_ms);
+        outbox.metrics.upload_count += 1;
+        outbox.metrics.uploaded_bytes += upload.get_byte_count() as u64;
+
+        let (id, shard, run_count) = (
+            context.session.thread,
+            thread.log.shard,
+            upload.suffix.offset,
+        );
+        let upload = thread.validate_upload(reader, upload)?;
+        outbox.metrics.duplicate_run_count +=
+            run_count - upload.as_ref().map_or(0, |upload| upload.suffix.offset);
+        if let Some(upload) = upload {
+            outbox.metrics.uploaded_delta_count += upload.get_delta_count();
+            let batch = thread.append_upload(
+                reader,
+                upload,
+                connection,
+                &context.identity.user,
+                checkpoint_interval_bytes,
+            )?;
+            self.propose_batch(shard, batch, Completion::Thread(id));
+        } else if let Some(last_write) = thread.pending.back_mut() {
+            last_write.duplicate_uploaders.push(connection);
+        } else {
+            outbox.send_frame(
+                connection,
+                ServerFrame::Acknowledged {
+                    cursor: thread.index.committed,
+                    is_downloaded: false,
+                },
+            );
+        }
+        self.threads
+            .trim_entry_caches(id, self.config.entry_cache_bytes);
+        Ok(())
+    }
+
+    /// Completes the oldest pending write of a thread, whose proposal counted `byte_count` bytes.
+    pub(super) fn commit_write(&mut self, id: ThreadId, byte_count: usize) {
+        // A deletion unloads a thread that may have pending writes.
+        let Some(thread) = self.threads.get_mut(id) else {
+            return;
+        };
+        let write = thread
+            .pending
+            .pop_front()
+            .expect("each proposal of a thread has a pending write");
+        thread.pending_bytes -= byte_count;
+        if let Some(append) = &write.append {
+            thread.index.commit_entry(&append.entry);
+        }
+        let cursor = thread.index.committed;
+        if !write.rewritten.is_empty() {
+            self.threads.clear_entry_cache(id);
+        }
+        if let Some(append) = write.append {
+            if let Some(context) = self.find_session(append.connection) {
+                let is_downloaded = context.session.download.skip_own_entry(&append.entry);
+                context.outbox.send_frame(
+                    append.connection,
+                    ServerFrame::Acknowledged {
+                        cursor,
+                        is_downloaded,
+                    },
+                );
+            }
+            self.broadcast_entry(id, append);
+            self.schedule_repack(id);
+        }
+        for connection in write.duplicate_uploaders {
+            if self.connections.contains_key(&connection) {
+                self.outbox.send_frame(
+                    connection,
+                    ServerFrame::Acknowledged {
+                        cursor,
+                        is_downloaded: false,
+                    },
+                );
+            }
+        }
+        self.answer_offers(id);
+        self.threads
+            .release_thread(id, self.config.thread_cache_bytes);
+    }
+}

@@ -1,0 +1,307 @@
+//! Frames from a client to a node. A body is the variant's fields in order.
+
+use bytes::{Buf, Bytes, BytesMut};
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::limits::check_limit;
+use cdg_delta::{Chunk, DecodeError, StreamDecoder, StreamEncoder};
+use cdg_graph::ActorId;
+
+use super::framing::{
+    read_bool, read_shared_bytes, read_thread_name, take_frame, write_frame_head, write_list,
+    write_str,
+};
+use super::{
+    MAX_FRAME_BYTES, MAX_HELLO_BYTES, MAX_OFFER_COUNT, PREFACE, PROTOCOL_VERSION, Request, Upload,
+};
+use crate::cursor::{read_actor, write_actor};
+use crate::{Cursor, Refusal, ThreadName};
+
+/// The largest upload in the stream encoding. Its runs always fit in one chunk.
+const MAX_LIVE_FRAME_BYTES: usize = 256 << 10;
+/// The decoder reports [`ClientFrame::Progress`] after this many bytes of an incomplete frame.
+const PROGRESS_INTERVAL_BYTES: usize = 16 << 10;
+
+mod tag {
+    pub const HELLO: u8 = 1;
+    pub const OPEN: u8 = 2;
+    pub const OFFER: u8 = 3;
+    pub const UPLOAD_CHUNK: u8 = 4;
+    pub const UPLOAD_RUNS: u8 = 5;
+    pub const BARRIER: u8 = 6;
+    pub const SUBSCRIBE: u8 = 7;
+    pub const CREDIT: u8 = 8;
+    pub const PING: u8 = 9;
+    pub const PROGRESS: u8 = 10;
+    pub const FETCH: u8 = 11;
+    pub const RESUME: u8 = 12;
+    pub const STATE_HASH: u8 = 13;
+    pub const REQUEST: u8 = 14;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientFrame {
+    /// The first frame. The node's driver authenticates it, and replies only to refuse.
+    Hello {
+        token: String,
+    },
+    /// Starts a session with the host of `thread`. Both cursors must be prefixes of its log.
+    /// Downloads start at `downloaded`.
+    Open {
+        thread: ThreadName,
+        downloaded: Cursor,
+        acknowledged: Cursor,
+    },
+    /// Names actors with unacknowledged deltas, and their lengths. The reply is an inventory.
+    Offer(Vec<(ActorId, u32)>),
+    Upload(Box<Upload>),
+    /// Requests every entry that was committed before this frame arrived.
+    Barrier {
+        id: u64,
+    },
+    /// Starts or stops the delivery of entries as they commit.
+    Subscribe(bool),
+    /// Echoes a credit request, which lets the node send more.
+    Credit(u64),
+    Ping,
+    /// A large frame is still arriving. It stands in for the pings queued behind that frame.
+    Progress,
+    /// Asks a follower for the committed entries from `start` to `end_offset`.
+    Fetch {
+        thread: ThreadName,
+        start: Cursor,
+        end_offset: u64,
+    },
+    /// Ends a delegation: the host continues the download from `offset`.
+    Resume {
+        offset: u64,
+    },
+    /// Reports the state `hash` of the version and redactions whose digest is `key`.
+    StateHash {
+        key: [u8; 16],
+        hash: [u8; 16],
+    },
+    /// A request that needs no session. Responses may arrive in any order.
+    Request {
+        id: u64,
+        request: Request,
+    },
+}
+
+/// Encodes the frames that a client sends on one connection.
+#[derive(Default)]
+pub struct ClientEncoder {
+    runs: StreamEncoder,
+}
+
+impl ClientEncoder {
+    pub fn encode_frame(&mut self, frame: &ClientFrame, output: &mut Vec<u8>) {
+        if matches!(frame, ClientFrame::Hello { .. }) {
+            output.extend_from_slice(PREFACE);
+            output.push(PROTOCOL_VERSION);
+        }
+        if let Some(payload) = write_frame_head(output, |output| self.write_fields(frame, output)) {
+            output.extend_from_slice(payload);
+        }
+    }
+
+    fn write_fields<'a>(
+        &mut self,
+        frame: &'a ClientFrame,
+        output: &mut Vec<u8>,
+    ) -> Option<&'a Bytes> {
+        match frame {
+            ClientFrame::Hello { token } => {
+                output.push(tag::HELLO);
+                write_str(output, token);
+            }
+            ClientFrame::Open {
+                thread,
+                downloaded,
+                acknowledged,
+            } => {
+                output.push(tag::OPEN);
+                write_str(output, thread.as_str());
+                downloaded.encode(output);
+                acknowledged.encode(output);
+            }
+            ClientFrame::Offer(lengths) => {
+                output.push(tag::OFFER);
+                write_list(output, lengths, |output, &(actor, length)| {
+                    write_actor(output, actor);
+                    write_varint(output, length.into());
+                });
+            }
+            ClientFrame::Upload(upload) => {
+                let Some(runs) = &upload.live_runs else {
+                    output.push(tag::UPLOAD_CHUNK);
+                    return Some(upload.chunk.as_bytes());
+                };
+                output.push(tag::UPLOAD_RUNS);
+                self.runs.encode_runs(runs, output);
+            }
+            ClientFrame::Barrier { id } => {
+                output.push(tag::BARRIER);
+                write_varint(output, *id);
+            }
+            ClientFrame::Subscribe(is_subscribed) => {
+                output.extend([tag::SUBSCRIBE, (*is_subscribed).into()])
+            }
+            ClientFrame::Credit(byte_count) => {
+                output.push(tag::CREDIT);
+                write_varint(output, *byte_count);
+            }
+            ClientFrame::Ping => output.push(tag::PING),
+            ClientFrame::Progress => output.push(tag::PROGRESS),
+            ClientFrame::Fetch {
+                thread,
+                start,
+                end_offset,
+            } => {
+                output.push(tag::FETCH);
+                write_str(output, thread.as_str());
+                start.encode(output);
+                write_varint(output, *end_offset);
+            }
+            ClientFrame::Resume { offset } => {
+                output.push(tag::RESUME);
+                write_varint(output, *offset);
+            }
+            ClientFrame::StateHash { key, hash } => {
+                output.push(tag::STATE_HASH);
+                output.extend(key.iter().chain(hash));
+            }
+            ClientFrame::Request { id, request } => {
+                output.push(tag::REQUEST);
+                write_varint(output, *id);
+                request.encode(output);
+            }
+        }
+        None
+    }
+}
+
+/// Decodes and validates the frames that a node receives on one connection.
+#[derive(Default)]
+pub struct ServerDecoder {
+    has_preface: bool,
+    has_hello: bool,
+    /// The size of the incomplete frame at the last progress report.
+    reported_bytes: usize,
+    runs: StreamDecoder,
+}
+
+impl ServerDecoder {
+    /// Removes one frame from `input`, or returns `None` if more bytes are needed. After an error,
+    /// send it to the client and close the connection.
+    pub fn decode_frame(&mut self, input: &mut BytesMut) -> Result<Option<ClientFrame>, Refusal> {
+        if !self.has_preface && !self.take_preface(input)? {
+            return Ok(None);
+        }
+        let max_bytes = if self.has_hello {
+            MAX_FRAME_BYTES
+        } else {
+            MAX_HELLO_BYTES
+        };
+        let Some(bytes) = take_frame(input, max_bytes)? else {
+            if input.len() < self.reported_bytes + PROGRESS_INTERVAL_BYTES {
+                return Ok(None);
+            }
+            self.reported_bytes = input.len();
+            return Ok(Some(ClientFrame::Progress));
+        };
+        self.reported_bytes = 0;
+        if (bytes.first() == Some(&tag::HELLO)) == self.has_hello {
+            return Err(Refusal::Invalid(
+                "a connection must start with exactly one Hello frame".into(),
+            ));
+        }
+        self.has_hello = true;
+        Ok(Some(self.read_fields(&bytes)?))
+    }
+
+    /// Returns the total size of the incomplete frame at the start of `input`, once it is known.
+    pub fn get_pending_frame_bytes(&self, input: &[u8]) -> Option<usize> {
+        let mut reader = Reader::new(input);
+        let length = reader.read_u32().ok().filter(|_| self.has_preface)?;
+        Some(input.len() - reader.get_remaining().len() + length as usize)
+    }
+
+    fn take_preface(&mut self, input: &mut BytesMut) -> Result<bool, Refusal> {
+        let Some((version, preface)) = input.get(..=PREFACE.len()).and_then(<[u8]>::split_last)
+        else {
+            return Ok(false);
+        };
+        if preface != PREFACE {
+            return Err(Refusal::Invalid(
+                "the connection does not use the cdg sync protocol".into(),
+            ));
+        }
+        if *version != PROTOCOL_VERSION {
+            return Err(Refusal::Invalid(format!(
+                "unsupported protocol version {version}: the server uses version {PROTOCOL_VERSION}"
+            )));
+        }
+        input.advance(PREFACE.len() + 1);
+        self.has_preface = true;
+        Ok(true)
+    }
+
+    fn read_fields(&mut self, bytes: &Bytes) -> Result<ClientFrame, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        let frame = match reader.read_u8()? {
+            tag::HELLO => ClientFrame::Hello {
+                token: reader.read_str()?.to_owned(),
+            },
+            tag::OPEN => ClientFrame::Open {
+                thread: read_thread_name(reader)?,
+                downloaded: Cursor::decode(reader)?,
+                acknowledged: Cursor::decode(reader)?,
+            },
+            tag::OFFER => ClientFrame::Offer(reader.read_list(
+                "offered actor count",
+                MAX_OFFER_COUNT,
+                |reader| Ok((read_actor(reader)?, reader.read_u32()?)),
+            )?),
+            tag::UPLOAD_CHUNK => {
+                let chunk = Chunk::from_bytes(read_shared_bytes(reader, bytes))?;
+                ClientFrame::Upload(Upload::from_chunk(chunk)?.into())
+            }
+            tag::UPLOAD_RUNS => {
+                check_limit(
+                    "live frame size in bytes",
+                    bytes.len(),
+                    MAX_LIVE_FRAME_BYTES,
+                )?;
+                let runs = self
+                    .runs
+                    .decode_runs(std::mem::take(reader).get_remaining())?;
+                ClientFrame::Upload(Upload::from_runs(runs)?.into())
+            }
+            tag::BARRIER => ClientFrame::Barrier {
+                id: reader.read_varint()?,
+            },
+            tag::SUBSCRIBE => ClientFrame::Subscribe(read_bool(reader)?),
+            tag::CREDIT => ClientFrame::Credit(reader.read_varint()?),
+            tag::PING => ClientFrame::Ping,
+            tag::PROGRESS => ClientFrame::Progress,
+            tag::FETCH => ClientFrame::Fetch {
+                thread: read_thread_name(reader)?,
+                start: Cursor::decode(reader)?,
+                end_offset: reader.read_varint()?,
+            },
+            tag::RESUME => ClientFrame::Resume {
+                offset: reader.read_varint()?,
+            },
+            tag::STATE_HASH => ClientFrame::StateHash {
+                key: reader.read_array()?,
+                hash: reader.read_array()?,
+            },
+            tag::REQUEST => ClientFrame::Request {
+                id: reader.read_varint()?,
+                request: Request::decode(reader, bytes)?,
+            },
+            _ => return Err(DecodeError::Invalid("unknown frame tag")),
+        };
+        reader.expect_end().map(|()| frame)
+    }
+}

@@ -1,0 +1,40 @@
+//! The wire format, and the codecs that each end of a connection owns.
+//!
+//! ```text
+//! client stream = PREFACE version frame*      (the first frame is Hello)
+//! server stream = frame*
+//! frame         = varint(length) tag body
+//! ```
+//!
+//! The codecs are stateful: actors, uploaders and log offsets are written relative to earlier
+//! frames. Decoders validate everything that needs no thread state, so that this work runs in
+//! parallel and not on the node's thread.
+
+mod client_frame;
+mod framing;
+mod request;
+mod server_frame;
+mod upload;
+
+pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder};
+pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
+pub use server_frame::{ClientDecoder, ServerEncoder, ServerFrame, Uploaders};
+pub use upload::Upload;
+
+pub(crate) use framing::{read_shared_bytes, write_list};
+pub(crate) use upload::DeltaRanges;
+
+/// The first bytes from a client. They distinguish the protocol from HTTP and TLS.
+pub const PREFACE: &[u8; 3] = b"\xCDG\0";
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// The largest frame: the largest chunk or blob, and its envelope.
+pub const MAX_FRAME_BYTES: usize = cdg_delta::limits::MAX_CHUNK_BYTES + (1 << 20);
+/// The largest frame before authentication.
+pub const MAX_HELLO_BYTES: usize = 4096;
+/// The most actors in one offer.
+pub const MAX_OFFER_COUNT: usize = 65_536;
+/// The most blobs in one request, and the most threads in one response.
+pub const MAX_ITEM_COUNT: usize = 1024;
+/// The size at which a request or response takes no further blob.
+pub(crate) const TARGET_BLOB_BATCH_BYTES: usize = 2 << 20;

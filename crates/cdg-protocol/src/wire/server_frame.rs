@@ -1,0 +1,421 @@
+//! Frames from a node to a client. A body is the variant's fields in order.
+//!
+//! ```text
+//! cursor   = signed(offset change since the previous cursor) hash
+//! uploader = varint(number) [bytes(name), if the number is new]
+//! ```
+
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use cdg_delta::binary::{Reader, write_signed, write_varint};
+use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
+use cdg_delta::{Chunk, DecodeError, Run, StreamDecoder, StreamEncoder};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::framing::{
+    read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
+};
+use super::{MAX_FRAME_BYTES, MAX_OFFER_COUNT, Response};
+use crate::{Cursor, Refusal};
+
+/// A smaller payload is cheaper to copy than to write as its own buffer.
+const MIN_SHARED_BYTES: usize = 4096;
+
+mod tag {
+    /// This frame keeps its format in every version, so any client can read a version error.
+    pub const REFUSED: u8 = 1;
+    pub const OPENED: u8 = 2;
+    pub const CURSOR_MISMATCH: u8 = 3;
+    pub const INVENTORY: u8 = 4;
+    pub const ACKNOWLEDGED: u8 = 5;
+    pub const UPLOADS_REFUSED: u8 = 6;
+    pub const CHUNK: u8 = 7;
+    pub const RUNS: u8 = 8;
+    pub const SKIP: u8 = 9;
+    pub const BARRIER: u8 = 10;
+    pub const DELEGATE: u8 = 11;
+    pub const CREDIT_REQUEST: u8 = 12;
+    pub const PONG: u8 = 13;
+    pub const STATE_HASH_MISMATCH: u8 = 14;
+    pub const RESPONSE: u8 = 15;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ServerFrame {
+    /// The last frame of a connection.
+    Refused(Refusal),
+    Opened,
+    /// The quorum-confirmed log lacks a prefix that the client has seen. The last frame.
+    CursorMismatch,
+    /// The length of each offered actor in the committed log that ends at `cursor`.
+    Inventory {
+        cursor: Cursor,
+        lengths: Vec<u32>,
+    },
+    /// The oldest unacknowledged upload is in the committed log that ends at `cursor`.
+    /// With `is_downloaded`, the client now holds that whole log.
+    Acknowledged {
+        cursor: Cursor,
+        is_downloaded: bool,
+    },
+    /// The host drops the session's uploads after the first `accepted_count`, until the next offer.
+    UploadsRefused {
+        accepted_count: u64,
+        delay_ms: u32,
+    },
+    /// The next log entry, which ends at `end`. It may repeat runs that the client holds.
+    Chunk {
+        end: Cursor,
+        uploaders: Uploaders,
+        chunk: Chunk,
+    },
+    /// The next log entry, in the stream encoding.
+    Runs {
+        end: Cursor,
+        uploader: Arc<str>,
+        runs: Arc<Vec<Run>>,
+    },
+    /// The entries up to `end` are this session's own uploads.
+    Skip {
+        end: Cursor,
+    },
+    /// The log up to `offset` holds everything committed before barrier `id` arrived.
+    Barrier {
+        id: u64,
+        offset: u64,
+    },
+    /// The client should fetch the entries up to `end_offset` from `address`, then resume.
+    Delegate {
+        address: String,
+        end_offset: u64,
+    },
+    /// The payload bytes sent so far, for the client to echo.
+    CreditRequest(u64),
+    Pong,
+    /// Another replica reported a different state hash for the same key.
+    StateHashMismatch,
+    Response {
+        id: u64,
+        result: Result<Response, Refusal>,
+    },
+}
+
+/// The authenticated uploader of each run of a chunk, run-length encoded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Uploaders(SmallVec<[(Arc<str>, u32); 1]>);
+
+impl Uploaders {
+    pub(crate) fn push_runs(&mut self, uploader: &Arc<str>, run_count: u32) {
+        match self.0.last_mut() {
+            Some((last_uploader, count)) if last_uploader == uploader => *count += run_count,
+            _ => self.0.push((uploader.clone(), run_count)),
+        }
+    }
+
+    /// Yields the uploader of each run in order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.0
+            .iter()
+            .flat_map(|(uploader, count)| std::iter::repeat_n(uploader, *count as usize))
+    }
+
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        let mut encoder = NameEncoder::default();
+        write_list(output, &self.0, |output, (uploader, count)| {
+            encoder.write_name(output, uploader);
+            write_varint(output, (*count).into());
+        });
+    }
+
+    pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut decoder = NameDecoder::default();
+        let read_span =
+            |reader: &mut Reader<'_>| Ok((decoder.read_name(reader)?, reader.read_u32()?));
+        reader
+            .read_list("uploader count", MAX_CHUNK_RUN_COUNT, read_span)
+            .map(Self)
+    }
+}
+
+/// Writes each user name once. Its size is bounded by the number of users with a token.
+#[derive(Default)]
+struct NameEncoder(FxHashMap<Arc<str>, u64>);
+
+impl NameEncoder {
+    fn write_name(&mut self, output: &mut Vec<u8>, name: &Arc<str>) {
+        if let Some(&number) = self.0.get(name) {
+            return write_varint(output, number);
+        }
+        let number = self.0.len() as u64;
+        self.0.insert(name.clone(), number);
+        write_varint(output, number);
+        write_str(output, name);
+    }
+}
+
+#[derive(Default)]
+struct NameDecoder(Vec<Arc<str>>);
+
+impl NameDecoder {
+    fn read_name(&mut self, reader: &mut Reader<'_>) -> Result<Arc<str>, DecodeError> {
+        let number = reader.read_u32()? as usize;
+        if number == self.0.len() {
+            self.0.push(reader.read_str()?.into());
+        }
+        self.0
+            .get(number)
+            .cloned()
+            .ok_or(DecodeError::Invalid("unknown uploader number"))
+    }
+}
+
+/// Encodes the frames that a node sends on one connection.
+#[derive(Default)]
+pub struct ServerEncoder {
+    last_offset: u64,
+    uploaders: NameEncoder,
+    runs: StreamEncoder,
+}
+
+impl ServerEncoder {
+    pub fn encode_frame(&mut self, frame: &ServerFrame, output: &mut Vec<u8>) {
+        if let Some(payload) = write_frame_head(output, |output| self.write_fields(frame, output)) {
+            output.extend_from_slice(payload);
+        }
+    }
+
+    /// As [`Self::encode_frame`], but a large payload is not copied. It is added to `shared`, with
+    /// the offset in `output` at which it belongs.
+    pub fn encode_vectored(
+        &mut self,
+        frame: &ServerFrame,
+        output: &mut Vec<u8>,
+        shared: &mut Vec<(usize, Bytes)>,
+    ) {
+        match write_frame_head(output, |output| self.write_fields(frame, output)) {
+            Some(payload) if payload.len() >= MIN_SHARED_BYTES => {
+                shared.push((output.len(), payload.clone()))
+            }
+            Some(payload) => output.extend_from_slice(payload),
+            None => {}
+        }
+    }
+
+    fn write_tagged_cursor(&mut self, output: &mut Vec<u8>, tag: u8, cursor: &Cursor) {
+        output.push(tag);
+        write_signed(output, cursor.offset.wrapping_sub(self.last_offset) as i64);
+        output.extend_from_slice(&cursor.hash.to_le_bytes());
+        self.last_offset = cursor.offset;
+    }
+
+    fn write_fields<'a>(
+        &mut self,
+        frame: &'a ServerFrame,
+        output: &mut Vec<u8>,
+    ) -> Option<&'a Bytes> {
+        match frame {
+            ServerFrame::Refused(refusal) => {
+                output.push(tag::REFUSED);
+                write_refusal(output, refusal);
+            }
+            ServerFrame::Opened => output.push(tag::OPENED),
+            ServerFrame::CursorMismatch => output.push(tag::CURSOR_MISMATCH),
+            ServerFrame::Inventory { cursor, lengths } => {
+                self.write_tagged_cursor(output, tag::INVENTORY, cursor);
+                write_list(output, lengths, |output, &length| {
+                    write_varint(output, length.into())
+                });
+            }
+            ServerFrame::Acknowledged {
+                cursor,
+                is_downloaded,
+            } => {
+                self.write_tagged_cursor(output, tag::ACKNOWLEDGED, cursor);
+                output.push((*is_downloaded).into());
+            }
+            ServerFrame::UploadsRefused {
+                accepted_count,
+                delay_ms,
+            } => {
+                output.push(tag::UPLOADS_REFUSED);
+                write_varint(output, *accepted_count);
+                write_varint(output, (*delay_ms).into());
+            }
+            ServerFrame::Chunk {
+                end,
+                uploaders,
+                chunk,
+            } => {
+                self.write_tagged_cursor(output, tag::CHUNK, end);
+                uploaders.encode(output);
+                return Some(chunk.as_bytes());
+            }
+            ServerFrame::Runs {
+                end,
+                uploader,
+                runs,
+            } => {
+                self.write_tagged_cursor(output, tag::RUNS, end);
+                self.uploaders.write_name(output, uploader);
+                self.runs.encode_runs(runs, output);
+            }
+            ServerFrame::Skip { end } => self.write_tagged_cursor(output, tag::SKIP, end),
+            ServerFrame::Barrier { id, offset } => {
+                output.push(tag::BARRIER);
+                write_varint(output, *id);
+                write_varint(output, *offset);
+            }
+            ServerFrame::Delegate {
+                address,
+                end_offset,
+            } => {
+                output.push(tag::DELEGATE);
+                write_str(output, address);
+                write_varint(output, *end_offset);
+            }
+            ServerFrame::CreditRequest(byte_count) => {
+                output.push(tag::CREDIT_REQUEST);
+                write_varint(output, *byte_count);
+            }
+            ServerFrame::Pong => output.push(tag::PONG),
+            ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
+            ServerFrame::Response { id, result } => {
+                output.push(tag::RESPONSE);
+                write_varint(output, *id);
+                output.push(result.is_ok().into());
+                match result {
+                    Ok(response) => response.encode(output),
+                    Err(refusal) => write_refusal(output, refusal),
+                }
+            }
+        }
+        None
+    }
+}
+
+/// Decodes the frames that a client receives on one connection.
+#[derive(Default)]
+pub struct ClientDecoder {
+    last_offset: u64,
+    uploaders: NameDecoder,
+    runs: StreamDecoder,
+}
+
+impl ClientDecoder {
+    /// Removes one frame from `input`, or returns `None` if more bytes are needed.
+    pub fn decode_frame(
+        &mut self,
+        input: &mut BytesMut,
+    ) -> Result<Option<ServerFrame>, DecodeError> {
+        take_frame(input, MAX_FRAME_BYTES)?
+            .map(|bytes| self.read_fields(&bytes))
+            .transpose()
+    }
+
+    fn read_cursor(&mut self, reader: &mut Reader<'_>) -> Result<Cursor, DecodeError> {
+        self.last_offset = self.last_offset.wrapping_add_signed(reader.read_signed()?);
+        Ok(Cursor {
+            offset: self.last_offset,
+            hash: u64::from_le_bytes(reader.read_array()?),
+        })
+    }
+
+    fn read_fields(&mut self, bytes: &Bytes) -> Result<ServerFrame, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        let frame = match reader.read_u8()? {
+            tag::REFUSED => ServerFrame::Refused(read_refusal(reader)?),
+            tag::OPENED => ServerFrame::Opened,
+            tag::CURSOR_MISMATCH => ServerFrame::CursorMismatch,
+            tag::INVENTORY => ServerFrame::Inventory {
+                cursor: self.read_cursor(reader)?,
+                lengths: reader.read_list(
+                    "offered actor count",
+                    MAX_OFFER_COUNT,
+                    Reader::read_u32,
+                )?,
+            },
+            tag::ACKNOWLEDGED => ServerFrame::Acknowledged {
+                cursor: self.read_cursor(reader)?,
+                is_downloaded: read_bool(reader)?,
+            },
+            tag::UPLOADS_REFUSED => ServerFrame::UploadsRefused {
+                accepted_count: reader.read_varint()?,
+                delay_ms: reader.read_u32()?,
+            },
+            tag::CHUNK => ServerFrame::Chunk {
+                end: self.read_cursor(reader)?,
+                uploaders: Uploaders::decode(reader)?,
+                chunk: Chunk::from_bytes(read_shared_bytes(reader, bytes))?,
+            },
+            tag::RUNS => ServerFrame::Runs {
+                end: self.read_cursor(reader)?,
+                uploader: self.uploaders.read_name(reader)?,
+                runs: self
+                    .runs
+                    .decode_runs(std::mem::take(reader).get_remaining())?
+                    .into(),
+            },
+            tag::SKIP => ServerFrame::Skip {
+                end: self.read_cursor(reader)?,
+            },
+            tag::BARRIER => ServerFrame::Barrier {
+                id: reader.read_varint()?,
+                offset: reader.read_varint()?,
+            },
+            tag::DELEGATE => ServerFrame::Delegate {
+                address: reader.read_str()?.to_owned(),
+                end_offset: reader.read_varint()?,
+            },
+            tag::CREDIT_REQUEST => ServerFrame::CreditRequest(reader.read_varint()?),
+            tag::PONG => ServerFrame::Pong,
+            tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
+            tag::RESPONSE => ServerFrame::Response {
+                id: reader.read_varint()?,
+                result: if read_bool(reader)? {
+                    Ok(Response::decode(reader, bytes)?)
+                } else {
+                    Err(read_refusal(reader)?)
+                },
+            },
+            _ => return Err(DecodeError::Invalid("unknown frame tag")),
+        };
+        reader.expect_end().map(|()| frame)
+    }
+}
+
+/// `refusal = kind varint(delay_ms) bytes(text)`
+fn write_refusal(output: &mut Vec<u8>, refusal: &Refusal) {
+    let (kind, delay_ms, text) = match refusal {
+        Refusal::Redirect { address } => (0, 0, address),
+        Refusal::Retry { delay_ms, reason } => (1, *delay_ms, reason),
+        Refusal::Unauthorized(message) => (2, 0, message),
+        Refusal::NotFound(message) => (3, 0, message),
+        Refusal::Invalid(message) => (4, 0, message),
+        Refusal::LimitExceeded(message) => (5, 0, message),
+    };
+    output.push(kind);
+    write_varint(output, delay_ms.into());
+    write_str(output, text);
+}
+
+fn read_refusal(reader: &mut Reader<'_>) -> Result<Refusal, DecodeError> {
+    let (kind, delay_ms, text) = (
+        reader.read_u8()?,
+        reader.read_u32()?,
+        reader.read_str()?.to_owned(),
+    );
+    match kind {
+        0 => Ok(Refusal::Redirect { address: text }),
+        1 => Ok(Refusal::Retry {
+            delay_ms,
+            reason: text,
+        }),
+        2 => Ok(Refusal::Unauthorized(text)),
+        3 => Ok(Refusal::NotFound(text)),
+        4 => Ok(Refusal::Invalid(text)),
+        5 => Ok(Refusal::LimitExceeded(text)),
+        _ => Err(DecodeError::Invalid("unknown refusal kind")),
+    }
+}
