@@ -1,0 +1,101 @@
+//! Checksums of a file's text and provenance, cheap enough to compute inside a timed read.
+
+use std::hash::{BuildHasher, Hash};
+
+use cdg_core::{FileReader, OriginSpan};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileDigest {
+    pub length: u64,
+    pub text: u32,
+    /// The sum over characters of (offset + 1) x (hash of actor and message + sequence number).
+    /// It has a closed form for a span, and does not depend on where spans are split.
+    pub provenance: u64,
+}
+
+impl FileDigest {
+    /// Returns the digest of `text` without provenance. Add its spans in order.
+    pub fn from_text(text: &str) -> Self {
+        Self {
+            length: 0,
+            text: crc32fast::hash(text.as_bytes()),
+            provenance: 0,
+        }
+    }
+
+    pub fn add_span(&mut self, span: OriginSpan) {
+        let count = u64::from(span.length);
+        let first_weight = self.length + 1;
+        let first_value =
+            compute_hash((span.delta.actor, span.message)).wrapping_add(span.delta.sequence.into());
+        let index_sum = count * count.saturating_sub(1) / 2;
+        let mut sum = first_value.wrapping_mul(first_weight * count + index_sum);
+        if span.is_typed && count > 1 {
+            // The sum of squared indexes is index_sum x (2 count - 1) / 3, and 3 divides a factor.
+            let square_sum = match 2 * count - 1 {
+                factor if factor % 3 == 0 => index_sum.wrapping_mul(factor / 3),
+                factor => (index_sum / 3).wrapping_mul(factor),
+            };
+            sum = sum
+                .wrapping_add(first_weight.wrapping_mul(index_sum))
+                .wrapping_add(square_sum);
+        }
+        self.provenance = self.provenance.wrapping_add(sum);
+        self.length += count;
+    }
+}
+
+pub fn compute_hash(value: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(value)
+}
+
+/// Reads the whole text and provenance of one file.
+pub fn compute_file_digest(reader: &mut FileReader<'_>) -> FileDigest {
+    let mut digest = FileDigest::from_text(&reader.read_text());
+    let length = reader.get_length();
+    reader.visit_spans(0..length, |span| digest.add_span(span));
+    digest
+}
+
+#[cfg(test)]
+mod tests {
+    use cdg_graph::{ActorId, DeltaId};
+
+    use super::*;
+
+    fn compute_digest(spans: impl IntoIterator<Item = (u32, u32, bool)>) -> FileDigest {
+        let mut digest = FileDigest::from_text("");
+        for (sequence, length, is_typed) in spans {
+            let delta = DeltaId::new(ActorId(7), sequence);
+            let message = DeltaId::new(ActorId(1), 0);
+            digest.add_span(OriginSpan {
+                length,
+                delta,
+                is_typed,
+                message,
+            });
+        }
+        digest
+    }
+
+    #[test]
+    fn digest_ignores_span_boundaries() {
+        for length in 1..10 {
+            let typed = compute_digest((0..length).map(|index| (5 + index, 1, false)));
+            assert_eq!(compute_digest([(5, length, true)]), typed);
+            let pasted = compute_digest((0..length).map(|_| (5, 1, true)));
+            assert_eq!(compute_digest([(5, length, false)]), pasted);
+        }
+    }
+
+    #[test]
+    fn digest_depends_on_span_order() {
+        let (first, second) = ((1, 2, true), (9, 2, true));
+        assert_ne!(
+            compute_digest([first, second]),
+            compute_digest([second, first])
+        );
+    }
+}

@@ -1,0 +1,314 @@
+//! `cdg-bench merge`: the time from encoded bytes in memory to the text of every file.
+//!
+//! Each sample is a new process, so peak memory belongs to the merge alone and a slow engine can
+//! be stopped. Samples of the different engines and thread counts alternate.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options};
+use cdg_delta::{Chunk, Run};
+use clap::ValueEnum;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::archive::{read_archive, write_archive};
+use crate::digest::compute_hash;
+use crate::model::Model;
+use crate::report::{Distribution, measure_time, print_json_line, print_report};
+use crate::system;
+use crate::trace::read_single_trace;
+use crate::worker::{Worker, create_worker_command};
+use crate::workload::{
+    BacklogArguments, Generator, Totals, WorkloadArguments, create_reference_document,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    #[command(flatten)]
+    backlog: BacklogArguments,
+    /// Merge this editing trace in place of generated edits
+    #[arg(long, conflicts_with_all = ["profile", "replicas", "deltas", "scale", "seed", "run_length"])]
+    trace: Option<PathBuf>,
+    /// Engines to time; all but cdg need the `peers` feature
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "cdg")]
+    engines: Vec<Engine>,
+    /// Samples of each engine
+    #[arg(long, default_value_t = 3)]
+    repeats: usize,
+    /// Timeout of one sample, in seconds
+    #[arg(long, default_value_t = 120)]
+    timeout_s: u64,
+    /// Keep cdg's encoded input in this file, for `merge-input`
+    #[arg(long)]
+    save_input: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct InputArguments {
+    /// A file written by `merge --save-input`
+    input: PathBuf,
+    /// Merge files in parallel
+    #[arg(long)]
+    parallel: bool,
+    #[arg(long, value_enum, default_value_t = Engine::Cdg, hide = true)]
+    engine: Engine,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Engine {
+    Cdg,
+}
+
+/// The edits to merge: a history, and concurrent backlogs that each start at its end.
+pub struct Edits {
+    pub history: Vec<Run>,
+    pub backlogs: Vec<Vec<Run>>,
+}
+
+impl Edits {
+    fn list_runs(&self) -> impl Iterator<Item = &Run> {
+        self.history.iter().chain(self.backlogs.iter().flatten())
+    }
+
+    /// Encodes each backlog separately, as its replica would.
+    fn encode_chunks(&self) -> Vec<Chunk> {
+        let mut chunks = Chunk::encode_all(&self.history);
+        chunks.par_extend(
+            self.backlogs
+                .par_iter()
+                .flat_map(|runs| Chunk::encode_all(runs)),
+        );
+        chunks
+    }
+}
+
+/// Checksums of a set of texts, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct TextDigest {
+    exact: u64,
+    /// Ignores the order of characters, on which engines may differ after concurrent inserts.
+    unordered: u64,
+}
+
+impl TextDigest {
+    fn from_texts(texts: &[String]) -> Self {
+        let bytes = texts.iter().flat_map(|text| text.bytes());
+        Self {
+            exact: texts.iter().map(compute_hash).fold(0, u64::wrapping_add),
+            unordered: bytes
+                .map(|byte| compute_hash(byte).wrapping_pow(3))
+                .fold(0, u64::wrapping_add),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sample {
+    time_ms: f64,
+    cpu_ms: f64,
+    peak_memory_mib: Option<f64>,
+    digest: TextDigest,
+}
+
+/// One engine at one thread count.
+struct Series {
+    engine: Engine,
+    thread_count: usize,
+    input: PathBuf,
+    samples: Vec<Sample>,
+    has_timed_out: bool,
+}
+
+impl Engine {
+    fn get_name(self) -> String {
+        self.to_possible_value()
+            .expect("no engine is skipped")
+            .get_name()
+            .to_owned()
+    }
+
+    fn encode_input(self, edits: &Edits) -> Result<Vec<Bytes>> {
+        match self {
+            Self::Cdg => Ok(edits
+                .encode_chunks()
+                .iter()
+                .map(|chunk| chunk.as_bytes().clone())
+                .collect()),
+        }
+    }
+
+    /// Returns every file's text. No engine frees its document, since the process exits next.
+    fn merge_input(self, input: Vec<Bytes>, is_parallel: bool) -> Result<Vec<String>> {
+        match self {
+            Self::Cdg => merge_chunks(input, is_parallel),
+        }
+    }
+}
+
+fn merge_chunks(input: Vec<Bytes>, is_parallel: bool) -> Result<Vec<String>> {
+    let options = Options {
+        is_parallel,
+        ..Options::default()
+    };
+    let document = Box::leak(Box::new(Document::new(MemorySource::default(), options)));
+    for bytes in input {
+        document.add_chunk(Chunk::from_bytes(bytes)?)?;
+    }
+    let version = document.get_head(MAIN_BRANCH)?;
+    Ok(document.map_files(&version, |reader| reader.read_text())?)
+}
+
+impl Series {
+    fn add_sample(&mut self, timeout: Duration) -> Result<()> {
+        let mut command = create_worker_command("merge-input", self.thread_count)?;
+        command
+            .arg(&self.input)
+            .args(["--engine", &self.engine.get_name()]);
+        command.args((self.thread_count > 1).then_some("--parallel"));
+        let sample = Worker::spawn(&mut command)?.poll_value::<Sample>(timeout)?;
+        self.has_timed_out = sample.is_none();
+        self.samples.extend(sample);
+        Ok(())
+    }
+
+    fn create_report(&self, expected: TextDigest) -> Result<Value> {
+        let samples = || self.samples.iter();
+        let is_text_equal = samples().all(|sample| sample.digest == expected);
+        ensure!(
+            is_text_equal || self.engine != Engine::Cdg,
+            "the merged text differs from the reference"
+        );
+        let are_characters_equal =
+            samples().all(|sample| sample.digest.unordered == expected.unordered);
+        let has_samples = !self.samples.is_empty();
+        Ok(json!({
+            "engine": self.engine.get_name(),
+            "thread_count": self.thread_count,
+            "input_bytes": self.input.metadata()?.len(),
+            "has_timed_out": self.has_timed_out,
+            "time_ms": Distribution::from_iter(samples().map(|sample| sample.time_ms)),
+            "cpu_ms": Distribution::from_iter(samples().map(|sample| sample.cpu_ms)).p50,
+            "peak_memory_mib": samples().filter_map(|sample| sample.peak_memory_mib).reduce(f64::max),
+            "is_text_equal": has_samples.then_some(is_text_equal),
+            "are_characters_equal": has_samples.then_some(are_characters_equal),
+        }))
+    }
+}
+
+pub fn run_command(arguments: &Arguments) -> Result<()> {
+    let (edits, mut report) = create_edits(arguments)?;
+    let expected = compute_expected_digest(&edits, &mut report)?;
+    let directory = tempfile::tempdir()?;
+    let mut all_series = Vec::new();
+    for &engine in &arguments.engines {
+        let saved_input = arguments
+            .save_input
+            .clone()
+            .filter(|_| engine == Engine::Cdg);
+        let input = saved_input.unwrap_or_else(|| directory.path().join(engine.get_name()));
+        write_archive(&input, engine.encode_input(&edits)?)?;
+        let parallel_count =
+            Some(system::get_core_count()).filter(|&count| count > 1 && engine == Engine::Cdg);
+        all_series.extend(
+            [1].into_iter()
+                .chain(parallel_count)
+                .map(|thread_count| Series {
+                    engine,
+                    thread_count,
+                    input: input.clone(),
+                    samples: Vec::new(),
+                    has_timed_out: false,
+                }),
+        );
+    }
+    for _ in 0..arguments.repeats {
+        for series in all_series.iter_mut().filter(|series| !series.has_timed_out) {
+            series.add_sample(Duration::from_secs(arguments.timeout_s))?;
+        }
+    }
+    report["results"] = all_series
+        .iter()
+        .map(|series| series.create_report(expected))
+        .collect::<Result<_>>()?;
+    print_report("merge", report)
+}
+
+/// Returns the edits, and a report that describes them.
+fn create_edits(arguments: &Arguments) -> Result<(Edits, Value)> {
+    if let Some(path) = &arguments.trace {
+        let runs = read_single_trace(path)?.to_runs()?;
+        let history = runs
+            .setup
+            .into_iter()
+            .chain(runs.transactions.into_iter().flatten())
+            .collect();
+        return Ok((
+            Edits {
+                history,
+                backlogs: Vec::new(),
+            },
+            json!({ "trace": path }),
+        ));
+    }
+    let generator = Generator::new(arguments.workload)?;
+    let replica_count = arguments
+        .backlog
+        .get_replica_count(&arguments.workload.size);
+    let backlogs = generator.generate_concurrent_actors(replica_count, arguments.backlog.deltas)?;
+    let report = json!({
+        "workload": arguments.workload,
+        "corpus": generator.corpus.source,
+        "replica_count": replica_count,
+    });
+    Ok((
+        Edits {
+            history: generator.base_runs,
+            backlogs,
+        },
+        report,
+    ))
+}
+
+/// Merges `edits`, checks the result against the model, and adds the sizes to `report`.
+fn compute_expected_digest(edits: &Edits, report: &mut Value) -> Result<TextDigest> {
+    let chunks = edits.encode_chunks();
+    let mut totals = Totals::default();
+    totals.add_runs(edits.list_runs());
+    totals.add_chunks(&chunks);
+    let mut document = create_reference_document();
+    for chunk in chunks {
+        document.add_chunk(chunk)?;
+    }
+    let version = document.get_head(MAIN_BRANCH)?;
+    let texts = document.map_files(&version, |reader| reader.read_text())?;
+    let invalid_count = document.list_invalid_deltas()?.len();
+    ensure!(
+        invalid_count == 0,
+        "{invalid_count} splices are out of range"
+    );
+    report["totals"] = json!(totals);
+    report["file_count"] = json!(texts.len());
+    report["text_bytes"] = json!(texts.iter().map(String::len).sum::<usize>());
+    report["model_checked_file_count"] =
+        json!(Model::from_runs(edits.list_runs())?.verify_document(&mut document, &version)?);
+    Ok(TextDigest::from_texts(&texts))
+}
+
+pub fn run_worker(arguments: &InputArguments) -> Result<()> {
+    let input = read_archive(&arguments.input)?;
+    let start_cpu_ms = system::get_cpu_time_ms();
+    let (texts, time_ms) =
+        measure_time(|| arguments.engine.merge_input(input, arguments.parallel))?;
+    print_json_line(&Sample {
+        time_ms,
+        cpu_ms: system::get_cpu_time_ms() - start_cpu_ms,
+        peak_memory_mib: system::get_peak_memory_mib(std::process::id()),
+        digest: TextDigest::from_texts(&texts),
+    })
+}

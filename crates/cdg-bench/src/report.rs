@@ -1,0 +1,94 @@
+//! Summaries of samples, and the JSON report that every benchmark prints.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::system;
+
+/// Nearest-rank percentiles. The name of the field that holds it gives the unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Distribution {
+    pub count: usize,
+    pub min: f64,
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl FromIterator<f64> for Distribution {
+    fn from_iter<I: IntoIterator<Item = f64>>(samples: I) -> Self {
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_unstable_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            let index = (samples.len() * percent).div_ceil(100).saturating_sub(1);
+            samples.get(index).copied().map_or(0.0, round_figure)
+        };
+        Self {
+            count: samples.len(),
+            min: get_percentile(0),
+            p50: get_percentile(50),
+            p99: get_percentile(99),
+            max: get_percentile(100),
+        }
+    }
+}
+
+/// Rounds to three decimal places.
+pub fn round_figure(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}
+
+pub fn to_milliseconds(duration: Duration) -> f64 {
+    duration.as_nanos() as f64 / 1e6
+}
+
+/// Returns the result of `operation` and its wall time in milliseconds.
+pub fn measure_time<T>(operation: impl FnOnce() -> Result<T>) -> Result<(T, f64)> {
+    let start = Instant::now();
+    let result = operation()?;
+    Ok((result, to_milliseconds(start.elapsed())))
+}
+
+/// Prints the JSON object `report` with the benchmark's name and a description of the machine.
+pub fn print_report(benchmark: &str, mut report: Value) -> Result<()> {
+    report["benchmark"] = json!(benchmark);
+    report["machine"] = json!({
+        "core_count": system::get_core_count(),
+        "load_average": system::get_load_average(),
+    });
+    Ok(writeln!(std::io::stdout(), "{report:#}")?)
+}
+
+pub fn print_json_line(value: &impl Serialize) -> Result<()> {
+    Ok(writeln!(
+        std::io::stdout(),
+        "{}",
+        serde_json::to_string(value)?
+    )?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank() {
+        let actual: Distribution = (1..=300).rev().map(f64::from).collect();
+        assert_eq!(
+            actual,
+            Distribution {
+                count: 300,
+                min: 1.0,
+                p50: 150.0,
+                p99: 297.0,
+                max: 300.0
+            }
+        );
+        assert_eq!(Distribution::from_iter([1.0, 2.0, 3.0]).p99, 3.0);
+        assert_eq!(Distribution::from_iter([]), Distribution::default());
+    }
+}

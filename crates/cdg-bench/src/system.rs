@@ -1,0 +1,33 @@
+//! Resource readings from the operating system. Those from `/proc` are `None` outside Linux.
+
+use std::num::NonZero;
+
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+pub fn get_load_average() -> Option<f64> {
+    let text = std::fs::read_to_string("/proc/loadavg").ok()?;
+    text.split_whitespace().next()?.parse().ok()
+}
+
+/// Returns the peak resident set size. `getrusage` would include the parent's size before `exec`.
+pub fn get_peak_memory_mib(pid: u32) -> Option<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let kibibytes: f64 = value.split_whitespace().next()?.parse().ok()?;
+    Some((kibibytes / 1024.0).round())
+}
+
+/// Returns the user and system CPU time of this process.
+pub fn get_cpu_time_ms() -> f64 {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: `time` is a valid, writable timespec for the duration of the call.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}

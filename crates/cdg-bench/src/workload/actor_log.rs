@@ -1,0 +1,148 @@
+//! Builds one actor's runs directly, without the validation and merging that a replica does.
+
+use std::sync::Arc;
+
+use cdg_core::MAIN_BRANCH;
+use cdg_delta::{FileId, FileMode, Operation, Role, Run, RunBody, RunHeader, SpliceWriter};
+use cdg_graph::{ActorId, DeltaId, Frontier};
+
+const START_TIME_MS: u64 = 1_750_000_000_000;
+const DELTA_INTERVAL_MS: u64 = 137;
+const AUTHOR_COUNT: u64 = 16;
+
+pub struct ActorLog {
+    next_id: DeltaId,
+    version: Frontier,
+    branch: Arc<str>,
+    author: Arc<str>,
+    /// The latest message, which causes the following deltas.
+    cause: Option<DeltaId>,
+    runs: Vec<Run>,
+}
+
+impl ActorLog {
+    /// Starts an actor at `version`. Its first delta must be a message.
+    pub fn new(actor: ActorId, version: Frontier, branch: &str) -> Self {
+        Self {
+            next_id: DeltaId::new(actor, 0),
+            version,
+            branch: branch.into(),
+            author: format!("engineer-{}", actor.0 % AUTHOR_COUNT).into(),
+            cause: None,
+            runs: Vec::new(),
+        }
+    }
+
+    /// Starts an actor on a new branch, with a prompt and a fork marker.
+    pub fn start_fork(actor: ActorId, version: Frontier) -> Self {
+        let mut log = Self::new(actor, version, &format!("fork-{actor}"));
+        log.add_message(Role::User, "Work on a subtask");
+        log.add_operation(Operation::Fork, "");
+        log
+    }
+
+    /// Returns a log with this one's branch, author and cause, whose next delta is `next_id`.
+    pub fn resume_at(&self, next_id: DeltaId, version: Frontier) -> Self {
+        Self {
+            next_id,
+            version,
+            branch: self.branch.clone(),
+            author: self.author.clone(),
+            cause: self.cause,
+            runs: Vec::new(),
+        }
+    }
+
+    /// Merges this branch into `main`, whose other tips are `main_tips`. An actor stays on one
+    /// branch, so the log continues as `actor`.
+    pub fn merge_into_main(&mut self, actor: ActorId, main_tips: &[DeltaId]) {
+        let source_branch = std::mem::replace(&mut self.branch, MAIN_BRANCH.into());
+        self.next_id = DeltaId::new(actor, 0);
+        self.add_parents(main_tips);
+        self.add_operation(Operation::Merge { source_branch }, "");
+    }
+
+    /// Makes `parents` further parents of the next delta.
+    pub fn add_parents(&mut self, parents: &[DeltaId]) {
+        self.version = self.version.iter().chain(parents).copied().collect();
+    }
+
+    pub fn get_version(&self) -> Frontier {
+        self.version.clone()
+    }
+
+    pub fn get_delta_count(&self) -> u32 {
+        self.next_id.sequence
+    }
+
+    pub fn take_runs(&mut self) -> Vec<Run> {
+        std::mem::take(&mut self.runs)
+    }
+
+    /// Adds a message. A user's prompt has no parent; any other follows the previous message.
+    pub fn add_message(&mut self, role: Role, text: &str) -> DeltaId {
+        let id = self.next_id;
+        if role == Role::User || self.cause.is_none() {
+            self.cause = Some(id);
+        }
+        self.add_operation(
+            Operation::Message {
+                role,
+                external_id: None,
+            },
+            text,
+        );
+        self.cause = Some(id);
+        id
+    }
+
+    pub fn create_file(&mut self, path: &str, text: &str) -> FileId {
+        let file = FileId::Created(self.next_id);
+        self.add_operation(
+            Operation::CreateFile {
+                path: path.into(),
+                mode: FileMode::Regular,
+                blob: None,
+            },
+            "",
+        );
+        if !text.is_empty() {
+            self.add_splice(file, 0, 0, text);
+        }
+        file
+    }
+
+    pub fn add_splice(&mut self, file: FileId, offset: u32, delete_count: u32, text: &str) {
+        let mut splices = SpliceWriter::default();
+        splices.push(offset, delete_count, text);
+        self.add_splices(file, splices);
+    }
+
+    /// Adds one run, or nothing when `splices` is empty.
+    pub fn add_splices(&mut self, file: FileId, splices: SpliceWriter) {
+        let count = splices.get_count();
+        if count > 0 {
+            self.add_run(Operation::Splices { file, count }, splices.finish());
+        }
+    }
+
+    pub fn add_operation(&mut self, operation: Operation, text: &str) {
+        self.add_run(operation, RunBody::from_text(text));
+    }
+
+    fn add_run(&mut self, operation: Operation, body: RunBody) {
+        let header = RunHeader {
+            id: self.next_id,
+            parents: std::mem::take(&mut self.version),
+            branch: self.branch.clone(),
+            author: self.author.clone(),
+            time_ms: START_TIME_MS + u64::from(self.next_id.sequence) * DELTA_INTERVAL_MS,
+            cause: self.cause.expect("an actor's first delta is a message"),
+            is_cause_inferred: false,
+            operation,
+        };
+        self.next_id.sequence = header.get_end_sequence();
+        self.version = header.get_last_id().into();
+        self.runs.push(Run { header, body });
+    }
+}
