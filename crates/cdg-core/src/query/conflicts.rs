@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::overlaps::{find_overlaps, has_common_descendant};
 use crate::index::{FileRecord, Index, Register};
-use crate::tree::{FileState, Tree};
+use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::{Document, FileReader, Result, Source, Unit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -162,27 +163,42 @@ impl ConflictFinder<'_> {
             })
     }
 
-    fn find_path_collision(self, tree: &Tree, path: &Arc<str>) -> Option<Conflict> {
-        let files = tree.paths.list_claimants(path);
-        let mut sides: Vec<_> = files
-            .iter()
-            .filter_map(|&file| tree.find_claim(file))
-            .map(|state| state.path_write)
+    /// Lists the unresolved collisions at the claimed path of `file`, or at any path.
+    fn list_path_collisions(self, tree: &Tree, file: Option<FileId>) -> Vec<Conflict> {
+        let is_selected = |path: &&Arc<str>| {
+            file.is_none_or(|file| tree.paths.list_claimants(path).contains(&file))
+        };
+        let paths: Vec<_> = tree
+            .paths
+            .list_contested_paths()
+            .filter(is_selected)
             .collect();
-        if tree.paths.is_directory(path) {
-            // The directory's side is its oldest path, so that a later file does not reopen it.
-            let prefix = format!("{path}/");
-            let contents = tree
-                .list_claims()
-                .filter(|state| state.entry.path.starts_with(&prefix));
-            sides.extend(
-                contents
-                    .map(|state| state.path_write)
-                    .min_by_key(|&id| self.index.get_order_key(id)),
-            );
+        let directories = paths.iter().filter(|path| tree.paths.is_directory(path));
+        let mut directory_writes: FxHashMap<&str, _> =
+            directories.map(|&path| (&**path, Vec::new())).collect();
+        if !directory_writes.is_empty() {
+            for state in tree.list_claims() {
+                for directory in list_parent_directories(&state.entry.path) {
+                    directory_writes
+                        .entry(directory)
+                        .and_modify(|writes| writes.push(state.path_write));
+                }
+            }
         }
-        let is_resolved = files.iter().any(|&file| self.is_resolved(file, &sides));
-        (!is_resolved).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
+        let conflicts = paths.into_iter().filter_map(|path| {
+            let files = tree.paths.list_claimants(path);
+            let mut sides: Vec<_> = files
+                .iter()
+                .filter_map(|&file| tree.find_claim(file))
+                .map(|state| state.path_write)
+                .collect();
+            // A directory's side is its oldest path, so that a later file does not reopen the conflict.
+            let writes = directory_writes.get(&**path).into_iter().flatten();
+            sides.extend(writes.min_by_key(|&&id| self.index.get_order_key(id)));
+            let is_resolved = files.iter().any(|&file| self.is_resolved(file, &sides));
+            (!is_resolved).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
+        });
+        conflicts.collect()
     }
 }
 
@@ -270,20 +286,11 @@ impl<S: Source> Document<S> {
         limit: Option<usize>,
         unit: Unit,
     ) -> Result<Vec<Conflict>> {
-        let (finder, tree) = (
-            ConflictFinder {
-                index: &self.index,
-                clock,
-            },
-            &self.tree,
-        );
-        let is_selected = |path: &&Arc<str>| {
-            colliding_file.is_none_or(|file| tree.paths.list_claimants(path).contains(&file))
+        let finder = ConflictFinder {
+            index: &self.index,
+            clock,
         };
-        let contested_paths = tree.paths.list_contested_paths().filter(is_selected);
-        let mut conflicts: Vec<_> = contested_paths
-            .filter_map(|path| finder.find_path_collision(tree, path))
-            .collect();
+        let mut conflicts = finder.list_path_collisions(&self.tree, colliding_file);
         conflicts.extend(
             states
                 .iter()

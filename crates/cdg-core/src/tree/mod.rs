@@ -13,7 +13,8 @@ use cdg_graph::{Clock, DeltaId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Serialize, Serializer};
 
-use self::paths::{PathTable, list_parent_directories};
+use self::paths::PathTable;
+pub(crate) use self::paths::list_parent_directories;
 use crate::cache::Loader;
 use crate::index::{FileRecord, ImportRecord, Index};
 use crate::{Error, Result, Source};
