@@ -62,9 +62,9 @@ impl Replica {
         let start = self.end_position;
         self.get_store()
             .clone()
-            .read_headers(start, |position, headers| {
-                self.document.ingest_headers(position, &headers)?;
-                self.end_position = position + headers.len() as u64;
+            .read_series(start, |positions, series| {
+                self.document.ingest_series(positions.start, &series)?;
+                self.end_position = positions.end;
                 Ok::<_, Error>(())
             })?;
         Ok(self.end_position > start)

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use cdg_core::{Options, StateHash};
+use cdg_delta::RunSeries;
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::{Error, Replica, Store};
 
 /// The number of past versions, evenly spaced over the history, whose states are compared.
-const SAMPLE_COUNT: u64 = 4;
+const SAMPLE_COUNT: usize = 4;
 
 /// The findings of [`verify_store`].
 #[derive(Clone, Debug, serde::Serialize)]
@@ -67,16 +68,13 @@ pub fn verify_store(store: &Store) -> Result<VerifyReport, Error> {
 }
 
 fn sample_versions(store: &Store) -> Result<BTreeSet<Frontier>, Error> {
-    let interval = store.get_end_position()? / SAMPLE_COUNT + 1;
-    let mut versions = BTreeSet::new();
-    store.read_headers(0, |first_position, headers| {
-        let samples = (first_position..)
-            .zip(headers)
-            .filter(|(position, _)| position % interval == interval / 2);
-        versions.extend(samples.map(|(_, header)| Frontier::from(header.get_last_id())));
+    let mut ids = Vec::new();
+    store.read_series(0, |_, series| {
+        ids.extend(series.iter().map(RunSeries::get_last_id));
         Ok::<_, Error>(())
     })?;
-    Ok(versions)
+    let groups = ids.chunks(ids.len() / SAMPLE_COUNT + 1);
+    Ok(groups.map(|group| group[group.len() / 2].into()).collect())
 }
 
 fn compute_hashes(

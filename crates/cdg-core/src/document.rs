@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cdg_delta::{Run, RunHeader};
+use cdg_delta::{Run, RunHeader, RunSeries};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 
 use crate::cache::{Loader, WeaveCache};
@@ -71,14 +71,23 @@ impl<S: Source> Document<S> {
     }
 
     /// Adds the runs that the source holds from `position` on, and returns the number of new deltas.
-    /// A known run only takes its new position. An error changes nothing.
+    /// A known run is ignored. An error changes nothing.
     pub fn ingest_headers(&mut self, position: u64, headers: &[RunHeader]) -> Result<u64> {
-        self.ingest(position, headers.iter())
+        self.ingest(position, headers.iter().map(RunSeries::from))
+    }
+
+    /// Does what [`Self::ingest_headers`] does, for summarized headers. Each series must be wholly
+    /// new or wholly known.
+    pub fn ingest_series(&mut self, position: u64, series: &[RunSeries]) -> Result<u64> {
+        self.ingest(position, series.iter().map(RunSeries::as_ref))
     }
 
     /// Does what [`Self::ingest_headers`] does, and caches the bodies.
     pub fn ingest_runs(&mut self, position: u64, runs: &[Run]) -> Result<u64> {
-        let delta_count = self.ingest(position, runs.iter().map(|run| &run.header))?;
+        let delta_count = self.ingest(
+            position,
+            runs.iter().map(|run| RunSeries::from(&run.header)),
+        )?;
         self.loader
             .cache_bodies(position, runs.iter().map(|run| run.body.clone()).collect());
         Ok(delta_count)
@@ -87,11 +96,11 @@ impl<S: Source> Document<S> {
     fn ingest<'a>(
         &mut self,
         position: u64,
-        headers: impl Iterator<Item = &'a RunHeader> + Clone,
+        series: impl Iterator<Item = RunSeries<&'a RunHeader>> + Clone,
     ) -> Result<u64> {
         let delta_count = self.index.graph.get_delta_count();
         let redaction_count = self.get_redaction_count();
-        self.index.add_runs(position, headers)?;
+        self.index.add_series(position, series)?;
         if self.get_redaction_count() != redaction_count {
             self.loader.clear_bodies();
             self.weaves = WeaveCache::default();

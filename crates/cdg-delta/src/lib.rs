@@ -15,6 +15,7 @@ pub mod limits;
 mod manifest;
 mod path;
 mod run;
+mod series;
 mod stream;
 
 pub use body::{REDACTION_PLACEHOLDER, RunBody, Splice, SpliceWriter, split_at_scalar};
@@ -25,4 +26,5 @@ pub use ids::{BlobId, FileId};
 pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use path::{PathError, validate_path};
 pub use run::{FileMode, Operation, Role, Run, RunHeader, TextRange};
+pub use series::{RunSeries, decode_summary, encode_summary};
 pub use stream::{StreamDecoder, StreamEncoder};

@@ -141,13 +141,9 @@ impl<'a> ActorTable<'a> {
         Ok(())
     }
 
-    pub fn is_acknowledged(&mut self, header: &RunHeader) -> Result<bool> {
-        Ok(header.get_end_sequence() <= self.get_state(header.id.actor)?.acknowledged_length)
-    }
-
-    pub fn has_unacknowledged_run(&mut self, headers: &[RunHeader]) -> Result<bool> {
-        for header in headers.iter().rev() {
-            if !self.is_acknowledged(header)? {
+    pub fn is_any_unacknowledged(&mut self, ids: impl Iterator<Item = DeltaId>) -> Result<bool> {
+        for id in ids {
+            if id.sequence >= self.get_state(id.actor)?.acknowledged_length {
                 return Ok(true);
             }
         }

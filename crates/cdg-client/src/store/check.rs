@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cdg_delta::BlobId;
+use cdg_delta::{BlobId, RunSeries};
 use cdg_graph::ActorId;
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::Store;
 use super::actors::{ActorTable, list_actors};
 use super::chunks::{
-    Boundary, ChunkFilter, count_deltas, read_chunk, read_end, report_corrupt_chunk, scan_headers,
+    Boundary, ChunkFilter, count_deltas, read_chunk, read_end, report_corrupt_chunk, scan_chunks,
 };
 use super::database::CachedQueries;
 use super::error::{Result, StoreError};
@@ -38,7 +38,8 @@ impl Store {
         let mut actors = ActorTable::new(connection);
         let mut lengths = FxHashMap::<ActorId, u32>::default();
         let mut end = Boundary::default();
-        scan_headers(connection, ChunkFilter::All, 0, |position, headers| {
+        scan_chunks(connection, ChunkFilter::All, 0, |positions, series| {
+            let position = positions.start;
             if position != end.position {
                 return Err(report_corrupt_chunk(end.position, "missing"));
             }
@@ -46,14 +47,16 @@ impl Store {
             let runs = chunk
                 .decode_runs()
                 .map_err(|error| report_corrupt_chunk(position, error))?;
-            if !runs.iter().map(|run| &run.header).eq(&headers) {
-                return Err(report_corrupt_chunk(
-                    position,
-                    "differs from its header section",
-                ));
+            let headers: Vec<_> = runs.into_iter().map(|run| run.header).collect();
+            if !series
+                .iter()
+                .map(RunSeries::as_ref)
+                .eq(RunSeries::group_headers(&headers))
+            {
+                return Err(report_corrupt_chunk(position, "differs from its summary"));
             }
             let sql = "SELECT is_pending FROM chunks WHERE position = ?1";
-            if actors.has_unacknowledged_run(&headers)?
+            if actors.is_any_unacknowledged(series.iter().map(RunSeries::get_last_id))?
                 && connection.find_row(sql, [position])? != Some((true,))
             {
                 return Err(report_corrupt_chunk(

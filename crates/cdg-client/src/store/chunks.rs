@@ -1,8 +1,8 @@
-//! Rows of the `chunks` table: writing them, and reading headers, bodies and pending uploads.
+//! Rows of the `chunks` table: writing them, and reading series, bodies and pending uploads.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
-use cdg_delta::{Chunk, DecodeError, Run, RunHeader, decode_header_section};
+use cdg_delta::{Chunk, DecodeError, Run, RunHeader, RunSeries, decode_summary, encode_summary};
 use cdg_graph::{ActorId, DeltaId};
 use rusqlite::{Connection, Row};
 use rustc_hash::FxHashMap;
@@ -13,8 +13,9 @@ use super::database::CachedQueries;
 use super::error::{Result, StoreError};
 use super::pack::Pack;
 
-/// An inline chunk below this size is stored without a copy of its header section.
+/// An inline chunk of few runs and below this size is stored without a summary.
 const TINY_CHUNK_BYTES: usize = 1024;
+const TINY_CHUNK_RUN_COUNT: usize = 16;
 
 /// A point between two chunks, as the number of runs and deltas before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,15 +69,17 @@ impl DecodedChunk {
         };
         let bytes = &self.chunk.as_bytes()[..];
         let is_inline = self.pack_offset.is_none();
-        let is_tiny = is_inline && bytes.len() < TINY_CHUNK_BYTES;
+        let is_tiny = is_inline
+            && bytes.len() < TINY_CHUNK_BYTES
+            && self.headers.len() < TINY_CHUNK_RUN_COUNT;
         let row = (
             start.position,
             self.headers.len(),
             end.delta_count,
-            actors.has_unacknowledged_run(&self.headers)?,
+            actors.is_any_unacknowledged(self.headers.iter().rev().map(RunHeader::get_last_id))?,
             bytes.len(),
             self.pack_offset,
-            (!is_tiny).then(|| self.chunk.get_header_section()),
+            (!is_tiny).then(|| encode_summary(&RunSeries::group_headers(&self.headers))),
             is_inline.then_some(bytes),
         );
         connection.execute_cached(
@@ -95,27 +98,34 @@ impl Store {
             .use_connection(|connection| Ok(read_end(connection)?.position))
     }
 
-    /// Passes the headers of all runs from `from_position` on to `visit`, in order, in groups that
-    /// each come with the position of their first run. Reads no body.
-    pub fn read_headers<E: From<StoreError>>(
+    /// Passes the series of all runs from `from_position` on to `visit`, in order, in groups that
+    /// each come with the positions of their runs. Decodes no body.
+    pub fn read_series<E: From<StoreError>>(
         &self,
         from_position: u64,
-        mut visit: impl FnMut(u64, Vec<RunHeader>) -> Result<(), E>,
+        mut visit: impl FnMut(Range<u64>, Vec<RunSeries>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut next_position = from_position;
         let failure = self.shared.database.use_connection(|connection| {
-            scan_headers(
+            scan_chunks(
                 connection,
                 ChunkFilter::All,
                 from_position,
-                |start, mut headers| {
-                    let position = start.max(from_position);
+                |positions, mut series| {
+                    let position = positions.start.max(from_position);
                     if position != next_position {
                         return Err(report_corrupt_chunk(next_position, "missing"));
                     }
-                    next_position = start + headers.len() as u64;
-                    headers.drain(..(position - start) as usize);
-                    Ok(visit(position, headers)
+                    next_position = positions.end;
+                    if position > positions.start {
+                        let headers = read_headers(connection, &self.shared.pack, positions.start)?;
+                        series = RunSeries::group_headers(
+                            headers
+                                .into_iter()
+                                .skip((position - positions.start) as usize),
+                        );
+                    }
+                    Ok(visit(position..positions.end, series)
                         .map_or_else(ControlFlow::Break, ControlFlow::Continue))
                 },
             )
@@ -141,25 +151,20 @@ impl Store {
             let mut actors = ActorTable::new(connection);
             let mut chunks = Vec::new();
             let mut byte_count = 0;
-            scan_headers(
-                connection,
-                ChunkFilter::Pending,
-                0,
-                |position, mut headers| {
-                    headers.retain(|header| {
-                        header.get_end_sequence() > get_sent_length(header.id.actor)
-                    });
-                    if actors.has_unacknowledged_run(&headers)? {
-                        let (_, chunk) = read_chunk(connection, &self.shared.pack, position)?;
-                        byte_count += chunk.as_bytes().len();
-                        chunks.push(chunk);
-                        if byte_count >= max_bytes {
-                            return Ok(ControlFlow::Break(()));
-                        }
+            scan_chunks(connection, ChunkFilter::Pending, 0, |positions, series| {
+                let ids = series.iter().map(RunSeries::get_last_id);
+                if actors.is_any_unacknowledged(
+                    ids.filter(|id| id.sequence >= get_sent_length(id.actor)),
+                )? {
+                    let (_, chunk) = read_chunk(connection, &self.shared.pack, positions.start)?;
+                    byte_count += chunk.as_bytes().len();
+                    chunks.push(chunk);
+                    if byte_count >= max_bytes {
+                        return Ok(ControlFlow::Break(()));
                     }
-                    Ok(ControlFlow::Continue(()))
-                },
-            )?;
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
             Ok(chunks)
         })
     }
@@ -172,18 +177,18 @@ pub(super) enum ChunkFilter {
     Pending,
 }
 
-/// Visits each chunk that ends after `from_position`, with its position and all its headers.
+/// Visits each chunk that ends after `from_position`, with its positions and all its series.
 /// Other reads on `connection` during the scan see the same commit as the scan.
-pub(super) fn scan_headers<B>(
+pub(super) fn scan_chunks<B>(
     connection: &Connection,
     filter: ChunkFilter,
     from_position: u64,
-    mut visit: impl FnMut(u64, Vec<RunHeader>) -> Result<ControlFlow<B>>,
+    mut visit: impl FnMut(Range<u64>, Vec<RunSeries>) -> Result<ControlFlow<B>>,
 ) -> Result<Option<B>> {
-    macro_rules! select_headers {
+    macro_rules! select_summaries {
         ($source:literal) => {
             concat!(
-                "SELECT position, run_count, headers IS NULL, coalesce(headers, data) FROM ",
+                "SELECT position, run_count, summary IS NULL, coalesce(summary, data) FROM ",
                 $source,
                 " position >= (SELECT coalesce(max(position), 0) FROM chunks WHERE position <= ?1)
                  AND position + run_count > ?1 ORDER BY position"
@@ -191,37 +196,51 @@ pub(super) fn scan_headers<B>(
         };
     }
     let mut statement = connection.prepare_cached(match filter {
-        ChunkFilter::All => select_headers!("chunks WHERE"),
+        ChunkFilter::All => select_summaries!("chunks WHERE"),
         ChunkFilter::Pending => {
-            select_headers!("chunks INDEXED BY pending_chunks WHERE is_pending AND")
+            select_summaries!("chunks INDEXED BY pending_chunks WHERE is_pending AND")
         }
     })?;
     let mut rows = statement.query([from_position])?;
     while let Some(row) = rows.next()? {
-        let position = row.get(0)?;
-        if let ControlFlow::Break(value) = visit(position, decode_row_headers(position, row)?)? {
+        let (positions, series) = decode_row_series(row)?;
+        if let ControlFlow::Break(value) = visit(positions, series)? {
             return Ok(Some(value));
         }
     }
     Ok(None)
 }
 
-fn decode_row_headers(position: u64, row: &Row) -> Result<Vec<RunHeader>> {
-    let (run_count, is_tiny): (usize, bool) = (row.get(1)?, row.get(2)?);
+fn decode_row_series(row: &Row) -> Result<(Range<u64>, Vec<RunSeries>)> {
+    let (position, run_count, is_tiny): (u64, u64, bool) = (row.get(0)?, row.get(1)?, row.get(2)?);
     let bytes = row
         .get_ref(3)?
         .as_blob()
         .map_err(|error| report_corrupt_chunk(position, error))?;
-    let headers = if is_tiny {
-        Chunk::from_bytes(bytes.to_vec().into()).and_then(|chunk| chunk.decode_headers())
+    let series = if is_tiny {
+        Chunk::from_bytes(bytes.to_vec().into())
+            .and_then(|chunk| chunk.decode_headers())
+            .map(RunSeries::group_headers)
     } else {
-        decode_header_section(bytes)
+        decode_summary(bytes)
     };
-    let headers = headers.map_err(|error| report_corrupt_chunk(position, error))?;
-    if headers.len() != run_count {
+    let series = series.map_err(|error| report_corrupt_chunk(position, error))?;
+    if series
+        .iter()
+        .map(|series| u64::from(series.run_count))
+        .sum::<u64>()
+        != run_count
+    {
         return Err(report_corrupt_chunk(position, "wrong run count"));
     }
-    Ok(headers)
+    Ok((position..position + run_count, series))
+}
+
+fn read_headers(connection: &Connection, pack: &Pack, position: u64) -> Result<Vec<RunHeader>> {
+    let (_, chunk) = read_chunk(connection, pack, position)?;
+    chunk
+        .decode_headers()
+        .map_err(|error| report_corrupt_chunk(position, error))
 }
 
 pub(super) fn read_chunk(
@@ -265,11 +284,11 @@ pub(super) fn read_boundary(connection: &Connection, position: u64) -> Result<Bo
 /// position order, so stopping there keeps the cost proportional to the acknowledged chunks.
 pub(super) fn clear_pending_flags(connection: &Connection, actors: &mut ActorTable) -> Result<()> {
     let mut end_position = 0;
-    scan_headers(connection, ChunkFilter::Pending, 0, |position, headers| {
-        if actors.has_unacknowledged_run(&headers)? {
+    scan_chunks(connection, ChunkFilter::Pending, 0, |positions, series| {
+        if actors.is_any_unacknowledged(series.iter().map(RunSeries::get_last_id))? {
             return Ok(ControlFlow::Break(()));
         }
-        end_position = position + 1;
+        end_position = positions.end;
         Ok(ControlFlow::Continue(()))
     })?;
     let sql = "UPDATE chunks INDEXED BY pending_chunks SET is_pending = 0
@@ -281,13 +300,14 @@ pub(super) fn clear_pending_flags(connection: &Connection, actors: &mut ActorTab
 /// download could acknowledge a local run that the host has never received.
 pub(super) fn compare_pending_runs(
     connection: &Connection,
+    pack: &Pack,
     mut duplicates: FxHashMap<DeltaId, RunHeader>,
 ) -> Result<()> {
     if duplicates.is_empty() {
         return Ok(());
     }
-    scan_headers(connection, ChunkFilter::Pending, 0, |_, headers| {
-        for header in &headers {
+    scan_chunks(connection, ChunkFilter::Pending, 0, |positions, _| {
+        for header in &read_headers(connection, pack, positions.start)? {
             if duplicates.get(&header.id) == Some(header) {
                 duplicates.remove(&header.id);
             }

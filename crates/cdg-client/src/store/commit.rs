@@ -18,7 +18,7 @@ use super::chunks::{DecodedChunk, clear_pending_flags, compare_pending_runs, rea
 use super::erasure::Redactions;
 use super::error::{Result, StoreError};
 use super::metadata::{read_metadata, write_metadata};
-use super::pack::PackWriter;
+use super::pack::{Pack, PackWriter};
 use super::repack::{join_small_chunks, repack_window};
 
 /// A batch with at least this many payload bytes goes to the pack file, at the cost of a second
@@ -52,7 +52,8 @@ pub struct Commit {
     pub new_delta_count: u64,
 }
 
-struct PreparedBatch {
+struct PreparedBatch<'a> {
+    pack: &'a Pack,
     /// Its chunks have moved to `chunks`.
     batch: Batch,
     chunks: Vec<DecodedChunk>,
@@ -71,7 +72,7 @@ impl Store {
     /// Applies `batch` atomically. It is visible at once and survives the death of the process,
     /// but survives power loss only after [`Store::flush`]. After an error nothing has changed.
     pub fn commit_unsynced(&self, batch: Batch) -> Result<Commit> {
-        let mut prepared = PreparedBatch::new(batch)?;
+        let mut prepared = PreparedBatch::new(batch, &self.shared.pack)?;
         let pack_writer = self.write_to_pack(&mut prepared)?;
         let mut redactions = Redactions::default();
         let commit = self.shared.database.write(|connection| {
@@ -109,8 +110,8 @@ impl Store {
     }
 }
 
-impl PreparedBatch {
-    fn new(mut batch: Batch) -> Result<Self> {
+impl<'a> PreparedBatch<'a> {
+    fn new(mut batch: Batch, pack: &'a Pack) -> Result<Self> {
         let mut blob_sizes = batch.blobs.iter().map(|(_, content)| content.len());
         if let Some(byte_count) = blob_sizes.find(|&size| size > limits::MAX_BLOB_BYTES) {
             return Err(StoreError::BlobTooLarge(byte_count));
@@ -122,6 +123,7 @@ impl PreparedBatch {
             .and_then(join_small_chunks)
             .map_err(StoreError::InvalidChunk)?;
         Ok(Self {
+            pack,
             batch,
             chunks,
             blob_pack_offset: None,
@@ -164,7 +166,7 @@ impl PreparedBatch {
                     .map_err(StoreError::InvalidChunk)?,
             );
         }
-        compare_pending_runs(connection, pending_duplicates)
+        compare_pending_runs(connection, self.pack, pending_duplicates)
     }
 
     fn apply(&mut self, connection: &Connection, redactions: &mut Redactions) -> Result<Commit> {

@@ -4,17 +4,17 @@
 //! `is_erasure_pending`. The old bytes then remain only in space that nothing refers to, and
 //! [`Store::finish_erasure`] removes them. After a crash the next process to open the store does.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cdg_delta::{BlobId, Operation, RunHeader, TextRange};
 use rusqlite::Connection;
-use rustc_hash::FxHashSet;
 
 use super::Store;
 use super::actors::ActorTable;
 use super::blobs::redact_blob;
 use super::chunks::{
-    ChunkFilter, DecodedChunk, read_boundary, read_chunk, report_corrupt_chunk, scan_headers,
+    ChunkFilter, DecodedChunk, read_boundary, read_chunk, report_corrupt_chunk, scan_chunks,
 };
 use super::database::CachedQueries;
 use super::error::{IoContext, Result};
@@ -43,19 +43,27 @@ impl Redactions {
         }
     }
 
-    /// Rewrites the targets. Redactions are rare, so this scans all headers in place of an index.
+    /// Rewrites the targets. Redactions are rare, so this scans all summaries instead of an index.
     pub fn apply(&self, connection: &Connection, pack: &Pack) -> Result<()> {
         if self.is_empty() {
             return Ok(());
         }
-        let targets: FxHashSet<_> = self.ranges.iter().map(|range| range.run).collect();
+        let targets: BTreeSet<_> = self.ranges.iter().map(|range| range.run).collect();
         let mut positions = Vec::new();
-        scan_headers(connection, ChunkFilter::All, 0, |position, headers| {
-            if headers.iter().any(|header| targets.contains(&header.id)) {
-                positions.push(position);
-            }
-            Ok(ControlFlow::<()>::Continue(()))
-        })?;
+        scan_chunks(
+            connection,
+            ChunkFilter::All,
+            0,
+            |chunk_positions, series| {
+                let mut id_ranges = series
+                    .iter()
+                    .map(|series| series.header.id..=series.get_last_id());
+                if id_ranges.any(|ids| targets.range(ids).next().is_some()) {
+                    positions.push(chunk_positions.start);
+                }
+                Ok(ControlFlow::<()>::Continue(()))
+            },
+        )?;
         let mut actors = ActorTable::new(connection);
         for position in positions {
             let report = |error| report_corrupt_chunk(position, error);

@@ -20,9 +20,9 @@ CREATE TABLE chunks (
     is_pending INTEGER NOT NULL,
     byte_count INTEGER NOT NULL,
     pack_offset INTEGER,
-    -- A copy of the header section; NULL for a tiny inline chunk. It precedes `data`, so reading
+    -- The encoded series of its runs; NULL for a tiny inline chunk. It precedes `data`, so reading
     -- it does not touch the overflow pages of `data`.
-    headers BLOB,
+    summary BLOB,
     data BLOB
 );
 CREATE INDEX pending_chunks ON chunks (position) WHERE is_pending;

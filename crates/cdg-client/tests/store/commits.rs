@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use cdg_client::{Counts, Upload};
-use cdg_delta::BlobId;
+use cdg_delta::{BlobId, RunSeries};
 use rand::Rng;
 
 use super::*;
@@ -157,12 +157,12 @@ fn single_runs_are_repacked_without_changing_positions() {
             .unwrap();
     }
     let mut chunk_sizes = Vec::new();
-    let visit = |position, headers: Vec<RunHeader>| {
-        assert_eq!(u64::from(headers[0].id.sequence), position);
-        chunk_sizes.push(headers.len());
+    let visit = |positions: std::ops::Range<u64>, series: Vec<RunSeries>| {
+        assert_eq!(u64::from(series[0].header.id.sequence), positions.start);
+        chunk_sizes.push(positions.count());
         Ok::<_, StoreError>(())
     };
-    store.read_headers(96, visit).unwrap();
+    store.read_series(96, visit).unwrap();
     assert_eq!(chunk_sizes, [&[4000, 64][..], &[1; 40]].concat());
 }
 

@@ -67,8 +67,8 @@ fn generate_text(seed: u64, length: usize) -> String {
 
 fn read_all_runs(store: &Store) -> Result<Vec<Run>, StoreError> {
     let mut runs = Vec::new();
-    store.read_headers(0, |position, _| {
-        runs.extend(store.read_chunk(position)?.1.decode_runs().unwrap());
+    store.read_series(0, |positions, _| {
+        runs.extend(store.read_chunk(positions.start)?.1.decode_runs().unwrap());
         Ok::<_, StoreError>(())
     })?;
     Ok(runs)

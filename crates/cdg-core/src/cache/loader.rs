@@ -5,7 +5,7 @@ use cdg_delta::{BlobId, Chunk, DecodeError, RunBody, RunHeader};
 
 use super::lru::LruMap;
 use super::map_items;
-use crate::index::{Index, RunNumber};
+use crate::index::{Index, RunRecord};
 use crate::{Error, Options, Result, Source};
 
 /// Headers are read again only for logs and comments, so they get a small share of the budget.
@@ -68,16 +68,10 @@ impl<T: RunPart> PartCache<T> {
     }
 
     /// Returns the part of each of `runs`. No chunk is decoded twice, whatever the budget.
-    fn load_parts(
-        &mut self,
-        source: &mut impl Source,
-        index: &Index,
-        runs: &[RunNumber],
-    ) -> Result<Vec<T>> {
+    fn load_parts(&mut self, source: &mut impl Source, runs: &[RunRecord]) -> Result<Vec<T>> {
         let mut parts = Vec::with_capacity(runs.len());
         let mut misses = Vec::new();
-        for &run in runs {
-            let position = index.runs[run].position;
+        for &RunRecord { position, .. } in runs {
             let chunk = self.chunks.find_floor(position);
             let part = chunk.and_then(|(start, parts)| parts.get((position - start) as usize));
             if part.is_none() {
@@ -119,9 +113,9 @@ impl<T: RunPart> PartCache<T> {
             }
             self.insert_chunk(start, chunk_parts);
         }
-        let require_part = |(part, &run): (Option<T>, &RunNumber)| {
+        let require_part = |(part, run): (Option<T>, &RunRecord)| {
             part.ok_or_else(|| Error::CorruptChunk {
-                position: index.runs[run].position,
+                position: run.position,
                 cause: DecodeError::Truncated,
             })
         };
@@ -156,14 +150,14 @@ impl<S: Source> Loader<S> {
         self.bodies.chunks = LruMap::default();
     }
 
-    pub fn load_headers(&mut self, index: &Index, runs: &[RunNumber]) -> Result<Vec<RunHeader>> {
-        self.headers.load_parts(&mut self.source, index, runs)
+    pub fn load_headers(&mut self, runs: &[RunRecord]) -> Result<Vec<RunHeader>> {
+        self.headers.load_parts(&mut self.source, runs)
     }
 
-    pub fn load_bodies(&mut self, index: &Index, runs: &[RunNumber]) -> Result<Vec<RunBody>> {
-        let mut bodies = self.bodies.load_parts(&mut self.source, index, runs)?;
-        for (body, &run) in bodies.iter_mut().zip(runs) {
-            if let Some(ranges) = index.redactions.ranges.get(&index.runs[run].get_id()) {
+    pub fn load_bodies(&mut self, index: &Index, runs: &[RunRecord]) -> Result<Vec<RunBody>> {
+        let mut bodies = self.bodies.load_parts(&mut self.source, runs)?;
+        for (body, run) in bodies.iter_mut().zip(runs) {
+            if let Some(ranges) = index.redactions.ranges.get(&run.get_id()) {
                 body.redact(ranges.clone());
             }
         }

@@ -13,7 +13,7 @@ use cdg_text::{SpliceRun, Weave};
 
 use super::lru::LruMap;
 use super::map_items;
-use crate::index::{Index, RunNumber};
+use crate::index::{Index, RunRecord};
 use crate::tree::{BaseText, FileState};
 use crate::{Document, Options, Result, Source};
 
@@ -30,7 +30,7 @@ pub(crate) struct CachedWeave {
     file: FileId,
     base: Option<BaseText>,
     weave: Weave,
-    /// The length of the prefix of the file's splice runs that the weave is known to contain.
+    /// The number of the file's splice series at the last merge.
     merged_run_count: usize,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
     replay_cost: u64,
@@ -40,7 +40,7 @@ pub(crate) struct CachedWeave {
 struct MergeJob<'a> {
     state: &'a FileState,
     cached: Box<CachedWeave>,
-    missing_runs: Vec<RunNumber>,
+    missing_runs: Vec<RunRecord>,
 }
 
 /// Identifies the inputs of a snapshot, other than runs, so that a stale one is never used.
@@ -88,7 +88,7 @@ impl<S: Source> Document<S> {
             let (mut jobs, mut batch_bytes) = (Vec::new(), 0);
             for state in &states[results.len()..] {
                 let job = self.create_merge_job(state)?;
-                batch_bytes += job.estimate_bytes(&self.index);
+                batch_bytes += job.estimate_bytes();
                 jobs.push(job);
                 if batch_bytes >= budget / 2 {
                     break;
@@ -149,13 +149,15 @@ impl<S: Source> Document<S> {
             .files
             .find_record(file)
             .map_or(&[][..], |record| &record.splice_runs);
-        let is_missing =
-            |&run: &RunNumber| !cached.weave.contains_run(self.index.runs[run].get_id());
-        let missing_runs = runs[cached.merged_run_count..]
-            .iter()
-            .copied()
-            .filter(is_missing)
-            .collect();
+        // The last merged series may have grown since. The missing runs of a series are a suffix.
+        let mut missing_runs = Vec::new();
+        for &series in &runs[cached.merged_run_count.saturating_sub(1)..] {
+            let start = missing_runs.len();
+            let latest_runs = self.index.runs[series].list_runs().rev();
+            missing_runs
+                .extend(latest_runs.take_while(|run| !cached.weave.contains_run(run.get_id())));
+            missing_runs[start..].reverse();
+        }
         cached.merged_run_count = runs.len();
         Ok(MergeJob {
             state,
@@ -195,10 +197,10 @@ impl<S: Source> Document<S> {
         Weave::decode_snapshot(blocks.collect()).ok()
     }
 
-    fn load_splice_runs(&mut self, runs: &[RunNumber]) -> Result<Vec<SpliceRun>> {
+    fn load_splice_runs(&mut self, runs: &[RunRecord]) -> Result<Vec<SpliceRun>> {
         let bodies = self.loader.load_bodies(&self.index, runs)?;
-        let records = runs.iter().map(|&run| &self.index.runs[run]);
-        Ok(records
+        Ok(runs
+            .iter()
             .zip(bodies)
             .map(|(record, body)| SpliceRun {
                 id: record.get_id(),
@@ -267,11 +269,11 @@ impl<S: Source> Document<S> {
 }
 
 impl MergeJob<'_> {
-    fn estimate_bytes(&self, index: &Index) -> usize {
+    fn estimate_bytes(&self) -> usize {
         let delta_count: usize = self
             .missing_runs
             .iter()
-            .map(|&run| index.runs[run].delta_count as usize)
+            .map(|run| run.delta_count as usize)
             .sum();
         self.cached.weave.get_memory_bytes() + delta_count * ESTIMATED_BYTES_PER_DELTA
     }

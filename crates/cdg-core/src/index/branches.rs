@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cdg_delta::RunHeader;
 use cdg_graph::{ActorId, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashMap;
 
@@ -29,12 +28,11 @@ impl Default for Branches {
 }
 
 impl Branches {
-    pub fn add_run(&mut self, header: &RunHeader) {
-        let branch = self.0.entry(header.branch.clone()).or_default();
-        branch
-            .candidates
-            .insert(header.id.actor, header.get_last_id().sequence);
-        for parent in header.parents.iter() {
+    /// Labels `id`, the last delta of a run with `parents`, with the branch `name`.
+    pub fn add_delta(&mut self, name: &Arc<str>, id: DeltaId, parents: &[DeltaId]) {
+        let branch = self.0.entry(name.clone()).or_default();
+        branch.candidates.insert(id.actor, id.sequence);
+        for parent in parents {
             if branch
                 .candidates
                 .get(&parent.actor)

@@ -21,7 +21,7 @@ pub(crate) struct FileRecord {
     pub blob: Register<Option<BlobId>>,
     pub removals: Register<()>,
     pub resolutions: Register<()>,
-    /// The splice runs, ancestors first.
+    /// The series of splice runs, ancestors first.
     pub splice_runs: Vec<RunNumber>,
     pub splice_count: u64,
     /// The runs that write `path`, `mode` or `blob`.
@@ -100,6 +100,13 @@ impl FileTable {
             operation => unreachable!("{operation:?} does not change a file"),
         }
         Some(number)
+    }
+
+    /// Records `count` more splices at the end of the file's last series.
+    pub fn extend_last_splices(&mut self, file: FileNumber, count: u32) {
+        let record = &mut self.records[file.0.get() as usize - 1];
+        record.splice_count += u64::from(count);
+        record.last_splice = record.last_splice.map(|id| id.advance_by(count));
     }
 
     fn intern_file(&mut self, id: FileId) -> FileNumber {

@@ -9,7 +9,7 @@ mod runs;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, FileId, Operation, RunHeader, TextRange};
+use cdg_delta::{BlobId, FileId, Operation, RunHeader, RunSeries, TextRange};
 use cdg_graph::{Clock, DeltaId, Graph, GraphError};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
@@ -65,27 +65,34 @@ pub(crate) struct Index {
 
 impl Index {
     /// Adds the runs stored from `position` on. An error changes nothing.
-    pub fn add_runs<'a>(
+    pub fn add_series<'a>(
         &mut self,
-        position: u64,
-        headers: impl Iterator<Item = &'a RunHeader> + Clone,
+        mut position: u64,
+        all_series: impl Iterator<Item = RunSeries<&'a RunHeader>> + Clone,
     ) -> Result<()> {
-        self.validate_runs(headers.clone())?;
-        for (position, header) in (position..).zip(headers) {
+        self.validate_series(all_series.clone())?;
+        for RunSeries { header, run_count } in all_series {
             if !self.graph.contains(header.id) {
-                self.add_run(position, header);
-            } else if let Some(run) = self.find_equal_run(header) {
-                self.runs[run].position = position;
+                let starts_series = !self.continues_last_series(position, header);
+                if starts_series {
+                    self.add_run(position, header);
+                }
+                self.extend_last_series(header, run_count - u32::from(starts_series));
             }
+            position += u64::from(run_count);
         }
         Ok(())
     }
 
-    fn validate_runs<'a>(&self, headers: impl Iterator<Item = &'a RunHeader>) -> Result<()> {
+    fn validate_series<'a>(
+        &self,
+        all_series: impl Iterator<Item = RunSeries<&'a RunHeader>>,
+    ) -> Result<()> {
         let mut pending_lengths = FxHashMap::default();
-        for header in headers {
-            let (id, count) = (header.id, header.get_delta_count());
-            if count == 0 || id.sequence.checked_add(count).is_none() {
+        for series in all_series {
+            let header = series.header;
+            let (id, count) = (header.id, series.get_delta_count());
+            if !series.is_valid() {
                 return Err(GraphError::InvalidCount { id, count }.into());
             }
             let is_pending = |id: DeltaId| {
@@ -93,32 +100,74 @@ impl Index {
                     .get(&id.actor)
                     .is_some_and(|&length| id.sequence < length)
             };
-            if self.graph.contains(id) {
-                self.find_equal_run(header)
-                    .ok_or(Error::ConflictingRun(id))?;
-            } else if !is_pending(id) {
-                let is_missing = |&id: &DeltaId| !is_pending(id) && !self.graph.contains(id);
+            let is_missing = |&id: &DeltaId| !is_pending(id) && !self.graph.contains(id);
+            if !is_missing(&id) {
+                if is_missing(&series.get_last_id()) || self.has_different_run(header) {
+                    return Err(Error::ConflictingRun(id));
+                }
+            } else {
                 if let Some(dependency) = header.list_dependencies().find(is_missing) {
                     return Err(Error::MissingDependency {
                         run: id,
                         dependency,
                     });
                 }
-                pending_lengths.insert(id.actor, header.get_end_sequence());
+                pending_lengths.insert(id.actor, id.sequence + count);
             }
         }
         Ok(())
     }
 
-    /// Returns the known run that matches `header` in the fields that the index keeps.
-    fn find_equal_run(&self, header: &RunHeader) -> Option<RunNumber> {
-        self.runs.find_run(header.id).filter(|&run| {
-            let record = &self.runs[run];
-            record.get_id() == header.id
-                && record.delta_count == header.get_delta_count()
-                && record.file.map(|file| self.files[file].id)
-                    == FileTable::get_changed_file(header)
+    /// Returns whether a known run differs from `header` in the fields that the index keeps.
+    fn has_different_run(&self, header: &RunHeader) -> bool {
+        self.runs.find_run(header.id).is_some_and(|run| {
+            run.get_id() != header.id
+                || run.delta_count != header.get_delta_count()
+                || run.file.map(|file| self.files[file].id) != FileTable::get_changed_file(header)
         })
+    }
+
+    /// Returns whether the new run `header` repeats the last series and has it as its only parent.
+    fn continues_last_series(&self, position: u64, header: &RunHeader) -> bool {
+        let Some(number) = self.runs.get_last_number() else {
+            return false;
+        };
+        let last = &self.runs[number];
+        let last_id = last.get_last_id();
+        let is_adjacent = position == last.get_end_position()
+            && header.id == last_id.advance_by(1)
+            && header.parents[..] == [last_id];
+        let is_repeat = || match header.operation {
+            Operation::Splices { file, count } => last.file.is_some_and(|last_file| {
+                let record = &self.files[last_file];
+                record.id == file
+                    && record.splice_runs.last() == Some(&number)
+                    && count == last.get_run_length()
+            }),
+            Operation::ExtendMessage { message } => self
+                .get_message_number(message)
+                .is_ok_and(|message| self.messages[message].text_runs[1..].last() == Some(&number)),
+            _ => false,
+        };
+        is_adjacent && is_repeat() && self.runs[header.cause].message == last.message
+    }
+
+    /// Appends `run_count` repetitions of `header` to the last series.
+    fn extend_last_series(&mut self, header: &RunHeader, run_count: u32) {
+        if run_count == 0 {
+            return;
+        }
+        let delta_count = run_count * header.get_delta_count();
+        let series = self.runs.extend_last_series(run_count);
+        let id = series.get_id().advance_by(series.delta_count - delta_count);
+        self.graph
+            .add_run(id, delta_count, &[])
+            .expect("the series was validated");
+        self.branches
+            .add_delta(&header.branch, series.get_last_id(), &[]);
+        if let Some(file) = series.file {
+            self.files.extend_last_splices(file, delta_count);
+        }
     }
 
     fn add_run(&mut self, position: u64, header: &RunHeader) {
@@ -126,7 +175,8 @@ impl Index {
         self.graph
             .add_run(header.id, header.get_delta_count(), &header.parents)
             .expect("the run was validated");
-        self.branches.add_run(header);
+        self.branches
+            .add_delta(&header.branch, header.get_last_id(), &header.parents);
         let file = self.files.add_run(&self.graph, header, run);
         let message = self.link_message(header, run);
         self.runs.add_run(header, position, message, file);
@@ -209,12 +259,13 @@ impl Index {
         )
     }
 
-    pub fn get_run_number(&self, id: DeltaId) -> Result<RunNumber> {
+    /// Returns the single run that holds `id`.
+    pub fn get_run(&self, id: DeltaId) -> Result<RunRecord> {
         Ok(self.runs.find_run(id).ok_or(GraphError::UnknownDelta(id))?)
     }
 
     pub fn get_message_number(&self, id: DeltaId) -> Result<MessageNumber> {
-        let message = self.runs.find_run(id).map(|run| self.runs[run].message);
+        let message = self.runs.find_series(id).map(|run| self.runs[run].message);
         message
             .filter(|&message| self.messages[message].id == id)
             .ok_or(Error::MessageNotFound(id))

@@ -1,14 +1,19 @@
-//! The table of all runs: 40 bytes each. Parents, author and time stay in the stored chunk.
+//! The table of all runs. Parents, author and time stay in the stored chunk.
+//!
+//! One record of 40 bytes covers a whole series of runs, such as the keystrokes of one burst of
+//! typing. For ancestry, causes and conflicts a series behaves as one long run. Only reading stored
+//! headers and bodies needs the single runs, which [`RunRecord::list_runs`] gives.
 
-use std::ops::{Index, IndexMut, Range};
+use std::ops::{Index, Range};
 
 use cdg_delta::RunHeader;
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::{FileNumber, MessageNumber};
 
-/// The replica-local number of a run. Ancestors have lower numbers.
+/// The replica-local number of a series of runs. Ancestors have lower numbers.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct RunNumber(u32);
 
@@ -16,11 +21,14 @@ pub(crate) struct RunNumber(u32);
 pub(crate) struct RunRecord {
     actor: ActorId,
     sequence: u32,
+    /// The deltas of all the runs, which have equal lengths.
     pub delta_count: u32,
+    run_count: u32,
+    /// The position of the first run.
     pub position: u64,
     /// The cause, or the run itself if it is a message.
     pub message: MessageNumber,
-    /// The file that the run changes.
+    /// The file that the runs change.
     pub file: Option<FileNumber>,
 }
 
@@ -29,20 +37,47 @@ impl RunRecord {
         DeltaId::new(self.actor, self.sequence)
     }
 
-    /// Returns the run's last delta among the first `included_count` deltas of its actor.
+    pub fn get_last_id(&self) -> DeltaId {
+        self.get_id().advance_by(self.delta_count - 1)
+    }
+
+    pub fn get_end_position(&self) -> u64 {
+        self.position + u64::from(self.run_count)
+    }
+
+    /// Returns the record's last delta among the first `included_count` deltas of its actor.
     pub fn get_last_included_id(&self, included_count: u32) -> Option<DeltaId> {
         let count = included_count
             .saturating_sub(self.sequence)
             .min(self.delta_count);
         Some(self.get_id().advance_by(count.checked_sub(1)?))
     }
+
+    /// Splits the series into records of one run each.
+    pub fn list_runs(self) -> impl DoubleEndedIterator<Item = Self> {
+        (0..self.run_count).map(move |run_index| self.get_run(run_index))
+    }
+
+    pub fn get_run_length(&self) -> u32 {
+        self.delta_count / self.run_count
+    }
+
+    fn get_run(&self, run_index: u32) -> Self {
+        Self {
+            sequence: self.sequence + run_index * self.get_run_length(),
+            delta_count: self.get_run_length(),
+            run_count: 1,
+            position: self.position + u64::from(run_index),
+            ..*self
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct RunTable {
     records: Vec<RunRecord>,
-    /// For each actor, the first sequence number of each run.
-    actors: FxHashMap<ActorId, Vec<(u32, RunNumber)>>,
+    /// For each actor, the first sequence number of each series.
+    actors: FxHashMap<ActorId, SmallVec<[(u32, RunNumber); 6]>>,
 }
 
 impl RunTable {
@@ -50,6 +85,11 @@ impl RunTable {
         RunNumber(u32::try_from(self.records.len()).expect("run count fits in 32 bits"))
     }
 
+    pub fn get_last_number(&self) -> Option<RunNumber> {
+        self.get_next_number().0.checked_sub(1).map(RunNumber)
+    }
+
+    /// Starts a series.
     pub fn add_run(
         &mut self,
         header: &RunHeader,
@@ -68,24 +108,44 @@ impl RunTable {
             actor,
             sequence,
             delta_count,
+            run_count: 1,
             position,
             message,
             file,
         });
     }
 
-    /// Returns the run that holds the delta `id`.
-    pub fn find_run(&self, id: DeltaId) -> Option<RunNumber> {
+    /// Appends `run_count` runs to the last series, and returns it.
+    pub fn extend_last_series(&mut self, run_count: u32) -> RunRecord {
+        let record = self.records.last_mut().expect("a series was started");
+        record.delta_count += run_count * record.get_run_length();
+        record.run_count += run_count;
+        *record
+    }
+
+    /// Returns the series that holds the delta `id`.
+    pub fn find_series(&self, id: DeltaId) -> Option<RunNumber> {
         let runs = self.actors.get(&id.actor)?;
         let (start, number) = runs[runs.partition_point(|(start, _)| *start <= id.sequence) - 1];
         (id.sequence - start < self[number].delta_count).then_some(number)
+    }
+
+    /// Returns the single run that holds the delta `id`.
+    pub fn find_run(&self, id: DeltaId) -> Option<RunRecord> {
+        let series = &self[self.find_series(id)?];
+        Some(series.get_run((id.sequence - series.sequence) / series.get_run_length()))
     }
 
     pub fn list_records(&self) -> &[RunRecord] {
         &self.records
     }
 
-    /// Lists the runs of a known `actor` that overlap the non-empty range `sequences`.
+    /// Lists the single runs of each of `series`.
+    pub fn list_runs(&self, series: &[RunNumber]) -> impl Iterator<Item = RunRecord> {
+        series.iter().flat_map(|&series| self[series].list_runs())
+    }
+
+    /// Lists the series of a known `actor` that overlap the non-empty range `sequences`.
     pub fn list_actor_runs(
         &self,
         actor: ActorId,
@@ -107,16 +167,10 @@ impl Index<RunNumber> for RunTable {
     }
 }
 
-impl IndexMut<RunNumber> for RunTable {
-    fn index_mut(&mut self, number: RunNumber) -> &mut RunRecord {
-        &mut self.records[number.0 as usize]
-    }
-}
-
 impl Index<DeltaId> for RunTable {
     type Output = RunRecord;
 
     fn index(&self, id: DeltaId) -> &RunRecord {
-        &self[self.find_run(id).expect("the delta was ingested")]
+        &self[self.find_series(id).expect("the delta was ingested")]
     }
 }

@@ -105,8 +105,11 @@ impl<S: Source> Document<S> {
         locations
             .sort_by_cached_key(|location| index.get_order_key(index.runs[location.run].get_id()));
 
-        let runs: Vec<_> = locations.iter().map(|location| location.run).collect();
-        let headers = self.loader.load_headers(index, &runs)?;
+        let runs: Vec<_> = locations
+            .iter()
+            .map(|location| index.runs[location.run])
+            .collect();
+        let headers = self.loader.load_headers(&runs)?;
         let bodies = self.loader.load_bodies(index, &runs)?;
         let comments =
             locations

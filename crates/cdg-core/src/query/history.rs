@@ -19,13 +19,13 @@ pub enum HistoryFilter {
 impl<S: Source> Document<S> {
     /// Returns the header of the run that holds `delta`.
     pub fn get_run_header(&mut self, delta: DeltaId) -> Result<RunHeader> {
-        let run = self.index.get_run_number(delta)?;
-        Ok(self.loader.load_headers(&self.index, &[run])?.remove(0))
+        let run = self.index.get_run(delta)?;
+        Ok(self.loader.load_headers(&[run])?.remove(0))
     }
 
     /// Returns the run that holds `delta`.
     pub fn get_run(&mut self, delta: DeltaId) -> Result<Run> {
-        let run = self.index.get_run_number(delta)?;
+        let run = self.index.get_run(delta)?;
         let body = self.loader.load_bodies(&self.index, &[run])?.remove(0);
         Ok(Run {
             header: self.get_run_header(delta)?,
@@ -66,7 +66,8 @@ impl<S: Source> Document<S> {
         };
         let mut ids: Vec<_> = runs
             .into_iter()
-            .filter_map(|run| index.get_last_included_id(run, clock))
+            .flat_map(|series| series.list_runs())
+            .filter_map(|run| index.get_last_included_id(&run, clock))
             .collect();
         ids.sort_by_cached_key(|&id| index.get_order_key(id));
         Ok(ids)

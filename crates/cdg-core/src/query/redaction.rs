@@ -7,7 +7,7 @@ use cdg_delta::{BlobId, RunBody, TextRange};
 use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
-use crate::index::RunNumber;
+use crate::index::RunRecord;
 use crate::{Document, FileReader, Result, Source, Unit};
 
 /// Stored text and blobs to erase.
@@ -145,12 +145,11 @@ impl<S: Source> Document<S> {
         let message = index.get_message_number(message)?;
         let aliases = index.messages.list_aliases(&message).iter();
         let runs: Vec<_> = aliases
-            .flat_map(|&alias| &index.messages[alias].text_runs)
-            .copied()
+            .flat_map(|&alias| index.runs.list_runs(&index.messages[alias].text_runs))
             .collect();
         let bodies = self.loader.load_bodies(index, &runs)?;
-        let ranges = runs.iter().zip(bodies).map(|(&run, body)| TextRange {
-            run: index.runs[run].get_id(),
+        let ranges = runs.iter().zip(bodies).map(|(run, body)| TextRange {
+            run: run.get_id(),
             offset: 0,
             length: body.get_text().chars().count() as u32,
         });
@@ -174,7 +173,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Lists sequences of runs whose concatenated text was written as one stream.
-    fn list_text_streams(&self) -> Vec<Vec<RunNumber>> {
+    fn list_text_streams(&self) -> Vec<Vec<RunRecord>> {
         let index = &self.index;
         let mut streams: Vec<_> = index
             .messages
@@ -186,18 +185,18 @@ impl<S: Source> Document<S> {
                 .comments
                 .values()
                 .flatten()
-                .map(|comment| vec![comment.run]),
+                .map(|comment| vec![index.runs[comment.run]]),
         );
-        let get_actor = |&run: &RunNumber| index.runs[run].get_id().actor;
+        let get_actor = |run: &RunRecord| run.get_id().actor;
         for record in index.files.list_records() {
-            let mut runs = record.splice_runs.clone();
+            let mut runs: Vec<_> = index.runs.list_runs(&record.splice_runs).collect();
             runs.sort_by_key(get_actor);
             streams.extend(
                 runs.chunk_by(|first, second| get_actor(first) == get_actor(second))
                     .map(<[_]>::to_vec),
             );
         }
-        streams.sort_by_key(|runs| index.runs[runs[0]].position);
+        streams.sort_by_key(|runs| runs[0].position);
         streams
     }
 
@@ -209,9 +208,9 @@ impl<S: Source> Document<S> {
                 pattern,
             );
             let mut offset = 0;
-            for (&run, body) in runs.iter().zip(&bodies) {
+            for (run, body) in runs.iter().zip(&bodies) {
                 let (run, end) = (
-                    self.index.runs[run].get_id(),
+                    run.get_id(),
                     offset + body.get_text().chars().count() as u32,
                 );
                 let ranges = clip_ranges(&occurrences, offset..end);
@@ -286,7 +285,7 @@ impl<S: Source> Document<S> {
         let runs: BTreeSet<_> = selection
             .insertions
             .keys()
-            .map(|&delta| self.index.runs[delta].get_id())
+            .filter_map(|&delta| Some(self.index.runs.find_run(delta)?.get_id()))
             .collect();
         for run in runs {
             let body = self.get_run(run)?.body;

@@ -6,7 +6,7 @@ use cdg_delta::{Role, RunBody};
 use cdg_graph::{Clock, DeltaId};
 use serde::Serialize;
 
-use crate::index::{Index, MessageNumber, OrderKey, RunNumber};
+use crate::index::{Index, MessageNumber, OrderKey, RunRecord};
 use crate::{Document, Result, Source};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -47,12 +47,13 @@ impl Index {
     }
 
     /// Lists the runs that hold the text of `message`: its own, then the chunks of all its aliases.
-    pub(super) fn list_text_runs(&self, message: MessageNumber, scope: Scope) -> Vec<RunNumber> {
+    pub(super) fn list_text_runs(&self, message: MessageNumber, scope: Scope) -> Vec<RunRecord> {
         let aliases = self.messages.list_aliases(&message).iter();
-        let chunks = aliases.flat_map(|&alias| &self.messages[alias].text_runs[1..]);
-        let mut runs = vec![self.messages[message].text_runs[0]];
-        runs.extend(chunks.filter(|&&run| self.is_in_scope(self.runs[run].get_id(), scope)));
-        runs[1..].sort_by_cached_key(|&run| self.get_order_key(self.runs[run].get_id()));
+        let chunks =
+            aliases.flat_map(|&alias| self.runs.list_runs(&self.messages[alias].text_runs[1..]));
+        let mut runs = vec![self.runs[self.messages[message].text_runs[0]]];
+        runs.extend(chunks.filter(|run| self.is_in_scope(run.get_id(), scope)));
+        runs[1..].sort_by_cached_key(|run| self.get_order_key(run.get_id()));
         runs
     }
 }

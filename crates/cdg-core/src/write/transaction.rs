@@ -214,7 +214,7 @@ impl<'a, S: Source> Transaction<'a, S> {
     pub fn redact(&mut self, redaction: Redaction) -> Result<()> {
         let index = &self.document.index;
         for range in &redaction.ranges {
-            index.get_run_number(range.run)?;
+            index.get_run(range.run)?;
         }
         let manifest_parts: FxHashSet<_> = index
             .imports

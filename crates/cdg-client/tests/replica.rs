@@ -1,0 +1,153 @@
+//! Tests of replicas that share a store.
+
+use cdg_client::{Batch, Error, ErrorKind, Replica, verify_store};
+use cdg_core::{HistoryFilter, Unit};
+use cdg_delta::{Chunk, FileMode, SpliceWriter};
+use cdg_graph::{ActorId, DeltaId};
+use tempfile::TempDir;
+
+const PATH: &str = "a.txt";
+
+fn open_replica(directory: &TempDir) -> Replica {
+    Replica::open(directory.path(), "project/thread", "joelle").unwrap()
+}
+
+fn create_replica() -> (TempDir, Replica) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = open_replica(&directory);
+    replica.defer_flushes();
+    replica
+        .write(|transaction| transaction.create_file(PATH, "", FileMode::Regular))
+        .unwrap();
+    (directory, replica)
+}
+
+fn insert_text(replica: &mut Replica, offset: usize, text: &str) -> DeltaId {
+    let splices = [(offset as u64, 0, text)];
+    replica
+        .write_at(None, |transaction| {
+            transaction.edit_file(PATH, &splices, Unit::Scalar)
+        })
+        .unwrap()
+        .1[0]
+}
+
+fn read_text(replica: &mut Replica) -> String {
+    let head = replica.get_head().unwrap();
+    replica.get_document().read_file(&head, PATH).unwrap()
+}
+
+#[test]
+fn single_keystrokes_stay_addressable_after_repacking() {
+    let (directory, mut writer) = create_replica();
+    let mut follower = open_replica(&directory);
+    let text: String = (0..1400).map(|number| format!("{number} ")).collect();
+    let mut ids = Vec::new();
+    for offset in 0..text.len() {
+        ids.push(insert_text(&mut writer, offset, &text[offset..=offset]));
+        if offset % 1000 == 500 {
+            assert_eq!(read_text(&mut follower), text[..=offset]);
+            follower.save_snapshots().unwrap();
+        }
+    }
+    let redaction = writer.get_document().locate_text(" 777 ").unwrap();
+    writer
+        .write(|transaction| transaction.redact(redaction))
+        .unwrap();
+    let text = text.replace(" 777 ", "*****");
+
+    for mut replica in [writer, follower, open_replica(&directory)] {
+        assert_eq!(read_text(&mut replica), text);
+        let document = replica.get_document();
+        for (offset, &id) in ids.iter().enumerate().step_by(499) {
+            assert_eq!(document.read_file(&[id], PATH).unwrap(), text[..=offset]);
+            let run = document.get_run(id).unwrap();
+            assert_eq!(
+                (run.header.id, run.body.get_text()),
+                (id, &text[offset..=offset])
+            );
+            assert!(
+                document
+                    .list_history(&[id], HistoryFilter::All)
+                    .unwrap()
+                    .ends_with(&ids[..=offset])
+            );
+        }
+    }
+}
+
+#[test]
+fn a_failed_transaction_saves_neither_deltas_nor_metadata() {
+    let (_directory, mut replica) = create_replica();
+    let head = replica.get_head().unwrap();
+    let result = replica.write_with(|transaction, batch| {
+        batch.metadata.push(("key".into(), Some(Vec::new())));
+        transaction.edit_file(PATH, &[(0, 0, "text")], Unit::Scalar)?;
+        transaction.remove_file("missing").map_err(Error::from)
+    });
+    assert_eq!(result.unwrap_err().get_kind(), ErrorKind::NotFound);
+    assert_eq!(replica.get_head().unwrap(), head);
+    assert_eq!(replica.get_store().get_metadata("key").unwrap(), None);
+}
+
+#[test]
+fn verify_reports_an_out_of_range_delta() {
+    let (_directory, mut replica) = create_replica();
+    let valid = insert_text(&mut replica, 0, "text");
+    let mut run = replica.get_document().get_run(valid).unwrap();
+    let invalid = DeltaId::new(ActorId(7), 0);
+    let mut splices = SpliceWriter::default();
+    splices.push(99, 0, "x");
+    (run.header.id, run.body) = (invalid, splices.finish());
+    replica
+        .get_store()
+        .commit(Batch {
+            chunks: Chunk::encode_all(&[run]),
+            ..Batch::default()
+        })
+        .unwrap();
+
+    assert_eq!(read_text(&mut replica), "text");
+    assert_eq!(
+        verify_store(replica.get_store()).unwrap().invalid_deltas,
+        [invalid]
+    );
+}
+
+#[test]
+fn verify_replaces_a_wrong_snapshot_with_valid_checksums() {
+    let (_directory, mut replica) = create_replica();
+    let id = insert_text(&mut replica, 0, &"a".repeat(4_000_000));
+    read_text(&mut replica);
+    replica.save_snapshots().unwrap();
+
+    // The same history, but with other text in its last delta.
+    let history = replica
+        .get_document()
+        .list_history(&[id], HistoryFilter::All)
+        .unwrap();
+    let mut runs: Vec<_> = history
+        .iter()
+        .map(|&id| replica.get_document().get_run(id).unwrap())
+        .collect();
+    let mut splices = SpliceWriter::default();
+    splices.push(0, 0, &"b".repeat(4_000_000));
+    runs.last_mut().unwrap().body = splices.finish();
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_replica(&directory).get_store().clone();
+    store
+        .commit(Batch {
+            chunks: Chunk::encode_all(&runs),
+            ..Batch::default()
+        })
+        .unwrap();
+    for name in replica.get_store().list_snapshots().unwrap() {
+        store
+            .write_snapshot(&name, &replica.get_store().read_snapshot(&name).unwrap(), 0)
+            .unwrap();
+    }
+
+    assert!(verify_store(&store).unwrap().has_state_mismatch);
+    assert!(read_text(&mut open_replica(&directory)).starts_with('b'));
+    assert!(!verify_store(&store).unwrap().has_state_mismatch);
+}
