@@ -1,0 +1,144 @@
+//! HTTP routes, authorization and response headers.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use cdg_client::Store;
+use cdg_core::ErrorKind;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use crate::WebError;
+use crate::assets::create_asset_router;
+use crate::query::Query;
+use crate::views::ViewCache;
+
+const MAX_LISTED_THREAD_COUNT: usize = 200;
+/// Each request occupies a blocking thread. Requests beyond this number are refused.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
+
+/// The threads that a viewer serves. Methods may block. `token` is the request's bearer token.
+pub trait ThreadSource: Send + Sync + 'static {
+    /// Lists up to `limit` threads that start with `prefix` and that `token` may read.
+    fn list_threads(
+        &self,
+        token: Option<&str>,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<String>, WebError>;
+
+    /// Checks that `token` may read `thread`, and returns its store. Every request calls this.
+    /// Replicas are cached by store directory, so a recreated store needs a new directory.
+    fn open_thread(&self, token: Option<&str>, thread: &str) -> Result<Store, WebError>;
+}
+
+struct Viewer {
+    source: Arc<dyn ThreadSource>,
+    views: ViewCache,
+    request_slots: Arc<Semaphore>,
+}
+
+#[derive(Deserialize)]
+struct ThreadListRequest {
+    prefix: String,
+}
+
+#[derive(Deserialize)]
+struct QueryRequest {
+    thread: String,
+    #[serde(flatten)]
+    query: Query,
+}
+
+/// Returns the routes `/`, `/assets/*` and `/api/*`.
+pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
+    let viewer = Viewer {
+        source,
+        views: ViewCache::default(),
+        request_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
+    };
+    // Queries are POST requests because a version can have too many tips for a URL.
+    Router::new()
+        .route("/api/threads", post(list_threads))
+        .route("/api/query", post(run_query))
+        .with_state(Arc::new(viewer))
+        .merge(create_asset_router())
+        .layer(map_response(add_security_headers))
+}
+
+async fn add_security_headers(response: Response) -> impl IntoResponse {
+    // Trusted Types make the browser refuse any assignment of a string as markup.
+    let policy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+    (
+        [
+            (CONTENT_SECURITY_POLICY, policy),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (CACHE_CONTROL, "no-store"),
+        ],
+        response,
+    )
+}
+
+async fn list_threads(
+    State(viewer): State<Arc<Viewer>>,
+    headers: HeaderMap,
+    Json(request): Json<ThreadListRequest>,
+) -> Result<Response, WebError> {
+    run_blocking(viewer, headers, move |viewer, token| {
+        let threads =
+            viewer
+                .source
+                .list_threads(token, &request.prefix, MAX_LISTED_THREAD_COUNT)?;
+        Ok(json!({ "is_truncated": threads.len() == MAX_LISTED_THREAD_COUNT, "threads": threads }))
+    })
+    .await
+}
+
+async fn run_query(
+    State(viewer): State<Arc<Viewer>>,
+    headers: HeaderMap,
+    Json(request): Json<QueryRequest>,
+) -> Result<Response, WebError> {
+    run_blocking(viewer, headers, move |viewer, token| {
+        let store = viewer.source.open_thread(token, &request.thread)?;
+        viewer
+            .views
+            .use_view(store, |view| view.run_query(request.query))
+    })
+    .await
+}
+
+async fn run_blocking(
+    viewer: Arc<Viewer>,
+    headers: HeaderMap,
+    handle: impl FnOnce(&Viewer, Option<&str>) -> Result<serde_json::Value, WebError> + Send + 'static,
+) -> Result<Response, WebError> {
+    let slot = viewer
+        .request_slots
+        .clone()
+        .try_acquire_owned()
+        .map_err(|_| {
+            WebError::new(
+                ErrorKind::Unavailable,
+                format!("the viewer is already serving {MAX_CONCURRENT_REQUEST_COUNT} requests"),
+            )
+        })?;
+    let task = tokio::task::spawn_blocking(move || {
+        let _slot = slot;
+        let token = headers
+            .get(AUTHORIZATION)
+            .and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+        handle(&viewer, token).map(|body| Json(body).into_response())
+    });
+    task.await
+        .map_err(|error| WebError::new(ErrorKind::Unavailable, error))?
+}
