@@ -26,6 +26,7 @@
 mod error;
 mod replica;
 mod store;
+pub mod sync;
 mod verify;
 
 pub use cdg_core::ErrorKind;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::binary::{Reader, write_varint};
-use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
+use cdg_delta::limits::{MAX_CHUNK_RUN_COUNT, TARGET_CHUNK_BYTES};
 use cdg_delta::{Chunk, DecodeError};
 
 use super::keys::build_entry_key;
@@ -171,6 +171,24 @@ impl ThreadLog {
             self.cached_bytes -= replaced.map_or(0, |entry| entry.get_memory_bytes());
         }
         Ok(entries.into_iter().next())
+    }
+
+    /// Returns a later entry that holds all the runs of `entry`, or else `entry`. A log has such an
+    /// overlap if it was restored from a backup that a repack ran beside.
+    pub fn find_enclosing_entry(
+        &self,
+        reader: &mut dyn ShardReader,
+        mut entry: Entry,
+    ) -> Result<Entry, ReadError> {
+        let max_position = entry.end_position + 2 * TARGET_CHUNK_BYTES as u64;
+        self.scan_entries(reader, entry.end.offset, |later| {
+            let is_near = later.end_position < max_position;
+            if later.contains_offset(entry.start.offset) {
+                entry = later;
+            }
+            is_near
+        })?;
+        Ok(entry)
     }
 
     /// Returns whether `cursor` is a prefix of the log.

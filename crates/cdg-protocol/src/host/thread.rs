@@ -220,7 +220,8 @@ impl Thread {
         redact_entry(new_entry, &mut ranges)?;
         let mut rewritten = Vec::new();
         while let Some(range) = ranges.first() {
-            let mut entry = self.find_entry(reader, range.run)?;
+            let entry = self.find_entry(reader, range.run)?;
+            let mut entry = self.log.find_enclosing_entry(reader, entry)?;
             if redact_entry(&mut entry, &mut ranges)? {
                 rewritten.push(entry);
             }

@@ -1,0 +1,95 @@
+//! How to reach a cluster.
+
+use std::env;
+use std::path::PathBuf;
+
+use super::SyncError;
+
+#[derive(Clone, Default)]
+pub struct ServerConfig {
+    /// The `host:port` of any nodes.
+    pub servers: Vec<String>,
+    /// `SECRET`, or `SECRET.PIN` to require TLS with the certificate authority that `PIN` names.
+    pub token: String,
+    /// PEM certificates to trust, instead of a pin or the system's roots. It requires TLS.
+    pub ca_file: Option<PathBuf>,
+    /// Pairs of an address that the cluster advertises and the address to dial for it.
+    pub address_map: Vec<(String, String)>,
+    /// Turns TLS off. Otherwise only loopback addresses are ever dialed without it.
+    pub is_plaintext: bool,
+}
+
+impl ServerConfig {
+    /// `servers` is comma-separated.
+    pub fn new(servers: &str, token: &str) -> Self {
+        Self {
+            servers: split_list(servers).map(str::to_owned).collect(),
+            token: token.trim().to_owned(),
+            ..Self::default()
+        }
+    }
+
+    /// Reads `CDG_SERVER` (unless `servers` is given), `CDG_TOKEN`, `CDG_CA_FILE`,
+    /// `CDG_ADDRESS_MAP` and `CDG_PLAINTEXT`.
+    pub fn from_environment(servers: Option<&str>) -> Result<Self, SyncError> {
+        let read_variable = |name| env::var(name).unwrap_or_default();
+        let mut config = Self::new(
+            servers.unwrap_or(&read_variable("CDG_SERVER")),
+            &read_variable("CDG_TOKEN"),
+        );
+        if config.servers.is_empty() {
+            return Err(SyncError::Unavailable(
+                "no server is configured: set CDG_SERVER or pass --server".into(),
+            ));
+        }
+        if config.token.is_empty() {
+            return Err(SyncError::Unauthorized(
+                "no token is configured: set CDG_TOKEN".into(),
+            ));
+        }
+        config.ca_file = env::var_os("CDG_CA_FILE")
+            .filter(|path| !path.is_empty())
+            .map(PathBuf::from);
+        config.is_plaintext = read_variable("CDG_PLAINTEXT") == "1";
+        for pair in split_list(&read_variable("CDG_ADDRESS_MAP")) {
+            let (advertised, reachable) = pair.split_once('=').ok_or_else(|| {
+                SyncError::Invalid(format!(
+                    "invalid CDG_ADDRESS_MAP entry {pair:?}: expected ADVERTISED=REACHABLE"
+                ))
+            })?;
+            config
+                .address_map
+                .push((advertised.to_owned(), reachable.to_owned()));
+        }
+        Ok(config)
+    }
+
+    pub(super) fn get_reachable_address<'a>(&'a self, advertised: &'a str) -> &'a str {
+        let pair = self
+            .address_map
+            .iter()
+            .find(|(address, _)| address == advertised);
+        pair.map_or(advertised, |(_, reachable)| reachable)
+    }
+}
+
+fn split_list(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',')
+        .map(str::trim)
+        .filter(|item| !item.is_empty())
+}
+
+/// Returns the host of `host:port`, without the brackets of an IPv6 address.
+pub(super) fn parse_host(address: &str) -> Result<&str, SyncError> {
+    address
+        .rsplit_once(':')
+        .filter(|(host, port)| {
+            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
+        })
+        .map(|(host, _)| host.trim_matches(['[', ']']))
+        .ok_or_else(|| {
+            SyncError::Invalid(format!(
+                "invalid server address {address:?}: expected HOST:PORT"
+            ))
+        })
+}

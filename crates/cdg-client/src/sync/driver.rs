@@ -1,0 +1,269 @@
+//! The background thread that runs the client state machine on real sockets.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use cdg_protocol::ThreadName;
+use cdg_protocol::client::{ClientConfig, ClientOutput, ReplicaStore, SyncClient};
+use mio::Waker;
+use parking_lot::Mutex;
+
+use super::network::{Network, SocketEvent};
+use super::{ServerConfig, SyncError, SyncReport, SyncStatus};
+
+/// How often live sync looks for deltas that other processes have saved in the store.
+const STORE_POLL_INTERVAL_MS: u64 = 100;
+
+type SyncCallback = Box<dyn FnOnce(Result<SyncReport, SyncError>) + Send>;
+
+enum Command {
+    Sync {
+        start: Instant,
+        timeout: Duration,
+        on_finished: SyncCallback,
+    },
+    SetLive(bool),
+    Saved,
+    ReportStateHash {
+        key: [u8; 16],
+        hash: [u8; 16],
+    },
+    Stop,
+}
+
+/// Syncs one store with its thread's host. Only [`Self::sync`] and `drop` block.
+pub struct SyncDriver {
+    commands: Sender<Command>,
+    waker: Arc<Waker>,
+    shared: Arc<Mutex<SharedState>>,
+    worker: Option<JoinHandle<()>>,
+}
+
+#[derive(Default)]
+struct SharedState {
+    status: SyncStatus,
+    /// The last requested mode, which the worker may not have seen yet.
+    is_live: bool,
+}
+
+impl SyncDriver {
+    /// Starts the background thread, disconnected.
+    pub fn start(
+        config: ServerConfig,
+        thread: ThreadName,
+        store: impl ReplicaStore + Send + 'static,
+    ) -> Result<Self, SyncError> {
+        let client = SyncClient::new(ClientConfig::new(
+            config.servers.clone(),
+            config.token.clone(),
+            thread,
+            rand::random(),
+        ));
+        let network = Network::new(config)?;
+        let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
+        let worker = Worker {
+            client,
+            network,
+            store: Box::new(store),
+            shared: shared.clone(),
+            callbacks: HashMap::new(),
+            epoch: Instant::now(),
+        };
+        let (commands, receiver) = channel();
+        let worker = std::thread::Builder::new()
+            .name("cdg-sync".into())
+            .spawn(move || worker.run_loop(&receiver))
+            .map_err(|error| {
+                SyncError::Unavailable(format!("cannot start the sync thread: {error}"))
+            })?;
+        Ok(Self {
+            commands,
+            waker,
+            shared,
+            worker: Some(worker),
+        })
+    }
+
+    /// Returns when every delta saved before the call is acknowledged, and every delta acknowledged
+    /// to anyone before the call is stored. Retries through failover and overload until `timeout`.
+    pub fn sync(&self, timeout: Duration) -> Result<SyncReport, SyncError> {
+        let (sender, receiver) = channel();
+        self.start_sync(timeout, move |result| drop(sender.send(result)));
+        receiver
+            .recv()
+            .unwrap_or_else(|_| Err(create_stopped_error()))
+    }
+
+    /// As [`Self::sync`], but returns at once. `on_finished` runs on the background thread.
+    pub fn start_sync(
+        &self,
+        timeout: Duration,
+        on_finished: impl FnOnce(Result<SyncReport, SyncError>) + Send + 'static,
+    ) {
+        self.send_command(Command::Sync {
+            start: Instant::now(),
+            timeout,
+            on_finished: Box::new(on_finished),
+        });
+    }
+
+    /// Starts or stops live sync, which reconnects by itself.
+    pub fn set_live(&self, is_live: bool) {
+        self.shared.lock().is_live = is_live;
+        self.send_command(Command::SetLive(is_live));
+    }
+
+    /// Reports a local save, so that live sync uploads it at once.
+    pub fn notify_saved(&self) {
+        if self.shared.lock().is_live {
+            self.send_command(Command::Saved);
+        }
+    }
+
+    /// See [`SyncClient::report_state_hash`].
+    pub fn report_state_hash(&self, key: [u8; 16], hash: [u8; 16]) {
+        self.send_command(Command::ReportStateHash { key, hash });
+    }
+
+    pub fn get_status(&self) -> SyncStatus {
+        let shared = self.shared.lock();
+        SyncStatus {
+            is_connected: shared.is_live && shared.status.is_connected,
+            ..shared.status.clone()
+        }
+    }
+
+    fn send_command(&self, command: Command) {
+        if self.commands.send(command).is_ok() {
+            self.waker.wake().ok();
+        }
+    }
+}
+
+impl Drop for SyncDriver {
+    fn drop(&mut self) {
+        self.send_command(Command::Stop);
+        // A callback may own the driver, and a thread cannot join itself.
+        if let Some(worker) = self
+            .worker
+            .take_if(|worker| worker.thread().id() != std::thread::current().id())
+        {
+            worker.join().ok();
+        }
+    }
+}
+
+fn create_stopped_error() -> SyncError {
+    SyncError::Unavailable("the sync thread has stopped".into())
+}
+
+struct Worker {
+    client: SyncClient,
+    network: Network,
+    store: Box<dyn ReplicaStore + Send>,
+    shared: Arc<Mutex<SharedState>>,
+    callbacks: HashMap<u64, SyncCallback>,
+    epoch: Instant,
+}
+
+impl Worker {
+    fn run_loop(mut self, commands: &Receiver<Command>) {
+        let mut store_poll_ms = None;
+        loop {
+            for command in commands.try_iter() {
+                match command {
+                    Command::Sync {
+                        start,
+                        timeout,
+                        on_finished,
+                    } => {
+                        let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
+                        let request = self.client.start_sync(self.convert_time(start), timeout_ms);
+                        self.callbacks.insert(request, on_finished);
+                    }
+                    Command::SetLive(is_live) => {
+                        self.client.set_live(is_live);
+                        store_poll_ms = is_live.then_some(0);
+                    }
+                    Command::Saved => self.client.handle_saved(),
+                    Command::ReportStateHash { key, hash } => {
+                        self.client.report_state_hash(key, hash)
+                    }
+                    Command::Stop => {
+                        return self
+                            .callbacks
+                            .into_values()
+                            .for_each(|on_finished| on_finished(Err(create_stopped_error())));
+                    }
+                }
+            }
+            let now_ms = self.convert_time(Instant::now());
+            if let Some(poll_ms) = store_poll_ms.as_mut().filter(|poll_ms| **poll_ms <= now_ms) {
+                *poll_ms = now_ms + STORE_POLL_INTERVAL_MS;
+                self.client.handle_saved();
+            }
+            self.client.advance(now_ms, &mut *self.store);
+            self.publish_status();
+            self.run_outputs();
+            self.wait_for_input(
+                self.client
+                    .get_deadline_ms()
+                    .into_iter()
+                    .chain(store_poll_ms)
+                    .min(),
+            );
+        }
+    }
+
+    fn convert_time(&self, time: Instant) -> u64 {
+        time.duration_since(self.epoch).as_millis() as u64
+    }
+
+    fn publish_status(&self) {
+        let status = self.client.get_status();
+        let previous = std::mem::replace(&mut self.shared.lock().status, status.clone());
+        if let Some(error) = status
+            .last_error
+            .filter(|error| Some(error) != previous.last_error.as_ref())
+        {
+            match error {
+                SyncError::Unavailable(_) => tracing::debug!(%error, "sync is interrupted"),
+                _ => tracing::warn!(%error, "sync failed"),
+            }
+        }
+    }
+
+    fn run_outputs(&mut self) {
+        while let Some(output) = self.client.poll_output() {
+            match output {
+                ClientOutput::Connect { socket, address } => {
+                    if let Err(error) = self.network.connect(socket, &address) {
+                        self.client.handle_closed(socket, error);
+                    }
+                }
+                ClientOutput::Send { socket, bytes } => self.network.send_bytes(socket, &bytes),
+                ClientOutput::Close { socket } => self.network.close(socket),
+                ClientOutput::SyncFinished { request, result } => {
+                    if let Some(on_finished) = self.callbacks.remove(&request) {
+                        on_finished(result);
+                    }
+                }
+            }
+        }
+    }
+
+    fn wait_for_input(&mut self, deadline_ms: Option<u64>) {
+        let timeout = deadline_ms.map(|deadline_ms| {
+            Duration::from_millis(deadline_ms).saturating_sub(self.epoch.elapsed())
+        });
+        self.network
+            .poll_events(timeout, |socket, event| match event {
+                SocketEvent::Connected => self.client.handle_connected(socket),
+                SocketEvent::Received(bytes) => self.client.handle_bytes(socket, bytes),
+                SocketEvent::Closed(error) => self.client.handle_closed(socket, error),
+            });
+    }
+}

@@ -1,0 +1,15 @@
+//! Sync with a cluster: the sockets, TLS and background thread around
+//! [`cdg_protocol::client::SyncClient`]. It uses no async runtime, so commands start quickly.
+
+mod config;
+mod connection;
+mod driver;
+mod network;
+mod requests;
+mod tls;
+
+pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus};
+pub use config::ServerConfig;
+pub use driver::SyncDriver;
+pub use network::{Network, SocketEvent};
+pub use requests::RequestClient;
