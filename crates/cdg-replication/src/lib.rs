@@ -1,1 +1,43 @@
-//! Sharded Raft, recovery and placement.
+//! All Raft groups of one node, as a deterministic state machine without I/O or a clock.
+//!
+//! Each shard is one Raft group whose entries are opaque payloads. One more group, which the API
+//! never exposes, holds the member list and the placement of shards. [`Replication`] is the entry
+//! point, and `docs/replication.md` explains the protocols.
+//!
+//! Invariants:
+//! - A payload is applied only after a majority of its shard's voters has fsynced it.
+//! - After every start, a replica takes no part in its group until it has queried the other
+//!   replicas, because it cannot tell from its own disk that the disk is old.
+//! - Safety never depends on the rate of ticks.
+
+mod config;
+mod context;
+mod error;
+mod format;
+mod group;
+mod membership;
+mod output;
+mod peers;
+mod placement;
+mod replica_set;
+mod replication;
+mod status;
+
+pub use config::{
+    Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, TICK_INTERVAL_MS,
+};
+pub use error::{MembershipError, NotLeader, OpenError, PacketError};
+pub use format::checkpoint::create_initial_checkpoint;
+pub use membership::{MemberState, MembershipChange};
+pub use output::{Checkpoint, ChunkRequest, Lane, Output};
+pub use replication::Replication;
+pub use status::{ClusterStatus, Metrics, NodeStatus, ShardStatus};
+
+/// Nonzero identifier of a node. It is configuration, so it survives the loss of the node's disk.
+pub type NodeId = u64;
+
+/// Index of a shard, below [`Config::shard_count`].
+pub type ShardId = u32;
+
+/// A [`ShardId`], or [`Config::shard_count`] for the membership group.
+type GroupId = u32;

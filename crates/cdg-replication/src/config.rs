@@ -1,0 +1,98 @@
+//! Settings, limits and timing constants.
+
+use std::collections::BTreeMap;
+
+use crate::{NodeId, OpenError};
+
+/// Interval at which the driver calls [`crate::Replication::handle_tick`].
+pub const TICK_INTERVAL_MS: u64 = 100;
+pub const DEFAULT_SHARD_COUNT: u32 = 256;
+/// Largest proposal or transfer chunk.
+pub const MAX_PAYLOAD_BYTES: usize = 192 << 20;
+/// Largest packet or log record.
+pub const MAX_PACKET_BYTES: usize = 200 << 20;
+
+pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
+pub(crate) const MAX_MEMBER_COUNT: usize = 128;
+pub(crate) const MAX_ADDRESS_BYTES: usize = 300;
+pub(crate) const REPLICATION_FACTOR: usize = 3;
+/// Size limit of an append message with more than one entry.
+pub(crate) const MAX_APPEND_BYTES: usize = 512 << 10;
+/// The Raft library counts at least 4 bytes for each entry.
+pub(crate) const MAX_APPEND_ENTRY_COUNT: usize = MAX_APPEND_BYTES / 4;
+
+pub(crate) const HEARTBEAT_TICKS: u64 = 2;
+/// Silence after which a follower campaigns and a peer counts as unreachable.
+pub(crate) const ELECTION_TICKS: u64 = 18;
+/// Interval at which a leader repeats its announcement to every node.
+pub(crate) const ANNOUNCEMENT_TICKS: u64 = 10;
+
+/// Settings of one node. They must not be stored only in its data directory.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Equal on all nodes. Packets and checkpoints of another cluster are refused.
+    pub cluster_id: u64,
+    pub node_id: NodeId,
+    /// Addresses of this node and of the founding members, or of any current members.
+    pub seeds: BTreeMap<NodeId, String>,
+    /// Equal on all nodes, and fixed for the lifetime of the cluster.
+    pub shard_count: u32,
+    /// Budget for applied entries kept in memory for lagging replicas. A replica that falls
+    /// further behind receives a shard transfer.
+    pub max_retained_bytes: usize,
+    /// Unsynced or unapplied bytes above which the node reports overload.
+    pub max_pending_bytes: usize,
+    pub transfer_chunk_bytes: usize,
+    /// Rate limit of all incoming shard transfers together.
+    pub transfer_bytes_per_tick: usize,
+    /// Silence after which a node's replicas are created again on other nodes.
+    pub lost_node_ticks: u64,
+}
+
+impl Config {
+    pub fn new(cluster_id: u64, node_id: NodeId, seeds: BTreeMap<NodeId, String>) -> Self {
+        Self {
+            cluster_id,
+            node_id,
+            seeds,
+            shard_count: DEFAULT_SHARD_COUNT,
+            max_retained_bytes: 256 << 20,
+            max_pending_bytes: 128 << 20,
+            transfer_chunk_bytes: 1 << 20,
+            transfer_bytes_per_tick: 8 << 20,
+            lost_node_ticks: 5 * 60 * 1000 / TICK_INTERVAL_MS,
+        }
+    }
+
+    /// The values that a checkpoint or an incoming packet must match.
+    pub(crate) fn list_identity_fields(&self) -> [(&'static str, u64); 3] {
+        [
+            ("cluster_id", self.cluster_id),
+            ("node_id", self.node_id),
+            ("shard_count", self.shard_count.into()),
+        ]
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), OpenError> {
+        let problem = if self.seeds.contains_key(&0) {
+            "node IDs must be nonzero"
+        } else if !self.seeds.contains_key(&self.node_id) {
+            "seeds must contain node_id"
+        } else if self.seeds.len() > MAX_MEMBER_COUNT {
+            "seeds must have at most 128 entries"
+        } else if !self.seeds.values().all(|address| is_valid_address(address)) {
+            "addresses must have 1 to 300 bytes"
+        } else if !(1..=MAX_SHARD_COUNT).contains(&self.shard_count) {
+            "shard_count must be between 1 and 4096"
+        } else if self.transfer_chunk_bytes == 0 || self.transfer_bytes_per_tick == 0 {
+            "transfer_chunk_bytes and transfer_bytes_per_tick must be nonzero"
+        } else {
+            return Ok(());
+        };
+        Err(OpenError::InvalidConfig(problem))
+    }
+}
+
+pub(crate) fn is_valid_address(address: &str) -> bool {
+    (1..=MAX_ADDRESS_BYTES).contains(&address.len())
+}

@@ -1,0 +1,63 @@
+//! Error types, one for each operation.
+
+use cdg_delta::DecodeError;
+use thiserror::Error;
+
+use crate::NodeId;
+use crate::config::{MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, REPLICATION_FACTOR};
+
+#[derive(Debug, Error)]
+pub enum OpenError {
+    /// The data directory must be discarded; the peers fill it again.
+    #[error("replication state is corrupt: {0}")]
+    Corrupt(#[from] DecodeError),
+    /// The data directory belongs to another node or cluster, and must not be discarded.
+    #[error("data directory has {name} {stored}, but the configured {name} is {configured}")]
+    Mismatch {
+        name: &'static str,
+        stored: u64,
+        configured: u64,
+    },
+    #[error("invalid replication configuration: {0}")]
+    InvalidConfig(&'static str),
+}
+
+/// A refused packet. Messages before the malformed one have been handled.
+#[derive(Debug, Error)]
+pub enum PacketError {
+    #[error("malformed peer packet: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("peer packet has {name} {received}, but the configured {name} is {configured}")]
+    Mismatch {
+        name: &'static str,
+        received: u64,
+        configured: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]
+#[error("this node is not the leader of the shard")]
+pub struct NotLeader {
+    /// The leader, when one is known.
+    pub leader: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, Error, PartialEq, Eq)]
+pub enum MembershipError {
+    /// The only variant for which a retry can succeed.
+    #[error("the membership group has no reachable leader")]
+    Unavailable,
+    #[error("node {0} is not a member of the cluster")]
+    UnknownNode(NodeId),
+    #[error("a node needs a nonzero ID and an address of 1 to {MAX_ADDRESS_BYTES} bytes")]
+    InvalidNode,
+    #[error("node {node} is already a member with address {address}")]
+    Conflict { node: NodeId, address: String },
+    #[error("at least {REPLICATION_FACTOR} active nodes must remain; add a node first")]
+    TooFewNodes,
+    #[error("a cluster has at most {MAX_MEMBER_COUNT} nodes")]
+    TooManyNodes,
+    /// A sole voter skips recovery, so an old copy of its disk would form a second cluster.
+    #[error("a single-node cluster cannot grow; restore its backup into a larger cluster")]
+    SingleNodeCluster,
+}

@@ -1,0 +1,123 @@
+//! When a replica campaigns.
+//!
+//! This replaces the library's randomized timer, which is not deterministic and has one timeout for
+//! all cases. Only a silent leader costs the full election timeout. When there is known to be no
+//! leader, after a start or a closed connection, replicas campaign within a few ticks, in placement
+//! order. Pre-vote makes a mistaken campaign harmless.
+
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{INVALID_ID, StateRole};
+
+use super::Group;
+use crate::NodeId;
+use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPLICATION_FACTOR};
+use crate::context::Context;
+use crate::replica_set::LogPosition;
+
+/// Time for an election, which takes two fsyncs, before the next one starts.
+const VOTE_TICKS: u64 = 6;
+const MAX_VOTE_TICKS: u64 = 8 * VOTE_TICKS;
+
+#[derive(Default)]
+pub(super) struct ElectionTimer {
+    elapsed_ticks: u64,
+    timeout_ticks: u64,
+    /// Terms or votes since the last contact with a leader.
+    vote_count: u64,
+}
+
+impl ElectionTimer {
+    pub fn handle_leader_contact(&mut self) {
+        self.vote_count = 0;
+        self.restart(ELECTION_TICKS);
+    }
+
+    /// Backs off after each failed election, so that one eventually outlasts slow disks.
+    pub fn handle_vote(&mut self) {
+        self.vote_count += 1;
+        self.restart((VOTE_TICKS * self.vote_count).min(MAX_VOTE_TICKS));
+    }
+
+    pub fn expire(&mut self) {
+        self.restart(0);
+    }
+
+    fn restart(&mut self, timeout_ticks: u64) {
+        (self.elapsed_ticks, self.timeout_ticks) = (0, timeout_ticks);
+    }
+}
+
+impl Group {
+    /// After recovery, the preferred leader campaigns at once and the others wait for it.
+    pub(super) fn start_election_timer(&mut self, context: &Context) {
+        self.election_timer.restart(HEARTBEAT_TICKS);
+        if self.get_rank(context, self.raft.id) == 0 {
+            self.campaign(context);
+        }
+    }
+
+    pub(super) fn tick_election(&mut self, context: &Context) {
+        // The library refuses votes until this counter reaches the election timeout.
+        self.raft.election_elapsed += 1;
+        if self.raft.leader_id == INVALID_ID && self.has_unsynced_changes(context) {
+            return;
+        }
+        self.election_timer.elapsed_ticks += 1;
+        let ElectionTimer {
+            elapsed_ticks,
+            timeout_ticks,
+            ..
+        } = self.election_timer;
+        // A node with a stalled disk leads only if no other replica does.
+        let delay_ticks = if context.peers.accepts_leadership {
+            0
+        } else {
+            ELECTION_TICKS
+        };
+        if elapsed_ticks >= timeout_ticks + delay_ticks + self.get_rank(context, self.raft.id) {
+            self.raft.leader_id = INVALID_ID;
+            self.campaign(context);
+        }
+    }
+
+    pub(super) fn can_campaign(&self, context: &Context) -> bool {
+        !context.is_shutting_down
+            && self.replicas.voters.contains(&self.raft.id)
+            && self.raft.raft_log.persisted > 0
+            && self.has_reached_floor()
+    }
+
+    /// Two replicas that pre-vote at once would both succeed and then split the vote, so the one
+    /// with the shorter log or the later rank abandons its round.
+    pub(super) fn handle_pre_vote_request(&mut self, context: &Context, message: RaftMessage) {
+        if self.raft.state == StateRole::PreCandidate && message.term > self.raft.term {
+            let position = LogPosition::from(&message);
+            let get_order = |node| (self.get_rank(context, node), node);
+            if (position, get_order(self.raft.id))
+                > (self.get_last_position(), get_order(message.from))
+            {
+                self.raft.become_follower(self.raft.term, INVALID_ID);
+            }
+        }
+        self.step(message);
+    }
+
+    fn campaign(&mut self, context: &Context) {
+        self.election_timer.restart(1);
+        let log = &self.raft.raft_log;
+        if self.can_campaign(context) && log.persisted == log.last_index() {
+            self.step(RaftMessage {
+                msg_type: MessageType::MsgHup,
+                ..RaftMessage::default()
+            });
+        }
+    }
+
+    fn get_rank(&self, context: &Context, node: NodeId) -> u64 {
+        let target = context.membership.get_target(self.id);
+        target
+            .iter()
+            .position(|&other| other == node)
+            .unwrap_or(REPLICATION_FACTOR) as u64
+    }
+}

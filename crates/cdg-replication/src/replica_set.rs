@@ -1,0 +1,55 @@
+//! Log positions and the configuration of one Raft group.
+
+use std::sync::Arc;
+
+use raft::eraftpb::Message as RaftMessage;
+
+use crate::NodeId;
+use crate::membership::Membership;
+
+/// Position of a log entry. The derived order is Raft's "at least as up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl LogPosition {
+    /// Where the log of a new cluster starts. It is above zero so that an empty replica always
+    /// receives a shard transfer, which also copies data that was restored from a backup.
+    pub const INITIAL: Self = Self { term: 1, index: 1 };
+}
+
+/// The previous entry of an append, or the last entry of a candidate.
+impl From<&RaftMessage> for LogPosition {
+    fn from(message: &RaftMessage) -> Self {
+        Self {
+            term: message.log_term,
+            index: message.index,
+        }
+    }
+}
+
+/// The voters and learners of a group, as of the log entry at `position`.
+///
+/// Consecutive sets differ by at most one voter. A committed set is valid however it was learned,
+/// so nodes also exchange sets outside the log and keep the one with the greatest position. The
+/// default value, without voters, means that the set is unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ReplicaSet {
+    pub position: LogPosition,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// The whole state of the membership group; `None` for a shard.
+    pub membership: Option<Arc<Membership>>,
+}
+
+impl ReplicaSet {
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.voters.contains(&node) || self.learners.contains(&node)
+    }
+}
