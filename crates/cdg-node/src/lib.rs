@@ -1,1 +1,30 @@
 //! The deterministic state machine of one server node.
+//!
+//! ```text
+//! client frames <──> Host ──propose──> Replication <──> peer packets
+//!                     │                     │ persist, apply
+//!                     └────────read────> Storage ──> jobs
+//! ```
+//!
+//! [`Node`] has no sockets, threads or clock, so the server and the simulator run the same code.
+//! It adds three policies to the parts that it joins: when to checkpoint, when to refuse writes,
+//! and what to do after a storage failure.
+
+mod builder;
+mod config;
+mod engine;
+mod error;
+mod message;
+mod metrics;
+mod node;
+mod routes;
+mod shard_store;
+
+pub use builder::{NodeBuilder, create_node};
+pub use cdg_replication::{ClusterStatus, Lane, MembershipChange, NodeId, ShardId};
+pub use cdg_storage::{Job, JobKind, JobResult, StorageMetrics};
+pub use config::NodeConfig;
+pub use error::NodeError;
+pub use message::{NodeOutput, Page, ShardRequest, ShardResponse};
+pub use metrics::{LatencyHistogram, NodeMetrics};
+pub use node::{MAX_ADVANCE_INTERVAL, Node};

@@ -66,6 +66,6 @@ impl<'a> KeyRange<'a> {
 }
 
 /// Returns the smallest key that is greater than `key`.
-pub(crate) fn get_successor(key: &[u8]) -> Vec<u8> {
+pub fn get_successor(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }

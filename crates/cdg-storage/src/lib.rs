@@ -29,7 +29,7 @@ pub use config::StorageConfig;
 pub use disk::{Disk, DiskFile, RealDisk, SimulatedDisk};
 pub use error::StorageError;
 pub use job::{Job, JobKind, JobResult};
-pub use key::ShardId;
+pub use key::{ShardId, get_successor};
 pub use quarantine::quarantine_files;
 pub use storage::{RecoveredState, Storage, StorageEvent, StorageMetrics};
 pub use store::SegmentStore;

@@ -1,0 +1,441 @@
+//! Passes outputs between the host, the replication state and the storage of one open directory.
+//!
+//! Ordering invariants:
+//! - The host hears of an applied batch only after the store shows it.
+//! - A checkpoint starts only when replication has no output left, so the frozen memtable, the
+//!   log position and the replication state describe the same instant.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cdg_protocol::Refusal;
+use cdg_protocol::host::{Host, HostOutput};
+use cdg_protocol::store::WriteBatch;
+use cdg_replication::{
+    ChunkRequest, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
+};
+use cdg_storage::{Disk, JobResult, Storage, StorageEvent};
+
+use crate::routes::RouteTable;
+use crate::shard_store::ShardStore;
+use crate::{
+    LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput, ShardRequest,
+    ShardResponse,
+};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
+const RETRY_DELAY_MS: u32 = 100;
+
+pub(crate) struct Engine {
+    pub host: Host,
+    pub replication: Replication,
+    pub store: ShardStore,
+    pub outputs: VecDeque<NodeOutput>,
+    pub commit_latency: LatencyHistogram,
+    routes: RouteTable,
+    /// Indexed by shard ID. Empty unless this node leads the shard.
+    pending: Vec<PendingOperations>,
+    next_read_id: u64,
+    is_checkpoint_requested: bool,
+    now: Duration,
+    next_tick_time: Duration,
+    next_host_tick_time: Duration,
+}
+
+#[derive(Default)]
+struct PendingOperations {
+    /// In ascending index order.
+    proposals: VecDeque<Proposal>,
+    reads: BTreeMap<u64, Read>,
+}
+
+struct Proposal {
+    index: u64,
+    proposer: Proposer,
+    start_time: Duration,
+}
+
+enum Proposer {
+    Host { proposal: u64 },
+    Request { request_id: u64 },
+}
+
+enum Read {
+    Host {
+        request: u64,
+    },
+    Scan {
+        request_id: u64,
+        start: Bytes,
+        end: Option<Bytes>,
+        max_bytes: usize,
+    },
+}
+
+pub(crate) fn create_retry_refusal(reason: impl Into<String>) -> Refusal {
+    Refusal::Retry {
+        delay_ms: RETRY_DELAY_MS,
+        reason: reason.into(),
+    }
+}
+
+impl Engine {
+    pub fn open(config: &NodeConfig, disk: Arc<dyn Disk>, nonce: u64) -> Result<Self, NodeError> {
+        let (storage, recovered) = Storage::open(config.storage, disk, nonce)?;
+        if recovered.is_new {
+            tracing::warn!(
+                "the data directory is empty; other members of the cluster must fill it"
+            );
+        }
+        let replication = Replication::open(
+            config.replication.clone(),
+            nonce,
+            recovered.checkpoint,
+            recovered.records,
+        )?;
+        let shards = 0..config.replication.shard_count;
+        Ok(Self {
+            host: Host::new(config.host.clone()),
+            replication,
+            store: ShardStore::new(storage),
+            outputs: VecDeque::new(),
+            commit_latency: LatencyHistogram::default(),
+            routes: RouteTable::new(&config.replication),
+            pending: shards.map(|_| PendingOperations::default()).collect(),
+            next_read_id: 0,
+            is_checkpoint_requested: false,
+            now: Duration::ZERO,
+            next_tick_time: Duration::ZERO,
+            next_host_tick_time: Duration::ZERO,
+        })
+    }
+
+    pub fn handle_job_result(&mut self, result: JobResult) -> Result<(), NodeError> {
+        match self.store.storage.handle_job_result(result)? {
+            Some(StorageEvent::RecordsPersisted { sequence }) => {
+                self.replication.handle_persisted(sequence);
+            }
+            Some(StorageEvent::CheckpointPersisted { id }) => {
+                self.replication.handle_checkpoint_persisted(id);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub fn handle_request(&mut self, request_id: u64, request: ShardRequest) {
+        if let Err(refusal) = self.start_request(request_id, request) {
+            self.send_response(request_id, Err(refusal));
+        }
+    }
+
+    pub fn send_response(&mut self, request_id: u64, result: Result<ShardResponse, Refusal>) {
+        self.outputs
+            .push_back(NodeOutput::Response { request_id, result });
+    }
+
+    /// Returns whether the host has deferred work left.
+    pub fn advance(&mut self, now: Duration) -> Result<bool, NodeError> {
+        self.now = now;
+        let is_tick_due = poll_timer(&mut self.next_tick_time, TICK_INTERVAL, now);
+        if is_tick_due {
+            self.replication.handle_tick();
+            self.store.storage.handle_tick();
+        }
+        self.process_outputs()?;
+
+        if is_tick_due {
+            self.apply_cluster_status();
+        }
+        if poll_timer(&mut self.next_host_tick_time, MAX_ADVANCE_INTERVAL, now) {
+            for shard in 0..self.pending.len() as ShardId {
+                self.routes
+                    .update_leader(&self.replication, shard, &mut self.host);
+            }
+            self.host.handle_tick(now.as_millis() as u64);
+        }
+        let has_deferred_work = self.host.run_deferred_work(&mut self.store);
+        self.process_outputs()?;
+
+        self.begin_required_checkpoint();
+        self.replication
+            .set_store_stalled(self.store.storage.is_stalled());
+        self.host.set_overload(self.get_overload_reason());
+        while let Some(job) = self.store.storage.poll_job() {
+            self.outputs.push_front(NodeOutput::RunJob(job));
+        }
+        Ok(has_deferred_work)
+    }
+
+    /// Refuses all pending requests, because the engine will not be advanced again.
+    pub fn cancel_requests(&mut self) {
+        for shard in 0..self.pending.len() as ShardId {
+            self.handle_leadership_lost(shard);
+        }
+    }
+
+    fn start_request(&mut self, request_id: u64, request: ShardRequest) -> Result<(), Refusal> {
+        let (shard, shard_count) = (request.get_shard(), self.pending.len());
+        if shard as usize >= shard_count {
+            let message = format!("shard {shard} is not below the shard count {shard_count}");
+            return Err(Refusal::Invalid(message));
+        }
+        match request {
+            ShardRequest::Write { batch, .. } => {
+                if let Some(reason) = self.get_overload_reason()
+                    && self
+                        .routes
+                        .get_leader_address(&self.replication, shard)
+                        .is_none()
+                {
+                    return Err(create_retry_refusal(reason));
+                }
+                let payload = batch.encode();
+                cdg_delta::limits::check_limit(
+                    "write batch bytes",
+                    payload.len(),
+                    MAX_PAYLOAD_BYTES,
+                )
+                .map_err(|error| Refusal::LimitExceeded(error.to_string()))?;
+                self.propose_payload(shard, payload, Proposer::Request { request_id });
+            }
+            ShardRequest::Scan {
+                start,
+                end,
+                max_bytes,
+                ..
+            } => {
+                let read = Read::Scan {
+                    request_id,
+                    start,
+                    end,
+                    max_bytes,
+                };
+                self.request_read(shard, read);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs until neither the host nor the replication state has an output.
+    fn process_outputs(&mut self) -> Result<(), NodeError> {
+        loop {
+            self.store.check_reads()?;
+            while let Some(output) = self.host.poll_output() {
+                self.process_host_output(output);
+            }
+            let mut is_idle = true;
+            while let Some(output) = self.replication.poll_output() {
+                is_idle = false;
+                self.process_replication_output(output)?;
+            }
+            if is_idle {
+                return Ok(());
+            }
+        }
+    }
+
+    fn process_host_output(&mut self, output: HostOutput) {
+        match output {
+            HostOutput::Send { connection, frame } => {
+                self.outputs
+                    .push_back(NodeOutput::SendFrame { connection, frame });
+            }
+            HostOutput::Close { connection } => {
+                self.outputs.push_back(NodeOutput::Close { connection });
+            }
+            HostOutput::Propose {
+                shard,
+                proposal,
+                batch,
+            } => self.propose_payload(shard, batch.encode(), Proposer::Host { proposal }),
+            HostOutput::ReadIndex { shard, request } => {
+                self.request_read(shard, Read::Host { request });
+            }
+        }
+    }
+
+    fn process_replication_output(&mut self, output: Output) -> Result<(), NodeError> {
+        match output {
+            Output::Persist { sequence, record } => {
+                self.store.storage.append_record(sequence, record);
+            }
+            Output::Send { peer, lane, packet } => {
+                self.outputs
+                    .push_back(NodeOutput::SendPacket { peer, lane, packet });
+            }
+            Output::Apply {
+                shard,
+                index,
+                payload,
+            } => self.apply_entry(shard, index, &payload)?,
+            Output::LeadershipGained { shard } => self.host.handle_leadership_gained(shard),
+            Output::LeadershipLost { shard } => self.handle_leadership_lost(shard),
+            Output::ReadConfirmed { shard, read_id } => self.complete_read(shard, read_id)?,
+            Output::ReadChunk(request) => self.read_transfer_chunk(request)?,
+            Output::WriteChunk { shard, payload } => {
+                self.store.apply_payload(shard, &payload)?;
+            }
+            Output::ClearShard { shard } => {
+                self.routes
+                    .mark_unreadable(&self.replication, shard, &mut self.host);
+                self.store.storage.get_store().erase_range(shard, &[], None);
+            }
+            Output::CheckpointRequired => self.is_checkpoint_requested = true,
+        }
+        Ok(())
+    }
+
+    fn propose_payload(&mut self, shard: ShardId, payload: Bytes, proposer: Proposer) {
+        let result = self.replication.propose(shard, payload);
+        self.pending[shard as usize].proposals.push_back(Proposal {
+            index: result.unwrap_or(u64::MAX),
+            proposer,
+            start_time: self.now,
+        });
+        if result.is_err() {
+            self.handle_leadership_lost(shard);
+        }
+    }
+
+    fn request_read(&mut self, shard: ShardId, read: Read) {
+        let read_id = self.next_read_id;
+        self.next_read_id += 1;
+        self.pending[shard as usize].reads.insert(read_id, read);
+        if self.replication.request_read(shard, read_id).is_err() {
+            self.handle_leadership_lost(shard);
+        }
+    }
+
+    fn apply_entry(
+        &mut self,
+        shard: ShardId,
+        index: u64,
+        payload: &Bytes,
+    ) -> Result<(), NodeError> {
+        let batch = self.store.apply_payload(shard, payload)?;
+        let proposals = &mut self.pending[shard as usize].proposals;
+        let mut host_proposal = None;
+        if let Some(applied) = proposals.pop_front() {
+            assert_eq!(
+                applied.index, index,
+                "a leader applies its proposals in order"
+            );
+            self.commit_latency
+                .record_sample(self.now.saturating_sub(applied.start_time));
+            match applied.proposer {
+                Proposer::Host { proposal } => host_proposal = Some(proposal),
+                Proposer::Request { request_id } => {
+                    self.send_response(request_id, Ok(ShardResponse::Written));
+                }
+            }
+        }
+        self.host.handle_applied(shard, host_proposal, &batch);
+        Ok(())
+    }
+
+    fn complete_read(&mut self, shard: ShardId, read_id: u64) -> Result<(), NodeError> {
+        match self.pending[shard as usize].reads.remove(&read_id) {
+            Some(Read::Host { request }) => {
+                self.host
+                    .handle_read_confirmed(&mut self.store, shard, request);
+            }
+            Some(Read::Scan {
+                request_id,
+                start,
+                end,
+                max_bytes,
+            }) => {
+                let page = self
+                    .store
+                    .read_page(shard, &start, end.as_deref(), max_bytes);
+                let result = match &page {
+                    Ok(page) => Ok(ShardResponse::Page(page.clone())),
+                    Err(error) => Err(create_retry_refusal(error.to_string())),
+                };
+                self.send_response(request_id, result);
+                page?;
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn handle_leadership_lost(&mut self, shard: ShardId) {
+        self.routes
+            .update_leader(&self.replication, shard, &mut self.host);
+        self.host.handle_leadership_lost(shard);
+        let PendingOperations { proposals, reads } = mem::take(&mut self.pending[shard as usize]);
+        let refusal = match self.routes.get_leader_address(&self.replication, shard) {
+            Some(address) => Refusal::Redirect { address },
+            None => create_retry_refusal(format!("shard {shard} has no leader")),
+        };
+        for proposal in proposals {
+            if let Proposer::Request { request_id } = proposal.proposer {
+                self.send_response(request_id, Err(refusal.clone()));
+            }
+        }
+        for read in reads.into_values() {
+            if let Read::Scan { request_id, .. } = read {
+                self.send_response(request_id, Err(refusal.clone()));
+            }
+        }
+    }
+
+    fn read_transfer_chunk(&mut self, request: ChunkRequest) -> Result<(), NodeError> {
+        let page = self
+            .store
+            .read_page(request.shard, &request.cursor, None, request.max_bytes)?;
+        let mut batch = WriteBatch::default();
+        for (key, value) in page.entries {
+            batch.put(key, value);
+        }
+        self.replication
+            .handle_chunk_read(request, batch.encode(), page.next_key);
+        Ok(())
+    }
+
+    fn apply_cluster_status(&mut self) {
+        let status = self.replication.get_status();
+        if status.is_healthy {
+            self.store.storage.remove_quarantined_files();
+        }
+        for shard_status in status.shards {
+            self.routes
+                .update_route(&self.replication, shard_status, &mut self.host);
+        }
+    }
+
+    fn begin_required_checkpoint(&mut self) {
+        let storage = &mut self.store.storage;
+        if !storage.is_checkpoint_running()
+            && (mem::take(&mut self.is_checkpoint_requested) || storage.is_checkpoint_required())
+        {
+            let checkpoint = self.replication.create_checkpoint();
+            storage.begin_checkpoint(checkpoint.id, checkpoint.bytes);
+        }
+    }
+
+    fn get_overload_reason(&self) -> Option<&'static str> {
+        if self.store.storage.is_disk_full() {
+            Some("the disk of the host is full")
+        } else if self.replication.is_overloaded() {
+            Some("the write backlog of the host is at its limit")
+        } else {
+            None
+        }
+    }
+}
+
+/// Returns whether `deadline` has passed, and then advances it. Missed intervals are skipped, so a
+/// node that was paused does not conclude that its peers were silent.
+fn poll_timer(deadline: &mut Duration, interval: Duration, now: Duration) -> bool {
+    let is_due = now >= *deadline;
+    if is_due {
+        *deadline = (*deadline + interval).max(now + interval / 2);
+    }
+    is_due
+}

@@ -1,0 +1,76 @@
+//! The requests and outputs that a node exchanges with its driver.
+
+use bytes::Bytes;
+use cdg_protocol::Refusal;
+use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::WriteBatch;
+use cdg_protocol::wire::ServerFrame;
+use cdg_replication::{Lane, NodeId, ShardId};
+use cdg_storage::Job;
+
+use crate::NodeError;
+
+#[derive(Debug)]
+pub enum NodeOutput {
+    SendFrame {
+        connection: ConnectionId,
+        frame: ServerFrame,
+    },
+    /// Close `connection` after its queued frames. Later frames from it are ignored.
+    Close { connection: ConnectionId },
+    /// Loss, duplication and reordering are safe.
+    SendPacket {
+        peer: NodeId,
+        lane: Lane,
+        packet: Bytes,
+    },
+    /// Run the job, and pass its result to [`Node::handle_job_result`](crate::Node::handle_job_result).
+    RunJob(Job),
+    /// The only answer to a [`ShardRequest`]. A refused write may still commit.
+    Response {
+        request_id: u64,
+        result: Result<ShardResponse, Refusal>,
+    },
+    /// The node cannot continue, and the process must exit.
+    Stopped(NodeError),
+}
+
+/// Direct access to a shard on its leader, for data that the host does not manage, and for backups.
+#[derive(Clone)]
+pub enum ShardRequest {
+    Write {
+        shard: ShardId,
+        batch: WriteBatch,
+    },
+    /// Reads a page that includes every write committed before the request.
+    Scan {
+        shard: ShardId,
+        start: Bytes,
+        /// Exclusive. `None` is the end of the shard.
+        end: Option<Bytes>,
+        /// The page ends with the first entry that reaches this size.
+        max_bytes: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ShardResponse {
+    Written,
+    Page(Page),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// Keys and values, in ascending key order.
+    pub entries: Vec<(Bytes, Bytes)>,
+    /// The start of the next page, which may be empty. `None` at the end of the range.
+    pub next_key: Option<Bytes>,
+}
+
+impl ShardRequest {
+    pub fn get_shard(&self) -> ShardId {
+        match self {
+            Self::Write { shard, .. } | Self::Scan { shard, .. } => *shard,
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! The public state machine, and its reaction to storage failures.
+//!
+//! After a failure the node ignores its inputs, so nothing that depends on damaged or unsynced data
+//! leaves it. A failed sync stops it. Corruption is repaired: the node waits for its outstanding
+//! jobs, quarantines the data directory, and rejoins the cluster as an empty node.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cdg_protocol::Identity;
+use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::ShardReader;
+use cdg_protocol::wire::ClientFrame;
+use cdg_replication::{
+    ClusterStatus, MembershipChange, MembershipError, NodeId, PacketError, ShardId,
+};
+use cdg_storage::{Disk, JobResult, StorageError, quarantine_files};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::engine::{Engine, create_retry_refusal};
+use crate::{NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
+
+/// The longest time that a driver should wait for input between two calls of [`Node::advance`].
+pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
+/// The delay before a repair that failed on a full disk is repeated.
+const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// One server node.
+///
+/// The driver repeats three steps: any number of `handle_*` calls, one [`Self::advance`], and
+/// [`Self::poll_output`] until it returns `None`. All inputs of one iteration share their log
+/// record and their peer packets.
+pub struct Node {
+    directory: DataDirectory,
+    engine: Engine,
+    state: State,
+    connections: BTreeSet<ConnectionId>,
+    outstanding_job_count: usize,
+    is_shutting_down: bool,
+}
+
+enum State {
+    Running,
+    Corrupt { repair_time: Duration },
+    Stopped,
+}
+
+/// What is needed to open an engine again.
+struct DataDirectory {
+    config: NodeConfig,
+    disk: Arc<dyn Disk>,
+    nonces: StdRng,
+    repair_count: u64,
+}
+
+impl DataDirectory {
+    fn open_engine(&mut self) -> Result<Engine, NodeError> {
+        Engine::open(&self.config, self.disk.clone(), self.nonces.random())
+    }
+
+    /// Returns `error` again unless it is corruption and the node has peers to repair it.
+    fn check_repairable(&self, error: NodeError) -> Result<(), NodeError> {
+        if !error.is_corruption() || self.config.replication.seeds.len() == 1 {
+            return Err(error);
+        }
+        tracing::error!(%error, "quarantining the data directory; peers will repair it");
+        Ok(())
+    }
+
+    fn open_empty_engine(&mut self) -> Result<Engine, NodeError> {
+        quarantine_files(self.disk.clone(), self.nonces.random())?;
+        self.open_engine().inspect(|_| self.repair_count += 1)
+    }
+}
+
+impl Node {
+    /// Opens the node on `disk`. Peers fill an empty or corrupt directory; only
+    /// [`crate::create_node`] creates a cluster. `start_nonce` must be random and new.
+    pub fn open(
+        config: NodeConfig,
+        disk: Arc<dyn Disk>,
+        start_nonce: u64,
+    ) -> Result<Self, NodeError> {
+        let mut directory = DataDirectory {
+            config,
+            disk,
+            nonces: StdRng::seed_from_u64(start_nonce),
+            repair_count: 0,
+        };
+        let engine = directory.open_engine().or_else(|error| {
+            directory.check_repairable(error)?;
+            directory.open_empty_engine()
+        })?;
+        Ok(Self {
+            directory,
+            engine,
+            state: State::Running,
+            connections: BTreeSet::new(),
+            outstanding_job_count: 0,
+            is_shutting_down: false,
+        })
+    }
+
+    /// Registers an authenticated client connection. `connection` must never be reused.
+    pub fn handle_connect(&mut self, connection: ConnectionId, identity: Arc<Identity>) {
+        if self.is_running() {
+            self.connections.insert(connection);
+            self.engine.host.handle_connect(connection, identity);
+        } else {
+            self.engine
+                .outputs
+                .push_back(NodeOutput::Close { connection });
+        }
+    }
+
+    pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
+        if self.is_running() {
+            let Engine { host, store, .. } = &mut self.engine;
+            host.handle_frame(store, connection, frame);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        if self.connections.remove(&connection) {
+            self.engine.host.handle_disconnect(connection);
+        }
+    }
+
+    /// Handles a packet that a peer emitted in [`NodeOutput::SendPacket`].
+    pub fn handle_packet(&mut self, packet: Bytes) -> Result<(), PacketError> {
+        if self.is_running() {
+            self.engine.replication.handle_packet(packet)?;
+        }
+        Ok(())
+    }
+
+    /// Call at once when the control connection to `peer` is closed or refused.
+    pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.engine.replication.handle_peer_disconnected(peer);
+    }
+
+    /// Handles the result of a job that this node emitted in [`NodeOutput::RunJob`].
+    pub fn handle_job_result(&mut self, result: JobResult) {
+        self.outstanding_job_count -= 1;
+        if self.is_running()
+            && let Err(error) = self.engine.handle_job_result(result)
+        {
+            self.handle_failure(error);
+        }
+    }
+
+    /// Starts `request`, which ends with exactly one [`NodeOutput::Response`].
+    pub fn handle_request(&mut self, request_id: u64, request: ShardRequest) {
+        if self.is_running() {
+            self.engine.handle_request(request_id, request);
+        } else {
+            let refusal = create_retry_refusal("the storage of this node has failed");
+            self.engine.send_response(request_id, Err(refusal));
+        }
+    }
+
+    /// Processes the inputs so far, and the timers that are due at the monotonic time `now`.
+    /// Returns whether work is left, in which case the driver must not wait for input.
+    pub fn advance(&mut self, now: Duration) -> bool {
+        match self.state {
+            State::Running => match self.engine.advance(now) {
+                Ok(has_deferred_work) => return has_deferred_work,
+                Err(error) => self.handle_failure(error),
+            },
+            State::Corrupt { repair_time }
+                if self.outstanding_job_count == 0 && now >= repair_time =>
+            {
+                self.repair_directory(now);
+            }
+            State::Corrupt { .. } | State::Stopped => {}
+        }
+        false
+    }
+
+    /// Jobs come first, so that the log sync overlaps with sending.
+    pub fn poll_output(&mut self) -> Option<NodeOutput> {
+        let output = self.engine.outputs.pop_front()?;
+        match &output {
+            NodeOutput::RunJob(_) => self.outstanding_job_count += 1,
+            NodeOutput::Close { connection } => {
+                self.connections.remove(connection);
+            }
+            _ => {}
+        }
+        Some(output)
+    }
+
+    pub fn get_address(&self, node: NodeId) -> Option<&str> {
+        self.engine.replication.get_address(node)
+    }
+
+    pub fn get_leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.engine.replication.get_leader(shard)
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        let mut status = self.engine.replication.get_status();
+        status.is_healthy &= self.is_running();
+        status
+    }
+
+    pub fn get_metrics(&self) -> NodeMetrics {
+        NodeMetrics {
+            host: self.engine.host.get_metrics(),
+            replication: self.engine.replication.get_metrics(),
+            storage: self.engine.store.storage.get_metrics(),
+            commit_latency: self.engine.commit_latency.clone(),
+            repair_count: self.directory.repair_count,
+        }
+    }
+
+    /// Returns whether the local state of `shard` is complete up to some committed entry.
+    pub fn is_readable(&self, shard: ShardId) -> bool {
+        self.is_running() && self.engine.replication.is_readable(shard)
+    }
+
+    /// Returns the local applied state. It may be stale, and partial unless [`Self::is_readable`].
+    pub fn get_reader(&mut self) -> &mut dyn ShardReader {
+        &mut self.engine.store
+    }
+
+    /// See [`cdg_replication::Replication::change_membership`].
+    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
+        self.engine.replication.change_membership(change)
+    }
+
+    /// See [`cdg_replication::Replication::force_recover`].
+    pub fn force_recover(&mut self) {
+        self.engine.replication.force_recover();
+    }
+
+    /// Hands over all leaderships. Keep the node running until [`Self::is_handover_complete`].
+    pub fn begin_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.engine.replication.begin_shutdown();
+    }
+
+    /// Once this is true, the process may exit without running its outstanding jobs.
+    pub fn is_handover_complete(&self) -> bool {
+        !self.is_running() || self.engine.replication.is_handover_complete()
+    }
+
+    fn is_running(&self) -> bool {
+        matches!(self.state, State::Running)
+    }
+
+    fn handle_failure(&mut self, error: NodeError) {
+        self.engine.cancel_requests();
+        for connection in mem::take(&mut self.connections) {
+            self.engine
+                .outputs
+                .push_back(NodeOutput::Close { connection });
+        }
+        match self.directory.check_repairable(error) {
+            Ok(()) => {
+                let repair_time = Duration::ZERO;
+                self.state = State::Corrupt { repair_time };
+            }
+            Err(error) => self.stop_with_error(error),
+        }
+    }
+
+    fn repair_directory(&mut self, now: Duration) {
+        match self.directory.open_empty_engine() {
+            Ok(engine) => {
+                self.engine.outputs = mem::replace(&mut self.engine, engine).outputs;
+                self.state = State::Running;
+                if self.is_shutting_down {
+                    self.begin_shutdown();
+                }
+            }
+            Err(NodeError::Storage(error @ StorageError::Write { .. })) => {
+                tracing::warn!(%error, "the repair failed and will be retried");
+                let repair_time = now + REPAIR_RETRY_DELAY;
+                self.state = State::Corrupt { repair_time };
+            }
+            Err(error) => self.stop_with_error(error),
+        }
+    }
+
+    fn stop_with_error(&mut self, error: NodeError) {
+        self.state = State::Stopped;
+        self.engine.outputs.push_back(NodeOutput::Stopped(error));
+    }
+}

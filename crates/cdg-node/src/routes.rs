@@ -1,0 +1,89 @@
+//! Derives the host's redirect targets from the replication state.
+
+use cdg_protocol::host::{Host, ShardRoute};
+use cdg_replication::{NodeId, Replication, ShardId, ShardStatus};
+
+pub(crate) struct RouteTable {
+    node_id: NodeId,
+    /// What the host was last told, indexed by shard ID.
+    routes: Vec<Route>,
+}
+
+/// A [`ShardRoute`] with node IDs, which are cheaper to compare than addresses.
+#[derive(Clone, Default, PartialEq)]
+struct Route {
+    leader: Option<NodeId>,
+    healthy_voters: Vec<NodeId>,
+    is_readable: bool,
+}
+
+impl RouteTable {
+    pub fn new(config: &cdg_replication::Config) -> Self {
+        Self {
+            node_id: config.node_id,
+            routes: vec![Route::default(); config.shard_count as usize],
+        }
+    }
+
+    /// Returns the address of the leader of `shard`, unless it is unknown or this node.
+    pub fn get_leader_address(&self, replication: &Replication, shard: ShardId) -> Option<String> {
+        self.get_peer_address(replication, replication.get_leader(shard)?)
+    }
+
+    /// Updates the whole route of one shard. All outputs of `replication` must have been applied,
+    /// or it may report a shard as readable too early.
+    pub fn update_route(
+        &mut self,
+        replication: &Replication,
+        status: ShardStatus,
+        host: &mut Host,
+    ) {
+        let route = Route {
+            leader: status.leader,
+            healthy_voters: if status.is_healthy {
+                status.voters
+            } else {
+                Vec::new()
+            },
+            is_readable: replication.is_readable(status.shard),
+        };
+        if self.routes[status.shard as usize] != route {
+            self.routes[status.shard as usize] = route;
+            self.publish_route(replication, status.shard, host);
+        }
+    }
+
+    pub fn update_leader(&mut self, replication: &Replication, shard: ShardId, host: &mut Host) {
+        let leader = replication.get_leader(shard);
+        if self.routes[shard as usize].leader != leader {
+            self.routes[shard as usize].leader = leader;
+            self.publish_route(replication, shard, host);
+        }
+    }
+
+    /// Stops `host` from reading `shard` until an update says that it is readable.
+    pub fn mark_unreadable(&mut self, replication: &Replication, shard: ShardId, host: &mut Host) {
+        self.routes[shard as usize].is_readable = false;
+        self.publish_route(replication, shard, host);
+    }
+
+    fn publish_route(&self, replication: &Replication, shard: ShardId, host: &mut Host) {
+        let route = &self.routes[shard as usize];
+        let get_address = |node: &NodeId| self.get_peer_address(replication, *node);
+        let route = ShardRoute {
+            leader: route.leader.as_ref().and_then(get_address),
+            followers: route
+                .healthy_voters
+                .iter()
+                .filter_map(get_address)
+                .collect(),
+            is_readable: route.is_readable,
+        };
+        host.set_route(shard, route);
+    }
+
+    fn get_peer_address(&self, replication: &Replication, node: NodeId) -> Option<String> {
+        let address = replication.get_address(node)?;
+        (node != self.node_id).then(|| address.to_owned())
+    }
+}

@@ -1,0 +1,106 @@
+//! Adapts the storage to the host's write batches and read interface.
+
+use bytes::Bytes;
+use cdg_protocol::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
+use cdg_replication::ShardId;
+use cdg_storage::{Storage, StorageError};
+
+use crate::{NodeError, Page};
+
+pub(crate) struct ShardStore {
+    pub storage: Storage,
+    /// The first error of a [`ShardReader`] call. The host sees only its message.
+    read_error: Option<StorageError>,
+}
+
+impl ShardStore {
+    pub fn new(storage: Storage) -> Self {
+        Self {
+            storage,
+            read_error: None,
+        }
+    }
+
+    pub fn apply_batch(&mut self, shard: ShardId, batch: &WriteBatch) {
+        let store = self.storage.get_store();
+        for operation in &batch.operations {
+            match operation {
+                WriteOperation::Put { key, value } => {
+                    if batch.purge {
+                        store.erase_key(shard, key);
+                    }
+                    store.put(shard, key.clone(), value.clone());
+                }
+                WriteOperation::Delete { key } if batch.purge => store.erase_key(shard, key),
+                WriteOperation::Delete { key } => store.delete(shard, key.clone()),
+                WriteOperation::DeleteRange { start, end } => {
+                    store.erase_range(shard, start, Some(end));
+                }
+            }
+        }
+    }
+
+    /// Applies the encoded batch `payload`, and returns it decoded.
+    pub fn apply_payload(
+        &mut self,
+        shard: ShardId,
+        payload: &Bytes,
+    ) -> Result<WriteBatch, NodeError> {
+        let batch = WriteBatch::decode(payload)
+            .map_err(|source| NodeError::InvalidBatch { shard, source })?;
+        self.apply_batch(shard, &batch);
+        Ok(batch)
+    }
+
+    /// Reads entries from `start` until `end`, or until they have at least `max_bytes`.
+    pub fn read_page(
+        &mut self,
+        shard: ShardId,
+        start: &[u8],
+        end: Option<&[u8]>,
+        max_bytes: usize,
+    ) -> Result<Page, StorageError> {
+        let mut page = Page::default();
+        let mut byte_count = 0;
+        let store = self.storage.get_store();
+        store.scan(shard, start, end, |key, value| {
+            byte_count += key.len() + value.len();
+            page.entries.push((Bytes::copy_from_slice(key), value));
+            if byte_count >= max_bytes {
+                page.next_key = Some(cdg_storage::get_successor(key).into());
+            }
+            page.next_key.is_none()
+        })?;
+        Ok(page)
+    }
+
+    /// Fails if a [`ShardReader`] call has failed.
+    pub fn check_reads(&mut self) -> Result<(), StorageError> {
+        self.read_error.take().map_or(Ok(()), Err)
+    }
+
+    fn record_read_error(&mut self, error: StorageError) -> ReadError {
+        ReadError(self.read_error.get_or_insert(error).to_string())
+    }
+}
+
+impl ShardReader for ShardStore {
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        let result = self.storage.get_store().get(shard, key);
+        result.map_err(|error| self.record_read_error(error))
+    }
+
+    fn scan(
+        &mut self,
+        shard: ShardId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
+    ) -> Result<(), ReadError> {
+        let result = self
+            .storage
+            .get_store()
+            .scan(shard, start, Some(end), visit);
+        result.map_err(|error| self.record_read_error(error))
+    }
+}

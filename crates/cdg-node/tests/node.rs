@@ -1,0 +1,255 @@
+//! Checkpoints, shard transfer, repair, full disks and erasure on a small cluster.
+
+mod cluster;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
+use cdg_protocol::Refusal;
+use cdg_protocol::store::WriteBatch;
+use cdg_storage::{Disk, SimulatedDisk, StorageError};
+use cluster::{Cluster, SHARD};
+
+fn create_key(index: u32) -> Bytes {
+    format!("key-{index:05}").into()
+}
+
+/// The value is larger than half a block, so segments store it without compression.
+fn create_value(index: u32) -> Bytes {
+    format!("<value-{index:070}>").into()
+}
+
+fn create_batch(index: u32) -> WriteBatch {
+    let mut batch = WriteBatch::default();
+    batch.put(create_key(index), create_value(index));
+    batch
+}
+
+fn create_write(batch: WriteBatch) -> ShardRequest {
+    let shard = SHARD;
+    ShardRequest::Write { shard, batch }
+}
+
+fn list_expected_entries(entry_count: u32) -> Vec<(Bytes, Bytes)> {
+    (0..entry_count)
+        .map(|index| (create_key(index), create_value(index)))
+        .collect()
+}
+
+fn write_entries(cluster: &mut Cluster, indexes: Range<u32>) {
+    for index in indexes {
+        cluster.run_request(create_write(create_batch(index)));
+    }
+}
+
+fn start_with_entries(node_count: NodeId, entry_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(node_count, &[]);
+    write_entries(&mut cluster, 0..entry_count);
+    wait_for_entries(&mut cluster, entry_count);
+    cluster
+}
+
+/// Waits until the cluster is healthy and every node holds exactly the first `entry_count` entries.
+fn wait_for_entries(cluster: &mut Cluster, entry_count: u32) {
+    let expected = list_expected_entries(entry_count);
+    cluster.wait_until("every node has all entries", |cluster| {
+        cluster.nodes.values_mut().all(|node| {
+            let mut entries = Vec::new();
+            let result = node
+                .get_reader()
+                .scan(SHARD, b"k", b"l", &mut |key, value| {
+                    entries.push((Bytes::copy_from_slice(key), value));
+                    true
+                });
+            result.is_ok() && entries == expected
+        })
+    });
+    cluster.wait_until_healthy();
+}
+
+fn corrupt_segments(disk: &SimulatedDisk) {
+    for name in disk.list_files().unwrap() {
+        if name.ends_with(".segment") {
+            disk.open_file(&name)
+                .unwrap()
+                .write_at(0, b"damage")
+                .unwrap();
+        }
+    }
+}
+
+fn has_quarantined_files(disk: &SimulatedDisk) -> bool {
+    let names = disk.list_files().unwrap();
+    names.iter().any(|name| name.ends_with(".quarantined"))
+}
+
+#[test]
+fn committed_writes_survive_a_power_loss_of_all_nodes() {
+    let mut cluster = Cluster::start(3, &[]);
+    for round in 0..10 {
+        write_entries(&mut cluster, round * 25..(round + 1) * 25);
+        assert!(cluster.nodes[&1].get_metrics().storage.checkpoint_count > 0);
+        for id in 1..=3 {
+            cluster.disks[&id].crash(u64::from(round) * 3 + id);
+            cluster.start_node(id).unwrap();
+        }
+    }
+    wait_for_entries(&mut cluster, 250);
+}
+
+#[test]
+fn a_restored_cluster_serves_its_initial_data_in_pages() {
+    let mut cluster = Cluster::start(3, &Vec::from_iter((0..200).rev().map(create_batch)));
+    let (mut entries, mut next_key) = (Vec::new(), Some(Bytes::new()));
+    while let Some(start) = next_key {
+        let request = ShardRequest::Scan {
+            shard: SHARD,
+            start,
+            end: Some(create_key(150)),
+            max_bytes: 1000,
+        };
+        let ShardResponse::Page(page) = cluster.run_request(request) else {
+            panic!("expected a page");
+        };
+        assert!(page.entries.len() <= 12);
+        entries.extend(page.entries);
+        next_key = page.next_key;
+    }
+    assert_eq!(entries, list_expected_entries(150));
+    assert!(matches!(
+        cluster.create_builder(1),
+        Err(NodeError::AlreadyExists)
+    ));
+}
+
+#[test]
+fn a_follower_redirects_and_an_unknown_shard_is_invalid() {
+    let mut cluster = Cluster::start(3, &[]);
+    let leader = cluster.find_leader().unwrap();
+    let result = cluster.send_request(leader % 3 + 1, create_write(create_batch(0)));
+    let address = format!("address-{leader}");
+    assert_eq!(result, Err(Refusal::Redirect { address }));
+
+    let (shard, batch) = (1000, create_batch(0));
+    let result = cluster.send_request(leader, ShardRequest::Write { shard, batch });
+    assert!(matches!(result, Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn empty_and_old_disks_are_filled_by_shard_transfer() {
+    let mut cluster = start_with_entries(3, 20);
+    let old_disk = cluster.disks[&2].create_copy();
+    write_entries(&mut cluster, 20..200);
+    for (id, disk) in [(1, SimulatedDisk::default()), (2, old_disk)] {
+        cluster.disks.insert(id, disk);
+        cluster.start_node(id).unwrap();
+        wait_for_entries(&mut cluster, 200);
+        assert!(cluster.nodes[&id].get_metrics().replication.transfer_count > 0);
+    }
+}
+
+#[test]
+fn corruption_in_unread_data_is_found_and_repaired_on_each_node_in_turn() {
+    let mut cluster = start_with_entries(3, 100);
+    for id in 1..=3 {
+        let disk = cluster.disks[&id].clone();
+        corrupt_segments(&disk);
+        cluster.wait_until("files are quarantined", |_| has_quarantined_files(&disk));
+        wait_for_entries(&mut cluster, 100);
+        cluster.wait_until("the files are removed", |_| !has_quarantined_files(&disk));
+        assert_eq!(cluster.nodes[&id].get_metrics().repair_count, 1);
+    }
+}
+
+#[test]
+fn corruption_at_start_is_repaired() {
+    let mut cluster = start_with_entries(3, 50);
+    cluster.disks[&1].remove_file("manifest").unwrap();
+    cluster.start_node(1).unwrap();
+    assert!(has_quarantined_files(&cluster.disks[&1]));
+    wait_for_entries(&mut cluster, 50);
+}
+
+#[test]
+fn a_node_without_peers_stops_on_corruption_and_keeps_its_files() {
+    let mut cluster = start_with_entries(1, 50);
+    corrupt_segments(&cluster.disks[&1]);
+    cluster.wait_until("the node stops", |cluster| cluster.nodes.is_empty());
+    assert!(cluster.stop_errors[&1].is_corruption());
+    assert!(!has_quarantined_files(&cluster.disks[&1]));
+}
+
+#[test]
+fn a_failed_sync_stops_the_node_without_an_acknowledgement() {
+    let mut cluster = start_with_entries(1, 5);
+    cluster.disks[&1].fail_next_sync();
+    assert!(
+        cluster
+            .send_request(1, create_write(create_batch(5)))
+            .is_err()
+    );
+    let error = &cluster.stop_errors[&1];
+    assert!(matches!(
+        error,
+        NodeError::Storage(StorageError::Sync { .. })
+    ));
+
+    // The write is readable after a restart, so it must now survive a power loss.
+    for _ in 0..2 {
+        cluster.start_node(1).unwrap();
+        wait_for_entries(&mut cluster, 6);
+        cluster.disks[&1].crash(0);
+    }
+}
+
+#[test]
+fn a_leader_with_a_full_disk_hands_over_and_catches_up_later() {
+    let mut cluster = start_with_entries(3, 10);
+    let leader = cluster.find_leader().unwrap();
+    cluster.disks[&leader].set_full(true);
+    write_entries(&mut cluster, 10..200);
+    let metrics = cluster.nodes[&leader].get_metrics().storage;
+    assert!(metrics.is_disk_full && metrics.memtable_bytes < 16 << 10);
+
+    cluster.disks[&leader].set_full(false);
+    wait_for_entries(&mut cluster, 200);
+}
+
+#[test]
+fn full_disks_refuse_writes_until_space_returns() {
+    let mut cluster = start_with_entries(1, 10);
+    cluster.disks[&1].set_full(true);
+    cluster.start_node(1).unwrap();
+    cluster.wait_until("a write fails", |cluster| {
+        cluster.nodes[&1].get_metrics().storage.is_disk_full
+    });
+    let result = cluster.send_request(1, create_write(create_batch(10)));
+    assert!(matches!(result, Err(Refusal::Retry { reason, .. }) if reason.contains("full")));
+
+    cluster.disks[&1].set_full(false);
+    write_entries(&mut cluster, 10..20);
+    wait_for_entries(&mut cluster, 20);
+}
+
+#[test]
+fn a_purge_erases_old_values_from_every_disk_including_one_that_was_offline() {
+    let mut cluster = start_with_entries(3, 110);
+    cluster.nodes.remove(&3);
+    let mut batch = WriteBatch::default();
+    batch.put(create_key(1), "redacted");
+    batch.delete(create_key(109));
+    batch.delete_range(create_key(50), create_key(52));
+    batch.purge = true;
+    cluster.run_request(create_write(batch));
+    cluster.start_node(3).unwrap();
+
+    let erased_values = [1, 50, 51, 109].map(create_value);
+    for disk in cluster.disks.clone().values() {
+        let is_erased = |value: &Bytes| !disk.contains_bytes(value);
+        cluster.wait_until("the values are erased", |_| {
+            erased_values.iter().all(is_erased)
+        });
+        assert!(!is_erased(&create_value(52)));
+    }
+}
