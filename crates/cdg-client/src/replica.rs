@@ -7,11 +7,17 @@
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use cdg_core::{MAIN_BRANCH, Options, Writer};
 use cdg_delta::Chunk;
 use cdg_graph::{ActorId, DeltaId, Frontier};
 
 use crate::{Batch, Document, Error, Store, StoreError, Transaction};
+
+/// The snapshot file that holds the store's delta count at the last pass over all files.
+const SNAPSHOT_PROGRESS: &str = "progress";
+/// Replaying this many deltas takes a few milliseconds.
+const MAX_UNCOVERED_DELTA_COUNT: u64 = 16_384;
 
 /// Reads and edits one thread. Any number of replicas, in any processes, can share a store.
 pub struct Replica {
@@ -181,8 +187,30 @@ impl Replica {
     /// Merges each file with much history beyond its snapshot, and persists a new one, so that the
     /// next process opens any version quickly. Call it after bulk writes or a large download.
     pub fn save_snapshots(&mut self) -> Result<(), Error> {
-        self.read()?.update_snapshots()?;
-        Ok(())
+        if !self.are_snapshots_stale()? {
+            self.document.save_snapshots()?;
+            return Ok(());
+        }
+        self.document.update_snapshots()?;
+        let delta_count = self.document.get_graph().get_delta_count().to_le_bytes();
+        let blocks = [Bytes::copy_from_slice(&delta_count)];
+        Ok(self.get_store().write_snapshot(
+            SNAPSHOT_PROGRESS,
+            &blocks,
+            self.document.get_redaction_count(),
+        )?)
+    }
+
+    /// Returns whether the store has gained many deltas since any process last ran
+    /// [`Replica::save_snapshots`] over all files.
+    pub fn are_snapshots_stale(&mut self) -> Result<bool, Error> {
+        let blocks = self
+            .get_store()
+            .read_snapshot(SNAPSHOT_PROGRESS)
+            .unwrap_or_default();
+        let covered_count = blocks.concat().try_into().map_or(0, u64::from_le_bytes);
+        let delta_count = self.read()?.get_graph().get_delta_count();
+        Ok(delta_count.abs_diff(covered_count) > MAX_UNCOVERED_DELTA_COUNT)
     }
 
     fn save(&mut self, commit: cdg_core::Commit, mut batch: Batch) -> Result<Frontier, Error> {

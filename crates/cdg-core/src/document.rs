@@ -135,7 +135,7 @@ impl<S: Source> Document<S> {
 
     /// Returns the number of known redactions. State hashes are comparable only at equal counts.
     pub fn get_redaction_count(&self) -> usize {
-        self.index.redactions.count
+        self.index.redactions.ids.len()
     }
 
     /// Returns the commit name of the last import in `version`.

@@ -29,6 +29,7 @@ mod pack;
 mod repack;
 mod snapshots;
 mod source;
+mod sync_progress;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

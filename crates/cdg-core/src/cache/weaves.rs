@@ -308,7 +308,7 @@ fn write_snapshots<'a>(
         blocks.extend(cached.weave.encode_snapshot());
         (cached.file, blocks)
     });
-    source.write_snapshots(snapshots, index.redactions.count)?;
+    source.write_snapshots(snapshots, index.redactions.ids.len())?;
     for cached in &mut weaves {
         cached.replay_cost = 0;
     }

@@ -42,7 +42,7 @@ pub(crate) struct CommentRecord {
 
 #[derive(Default)]
 pub(crate) struct Redactions {
-    pub count: usize,
+    pub ids: BTreeSet<DeltaId>,
     pub ranges: FxHashMap<DeltaId, Vec<TextRange>>,
     pub blobs: FxHashSet<BlobId>,
     /// The redactions that name a splice run of each file.
@@ -234,7 +234,7 @@ impl Index {
     }
 
     fn add_redaction(&mut self, id: DeltaId, ranges: &[TextRange], blobs: &[BlobId]) {
-        self.redactions.count += 1;
+        self.redactions.ids.insert(id);
         self.redactions.blobs.extend(blobs);
         for range in ranges {
             self.redactions

@@ -15,7 +15,7 @@
 use std::fmt;
 
 use cdg_delta::binary::write_varint;
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 
 use crate::{Document, FileReader, OriginSpan, Result, Source, Unit};
 
@@ -147,6 +147,19 @@ fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
 }
 
 impl<S: Source> Document<S> {
+    /// Returns a digest of all that the state hash of `version` depends on: the version and the
+    /// known redactions. Replicas with equal keys must have equal state hashes.
+    pub fn compute_state_key(&self, version: &Frontier) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&(version.len() as u64).to_le_bytes());
+        for id in version.iter().chain(&self.index.redactions.ids) {
+            hasher.update(id.to_string().as_bytes());
+        }
+        let mut key = [0; 16];
+        hasher.finalize_xof().fill(&mut key);
+        key
+    }
+
     /// Hashes the paths, contents, provenance, messages and comments of `version`.
     pub fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
         let mut hasher = RecordHasher::default();

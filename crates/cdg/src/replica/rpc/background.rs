@@ -1,0 +1,62 @@
+//! The work of `cdg rpc` that no request line triggers.
+
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use cdg_protocol::client::{SyncError, SyncReport};
+use parking_lot::Mutex;
+use serde_json::value::RawValue;
+
+use super::session::Session;
+use super::snapshots::{SNAPSHOT_INTERVAL, SnapshotScheduler};
+
+/// How often a subscriber's process looks for the commits of other processes.
+const SUBSCRIPTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub enum Event {
+    SyncFinished {
+        id: Option<Box<RawValue>>,
+        result: Result<SyncReport, SyncError>,
+    },
+    StoreChanged,
+    /// No further request follows. The loop ends when every `sync` is answered.
+    InputEnded,
+    /// The main thread has failed. The loop ends at once.
+    Aborted,
+}
+
+pub fn run_background_loop(
+    session: &Mutex<Session>,
+    events: Receiver<Event>,
+) -> anyhow::Result<()> {
+    let mut has_input_ended = false;
+    let mut timeout = SNAPSHOT_INTERVAL;
+    let mut snapshots = SnapshotScheduler::new();
+    loop {
+        let first_event = events.recv_timeout(timeout).ok();
+        let mut session = session.lock();
+        let batch: Vec<Event> = first_event.into_iter().chain(events.try_iter()).collect();
+        // A subscriber learns of downloaded changes before the `sync` that fetched them returns.
+        session.publish_change();
+        for event in batch {
+            match event {
+                Event::SyncFinished { id, result } => session.finish_sync(id.as_deref(), result),
+                Event::StoreChanged => {}
+                Event::InputEnded => has_input_ended = true,
+                Event::Aborted => return Ok(()),
+            }
+        }
+        session.flush()?;
+        if has_input_ended && session.pending_sync_count == 0 {
+            snapshots.wait_for_worker();
+            return Ok(());
+        }
+        if session.pending_sync_count == 0 {
+            let idle_time = session.last_activity_time.elapsed();
+            snapshots.run_due_work(&mut session.replica, idle_time);
+        }
+        if session.is_subscribed() {
+            timeout = SUBSCRIPTION_POLL_INTERVAL;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The table of methods and their parameter names.
+
+use cdg_client::{ErrorKind, Replica};
+
+use super::error::{METHOD_NOT_FOUND, Result, RpcError};
+use super::output::JsonObject;
+use super::request::Parameters;
+use super::session::Session;
+use super::{reads, writes};
+
+pub enum Handler {
+    Read(fn(&mut Replica, &Parameters) -> Result<JsonObject>),
+    /// Its response must wait for an fsync.
+    Write(fn(&mut Replica, &Parameters) -> Result<JsonObject>),
+    Session(fn(&mut Session, &Parameters) -> Result<JsonObject>),
+    /// Responds later, from the background thread.
+    Sync,
+}
+
+/// Returns the handler of `method`. An unknown parameter is refused, because a misspelled `version`
+/// or `cause` would otherwise save a wrong edit. Every method accepts `unit`.
+pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
+    use Handler::{Read, Sync, Write};
+    let (handler, names): (Handler, &[&str]) = match method {
+        "append_message" => (
+            Write(writes::append_message),
+            &["role", "text", "parent", "external_id"],
+        ),
+        "extend_message" => (Write(writes::extend_message), &["message", "text"]),
+        "get_message" => (Read(reads::get_message), &["message"]),
+        "list_messages" => (Read(reads::list_messages), &["version", "after", "limit"]),
+        "create_file" => (
+            Write(writes::create_file),
+            &["path", "text", "cause", "version"],
+        ),
+        "rename_file" => (
+            Write(writes::rename_file),
+            &["path", "to", "cause", "version"],
+        ),
+        "remove_file" => (Write(writes::remove_file), &["path", "cause", "version"]),
+        "edit_file" => (
+            Write(writes::edit_file),
+            &["path", "splices", "cause", "version"],
+        ),
+        "stat_file" => (Read(reads::stat_file), &["path", "version"]),
+        "read_file" => (Read(reads::read_file), &["path", "version"]),
+        "read_files" => (Read(reads::read_files), &["version"]),
+        "list_files" => (Read(reads::list_files), &["version"]),
+        "blame_file" => (
+            Read(reads::blame_file),
+            &["path", "offset", "length", "version"],
+        ),
+        "list_changes" => (Read(reads::list_changes), &["message", "version"]),
+        "add_comment" => (
+            Write(writes::add_comment),
+            &["path", "offset", "length", "text", "cause", "version"],
+        ),
+        "list_comments" => (Read(reads::list_comments), &["path", "version"]),
+        "create_branch" => (
+            Write(writes::create_branch),
+            &["branch", "cause", "version"],
+        ),
+        "switch_branch" => (Read(reads::switch_branch), &["branch"]),
+        "merge_branch" => (Write(writes::merge_branch), &["branch", "cause"]),
+        "list_branches" => (Read(reads::list_branches), &[]),
+        "list_conflicts" => (Read(reads::list_conflicts), &["path", "limit", "version"]),
+        "resolve_conflicts" => (
+            Write(writes::resolve_conflicts),
+            &["path", "cause", "version"],
+        ),
+        "get_state_hash" => (Handler::Session(Session::get_state_hash), &["version"]),
+        "sync" => (Sync, &["timeout_ms"]),
+        "rotate_actor" => (Handler::Session(Session::rotate_actor), &[]),
+        "connect" => (Handler::Session(Session::connect), &[]),
+        "disconnect" => (Handler::Session(Session::disconnect), &[]),
+        "subscribe" => (Handler::Session(Session::subscribe), &[]),
+        "get_status" => (Handler::Session(Session::get_status), &[]),
+        _ => {
+            let error = RpcError::new(ErrorKind::NotFound, format!("unknown method {method:?}"));
+            return Err(error.with_code(METHOD_NOT_FOUND));
+        }
+    };
+    if let Some(name) = parameters
+        .list_names()
+        .find(|name| *name != "unit" && !names.contains(name))
+    {
+        let message = format!("unknown parameter {name:?}; {method} takes {names:?}");
+        return Err(RpcError::new(ErrorKind::InvalidArgument, message));
+    }
+    parameters.get_unit()?;
+    Ok(handler)
+}

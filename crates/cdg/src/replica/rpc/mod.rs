@@ -1,0 +1,89 @@
+//! `cdg rpc`: a replica as JSON-RPC 2.0, one object a line.
+//!
+//! The main thread reads requests and runs them in order, with no hand-off. A background thread
+//! takes the same session lock to answer finished `sync` calls, to publish remote changes and to
+//! save snapshots. Responses wait in a buffer while further requests are ready, so pipelined writes
+//! share one fsync; nothing is printed before that fsync.
+
+mod background;
+mod error;
+mod input;
+mod methods;
+mod output;
+mod reads;
+mod request;
+mod session;
+mod snapshots;
+mod subscription;
+mod writes;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::mpsc;
+
+use anyhow::Context;
+use cdg_client::{Replica, get_default_author};
+use cdg_protocol::ThreadName;
+use parking_lot::Mutex;
+
+use background::{Event, run_background_loop};
+use input::LineReader;
+use session::Session;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The store's directory; it is created on first use
+    #[arg(long, value_name = "DIRECTORY")]
+    store: PathBuf,
+    /// The thread's name, as PROJECT/NAME
+    #[arg(long, value_name = "NAME")]
+    thread: ThreadName,
+    /// Comma-separated host:port of any nodes
+    #[arg(long, env = "CDG_SERVER")]
+    server: Option<String>,
+    /// The author of this process's deltas [default: CDG_AUTHOR, else the login name]
+    #[arg(long)]
+    author: Option<String>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    // A write past the file size limit must fail like one to a full disk, not kill the process.
+    // SAFETY: ignoring a signal installs no handler.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    let author = arguments.author.unwrap_or_else(get_default_author);
+    let replica = Replica::open(&arguments.store, arguments.thread.as_str(), &author)?;
+    let (events, event_receiver) = mpsc::channel();
+    let session = Mutex::new(Session::new(
+        replica,
+        arguments.thread,
+        arguments.server,
+        events.clone(),
+    ));
+    std::thread::scope(|scope| {
+        let background = scope.spawn(|| run_background_loop(&session, event_receiver));
+        let result = serve_requests(&session);
+        // The receiver is gone only if the background loop has failed, which `join` reports.
+        events
+            .send(if result.is_ok() {
+                Event::InputEnded
+            } else {
+                Event::Aborted
+            })
+            .ok();
+        result.and(background.join().expect("the background thread panicked"))
+    })?;
+    session.into_inner().close();
+    Ok(ExitCode::SUCCESS)
+}
+
+fn serve_requests(session: &Mutex<Session>) -> anyhow::Result<()> {
+    let mut input = LineReader::new(std::io::stdin().lock(), input::MAX_LINE_BYTES);
+    while let Some(line) = input.read_line().context("failed to read stdin")? {
+        let mut session = session.lock();
+        session.handle_line(line);
+        if !input.has_buffered_line() || session.output.is_due() {
+            session.flush()?;
+        }
+    }
+    Ok(())
+}

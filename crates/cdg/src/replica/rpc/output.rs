@@ -1,0 +1,95 @@
+//! Buffers responses and notifications until the writes before them are durable.
+
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::error::Result;
+
+/// Limits on how much output, and for how long, pipelined requests may hold back.
+const MAX_BUFFERED_BYTES: usize = 1024 * 1024;
+const MAX_BUFFERED_TIME: Duration = Duration::from_millis(10);
+
+/// A JSON object that is serialized member by member, with no intermediate tree.
+#[derive(Default)]
+pub struct JsonObject {
+    members: Vec<u8>,
+}
+
+impl JsonObject {
+    pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
+        if !self.members.is_empty() {
+            self.members.push(b',');
+        }
+        write_json(&mut self.members, name);
+        self.members.push(b':');
+        write_json(&mut self.members, value);
+        self
+    }
+}
+
+#[derive(Default)]
+pub struct Output {
+    buffer: Vec<u8>,
+    first_push_time: Option<Instant>,
+}
+
+impl Output {
+    pub fn push_response(&mut self, id: &RawValue, result: Result<JsonObject>) {
+        self.start_line("id", id);
+        match result {
+            Ok(object) => self.finish_line("result", object),
+            Err(error) => {
+                self.buffer.extend(b",\"error\":");
+                write_json(&mut self.buffer, error);
+                self.buffer.extend(b"}\n");
+            }
+        }
+    }
+
+    pub fn push_notification(&mut self, method: &str, parameters: JsonObject) {
+        self.start_line("method", method);
+        self.finish_line("params", parameters);
+    }
+
+    /// Returns whether the buffer should be printed even though further requests are ready.
+    pub fn is_due(&self) -> bool {
+        self.buffer.len() >= MAX_BUFFERED_BYTES
+            || self
+                .first_push_time
+                .is_some_and(|time| time.elapsed() >= MAX_BUFFERED_TIME)
+    }
+
+    pub fn print(&mut self) -> io::Result<()> {
+        // The buffer ends with a newline, so the line-buffered stdout retains none of it.
+        io::stdout().write_all(&self.buffer)?;
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_BUFFERED_BYTES);
+        self.first_push_time = None;
+        Ok(())
+    }
+
+    fn start_line(&mut self, name: &str, value: impl Serialize) {
+        self.first_push_time.get_or_insert_with(Instant::now);
+        self.push_parts([b"{\"jsonrpc\":\"2.0\",\"", name.as_bytes(), b"\":"]);
+        write_json(&mut self.buffer, value);
+    }
+
+    fn finish_line(&mut self, name: &str, object: JsonObject) {
+        self.push_parts([b",\"", name.as_bytes(), b"\":{", &object.members, b"}}\n"]);
+    }
+
+    fn push_parts<const COUNT: usize>(&mut self, parts: [&[u8]; COUNT]) {
+        self.buffer
+            .reserve(parts.iter().map(|part| part.len()).sum());
+        for part in parts {
+            self.buffer.extend_from_slice(part);
+        }
+    }
+}
+
+fn write_json(buffer: &mut Vec<u8>, value: impl Serialize) {
+    serde_json::to_writer(buffer, &value).expect("results contain no map with non-string keys");
+}

@@ -1,0 +1,135 @@
+//! The methods that save nothing.
+
+use cdg_client::{Document, Replica};
+use cdg_graph::Frontier;
+
+use super::error::Result;
+use super::output::JsonObject;
+use super::request::Parameters;
+
+/// Returns the refreshed document with the `version` parameter, which defaults to the head.
+pub fn open_version<'a>(
+    replica: &'a mut Replica,
+    parameters: &Parameters,
+) -> Result<(&'a mut Document, Frontier)> {
+    let Some(version) = parameters.get_version()? else {
+        let head = replica.get_head()?;
+        return Ok((replica.get_document(), head));
+    };
+    let document = replica.read()?;
+    let graph = document.get_graph();
+    // The read itself reports an unknown delta.
+    let is_known = version.iter().all(|id| graph.contains(*id));
+    let version = if is_known {
+        graph.reduce_frontier(&version)
+    } else {
+        version
+    };
+    Ok((document, version))
+}
+
+pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let message = replica.read()?.get_message(parameters.get_id("message")?)?;
+    Ok(JsonObject::default()
+        .with("message", message.message)
+        .with("role", message.role)
+        .with("text", message.text)
+        .with("parent", message.parent)
+        .with("author", message.author)
+        .with("time", message.time))
+}
+
+pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let (after, limit) = (
+        parameters.get_optional_id("after")?,
+        parameters.get_optional("limit")?,
+    );
+    let (document, version) = open_version(replica, parameters)?;
+    Ok(JsonObject::default().with("messages", document.list_messages(&version, after, limit)?))
+}
+
+pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let path = parameters.get_string("path")?;
+    let (document, version) = open_version(replica, parameters)?;
+    let length = document.get_file_length(&version, &path, parameters.get_unit()?)?;
+    Ok(JsonObject::default()
+        .with("length", length)
+        .with("version", version))
+}
+
+pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let path = parameters.get_string("path")?;
+    let (document, version) = open_version(replica, parameters)?;
+    let text = document.read_file(&version, &path)?;
+    Ok(JsonObject::default()
+        .with("text", text)
+        .with("version", version))
+}
+
+pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let (document, version) = open_version(replica, parameters)?;
+    let files = document.map_files(&version, |reader| {
+        (reader.get_entry().path.clone(), reader.read_text())
+    })?;
+    let files: std::collections::BTreeMap<_, _> = files.into_iter().collect();
+    Ok(JsonObject::default()
+        .with("files", files)
+        .with("version", version))
+}
+
+pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let (document, version) = open_version(replica, parameters)?;
+    let paths: Vec<_> = document
+        .list_files(&version)?
+        .into_iter()
+        .map(|entry| entry.path)
+        .collect();
+    Ok(JsonObject::default()
+        .with("paths", paths)
+        .with("version", version))
+}
+
+pub fn blame_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let path = parameters.get_string("path")?;
+    let offset = parameters.get_optional("offset")?.unwrap_or(0);
+    let length = parameters.get_optional("length")?;
+    let (document, version) = open_version(replica, parameters)?;
+    let spans = document.blame_file(&version, &path, offset, length, parameters.get_unit()?)?;
+    Ok(JsonObject::default().with("spans", spans))
+}
+
+pub fn list_changes(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let message = parameters.get_id("message")?;
+    let (document, version) = open_version(replica, parameters)?;
+    Ok(JsonObject::default().with(
+        "spans",
+        document.list_changes(&version, message, parameters.get_unit()?)?,
+    ))
+}
+
+pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let path: Option<String> = parameters.get_optional("path")?;
+    let (document, version) = open_version(replica, parameters)?;
+    let comments = document.list_comments(&version, path.as_deref(), parameters.get_unit()?)?;
+    Ok(JsonObject::default().with("comments", comments))
+}
+
+pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let path: Option<String> = parameters.get_optional("path")?;
+    let limit = parameters.get_optional("limit")?;
+    let (document, version) = open_version(replica, parameters)?;
+    let conflicts =
+        document.list_conflicts(&version, path.as_deref(), limit, parameters.get_unit()?)?;
+    Ok(JsonObject::default().with("conflicts", conflicts))
+}
+
+pub fn list_branches(replica: &mut Replica, _: &Parameters) -> Result<JsonObject> {
+    Ok(JsonObject::default().with("branches", replica.read()?.list_branches()))
+}
+
+pub fn switch_branch(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    Ok(JsonObject::default().with(
+        "version",
+        replica.switch_branch(&parameters.get_string("branch")?)?,
+    ))
+}

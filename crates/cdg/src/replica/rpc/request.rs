@@ -1,0 +1,162 @@
+//! Parses a request line, and gives typed access to its named parameters.
+
+use std::collections::BTreeMap;
+
+use cdg_client::ErrorKind;
+use cdg_core::Unit;
+use cdg_graph::{DeltaId, Frontier};
+use serde::de::{IgnoredAny, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use super::error::{INVALID_REQUEST, PARSE_ERROR, Result, RpcError};
+
+#[derive(Deserialize)]
+pub struct Request<'a, P = Parameters<'a>> {
+    jsonrpc: String,
+    /// `None` for a notification, which gets no response.
+    #[serde(borrow, default, deserialize_with = "deserialize_id")]
+    pub id: Option<&'a RawValue>,
+    pub method: String,
+    pub params: Option<P>,
+}
+
+/// Named parameters whose values are parsed on demand. A `null` value counts as absent.
+#[derive(Default, Deserialize)]
+#[serde(transparent)]
+pub struct Parameters<'a>(#[serde(borrow)] BTreeMap<String, &'a RawValue>);
+
+pub fn parse_request(line: &[u8]) -> Result<Request<'_>> {
+    let refuse =
+        |code, message: String| RpcError::new(ErrorKind::InvalidArgument, message).with_code(code);
+    let text = str::from_utf8(line)
+        .map_err(|error| refuse(PARSE_ERROR, format!("the request is not UTF-8: {error}")))?;
+    let is_object = text.trim_start().starts_with('{');
+    match serde_json::from_str::<Request>(text) {
+        Ok(request) if is_object && request.jsonrpc == "2.0" => return Ok(request),
+        _ => {}
+    }
+    // Only a refused request is parsed again, to name the outermost defect.
+    serde_json::from_str::<IgnoredAny>(text)
+        .map_err(|error| refuse(PARSE_ERROR, format!("the request is not JSON: {error}")))?;
+    Err(match serde_json::from_str::<Request<IgnoredAny>>(text) {
+        _ if !is_object => refuse(INVALID_REQUEST, "a request must be one JSON object".into()),
+        Err(error) => refuse(INVALID_REQUEST, format!("invalid request: {error}")),
+        Ok(request) if request.jsonrpc != "2.0" => {
+            refuse(INVALID_REQUEST, "`jsonrpc` must be \"2.0\"".into())
+        }
+        Ok(_) => RpcError::new(
+            ErrorKind::InvalidArgument,
+            "`params` must be an object of named parameters",
+        ),
+    })
+}
+
+/// Returns the `id` of a request that is invalid or cut short, or `null` if it has no valid one.
+pub fn find_request_id(line: &[u8]) -> &RawValue {
+    struct IdFinder<'a, 'de>(&'a mut &'de RawValue);
+
+    impl<'de> Visitor<'de> for IdFinder<'_, 'de> {
+        type Value = ();
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a request object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> std::result::Result<(), A::Error> {
+            while let Some((key, value)) = map.next_entry::<String, &RawValue>()? {
+                if key == "id" && is_valid_id(value) {
+                    *self.0 = value;
+                    break;
+                }
+            }
+            Ok(())
+        }
+    }
+
+    let mut id = RawValue::NULL;
+    // The line is known to be invalid; only the members before the defect matter.
+    serde_json::Deserializer::from_slice(line)
+        .deserialize_map(IdFinder(&mut id))
+        .ok();
+    id
+}
+
+fn is_valid_id(id: &RawValue) -> bool {
+    !id.get().starts_with(['{', '[', 't', 'f'])
+}
+
+/// Unlike the derived code, keeps an `id` of `null` apart from an absent one.
+fn deserialize_id<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> std::result::Result<Option<&'de RawValue>, D::Error> {
+    let id = Deserialize::deserialize(deserializer)?;
+    if !is_valid_id(id) {
+        return Err(serde::de::Error::custom(
+            "`id` must be a string, a number or null",
+        ));
+    }
+    Ok(Some(id))
+}
+
+impl<'a> Parameters<'a> {
+    pub fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.0
+            .iter()
+            .filter(|(_, value)| value.get() != "null")
+            .map(|(name, _)| name.as_str())
+    }
+
+    pub fn get_optional<T: Deserialize<'a>>(&self, name: &str) -> Result<Option<T>> {
+        let value = self.0.get(name).copied().unwrap_or(RawValue::NULL);
+        serde_json::from_str(value.get()).map_err(|error| {
+            RpcError::new(
+                ErrorKind::InvalidArgument,
+                format!("invalid parameter `{name}`: {error}"),
+            )
+        })
+    }
+
+    pub fn get_required<T: Deserialize<'a>>(&self, name: &str) -> Result<T> {
+        self.get_optional(name)?.ok_or_else(|| {
+            RpcError::new(
+                ErrorKind::InvalidArgument,
+                format!("missing parameter `{name}`"),
+            )
+        })
+    }
+
+    pub fn get_string(&self, name: &str) -> Result<String> {
+        self.get_required(name)
+    }
+
+    pub fn get_id(&self, name: &str) -> Result<DeltaId> {
+        parse_id(name, &self.get_string(name)?)
+    }
+
+    pub fn get_optional_id(&self, name: &str) -> Result<Option<DeltaId>> {
+        self.get_optional::<String>(name)?
+            .map(|text| parse_id(name, &text))
+            .transpose()
+    }
+
+    pub fn get_version(&self) -> Result<Option<Frontier>> {
+        let ids = self.get_optional::<Vec<String>>("version")?;
+        ids.map(|ids| ids.iter().map(|id| parse_id("version", id)).collect())
+            .transpose()
+    }
+
+    pub fn get_unit(&self) -> Result<Unit> {
+        Ok(self.get_optional("unit")?.unwrap_or_default())
+    }
+}
+
+/// IDs are opaque to callers, so a malformed one is simply one that names no delta.
+fn parse_id(name: &str, text: &str) -> Result<DeltaId> {
+    text.parse().map_err(|error| {
+        RpcError::new(
+            ErrorKind::NotFound,
+            format!("parameter `{name}` names no delta: {error}"),
+        )
+    })
+}

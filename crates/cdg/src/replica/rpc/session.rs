@@ -1,0 +1,257 @@
+//! The state of one `cdg rpc` process, and the methods that concern more than its replica.
+
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::{ErrorKind, Replica};
+use cdg_protocol::ThreadName;
+use cdg_protocol::client::{SyncError, SyncReport};
+use serde_json::value::RawValue;
+
+use super::background::Event;
+use super::error::{Result, RpcError};
+use super::input::{Line, MAX_LINE_BYTES};
+use super::methods::{Handler, find_handler};
+use super::output::{JsonObject, Output};
+use super::reads::open_version;
+use super::request::{Parameters, Request, find_request_id, parse_request};
+use super::subscription::Subscription;
+
+const DEFAULT_SYNC_TIMEOUT_MS: u64 = 30_000;
+
+pub struct Session {
+    pub replica: Replica,
+    pub output: Output,
+    pub pending_sync_count: usize,
+    pub last_activity_time: Instant,
+    thread: ThreadName,
+    server: Option<String>,
+    /// Started by the first `sync` or `connect`.
+    driver: Option<SyncDriver>,
+    has_unflushed_write: bool,
+    subscription: Option<Subscription>,
+    events: Sender<Event>,
+}
+
+impl Session {
+    pub fn new(
+        mut replica: Replica,
+        thread: ThreadName,
+        server: Option<String>,
+        events: Sender<Event>,
+    ) -> Self {
+        replica.defer_flushes();
+        Self {
+            replica,
+            output: Output::default(),
+            pending_sync_count: 0,
+            last_activity_time: Instant::now(),
+            thread,
+            server,
+            driver: None,
+            has_unflushed_write: false,
+            subscription: None,
+            events,
+        }
+    }
+
+    /// Runs one request and buffers its response.
+    pub fn handle_line(&mut self, line: Line) {
+        match line {
+            Line::Complete(line) if line.trim_ascii().is_empty() => {}
+            Line::Complete(line) => match parse_request(line) {
+                Ok(request) => self.handle_request(request),
+                Err(error) if error.is_parse_error() => {
+                    self.output.push_response(RawValue::NULL, Err(error))
+                }
+                Err(error) => self.output.push_response(find_request_id(line), Err(error)),
+            },
+            Line::Oversized(prefix) => {
+                let message = format!("the request exceeds the limit of {MAX_LINE_BYTES} bytes");
+                let error = RpcError::new(ErrorKind::LimitExceeded, message);
+                self.output
+                    .push_response(find_request_id(prefix), Err(error));
+            }
+        }
+        self.last_activity_time = Instant::now();
+    }
+
+    /// Makes the buffered responses true, by syncing the store, and then prints them. An error
+    /// ends the process: after a failed fsync, no response about those writes would be true.
+    pub fn flush(&mut self) -> anyhow::Result<()> {
+        if self.has_unflushed_write {
+            if let Some(driver) = &self.driver {
+                driver.notify_saved();
+            }
+            self.replica.get_store().flush()?;
+            self.has_unflushed_write = false;
+        }
+        self.output.print().context("failed to write to stdout")
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        self.subscription.is_some()
+    }
+
+    /// Buffers a `version_changed` notification if one is due. After a failure, the next
+    /// notification covers the missed change too.
+    pub fn publish_change(&mut self) {
+        let Some(subscription) = &mut self.subscription else {
+            return;
+        };
+        match subscription.poll_change(&mut self.replica) {
+            Ok(Some(parameters)) => self.output.push_notification("version_changed", parameters),
+            Ok(None) => {}
+            Err(error) => tracing::error!(?error, "failed to compute a notification"),
+        }
+    }
+
+    pub fn finish_sync(
+        &mut self,
+        id: Option<&RawValue>,
+        result: std::result::Result<SyncReport, SyncError>,
+    ) {
+        self.pending_sync_count -= 1;
+        self.last_activity_time = Instant::now();
+        let result = result.map_err(RpcError::from).map(|report| {
+            JsonObject::default()
+                .with("uploaded_count", report.uploaded_count)
+                .with("downloaded_count", report.downloaded_count)
+                .with("bytes_sent", report.bytes_sent)
+                .with("bytes_received", report.bytes_received)
+        });
+        if let Some(id) = id {
+            self.output.push_response(id, result);
+        }
+    }
+
+    /// Stops syncing, and leaves the snapshots that let the next process start quickly.
+    pub fn close(mut self) {
+        self.driver = None;
+        if let Err(error) = self.replica.save_snapshots() {
+            tracing::warn!(%error, "failed to save snapshots");
+        }
+    }
+
+    fn handle_request(&mut self, request: Request) {
+        let parameters = request.params.unwrap_or_default();
+        let result = match find_handler(&request.method, &parameters) {
+            Ok(Handler::Read(read)) => read(&mut self.replica, &parameters),
+            Ok(Handler::Write(write)) => {
+                self.has_unflushed_write = true;
+                write(&mut self.replica, &parameters)
+            }
+            Ok(Handler::Session(handle)) => handle(self, &parameters),
+            Ok(Handler::Sync) => match self.start_sync(request.id, &parameters) {
+                Ok(()) => return,
+                Err(error) => Err(error),
+            },
+            Err(error) => Err(error),
+        };
+        match (request.id, result) {
+            (Some(id), result) => self.output.push_response(id, result),
+            (None, Err(error)) => tracing::warn!(?error, "refused a request that has no id"),
+            (None, Ok(_)) => {}
+        }
+        self.publish_change();
+    }
+
+    fn get_driver(&mut self) -> Result<&SyncDriver> {
+        let driver = match self.driver.take() {
+            Some(driver) => driver,
+            None => {
+                let config = ServerConfig::from_environment(self.server.as_deref())?;
+                SyncDriver::start(
+                    config,
+                    self.thread.clone(),
+                    self.replica.get_store().clone(),
+                )?
+            }
+        };
+        Ok(self.driver.insert(driver))
+    }
+
+    fn start_sync(&mut self, id: Option<&RawValue>, parameters: &Parameters) -> Result<()> {
+        let timeout_ms = parameters
+            .get_optional("timeout_ms")?
+            .unwrap_or(DEFAULT_SYNC_TIMEOUT_MS);
+        let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
+        self.get_driver()?
+            .start_sync(Duration::from_millis(timeout_ms), move |result| {
+                // The receiver is gone only when the process is exiting after a failure.
+                events.send(Event::SyncFinished { id, result }).ok();
+            });
+        self.pending_sync_count += 1;
+        Ok(())
+    }
+
+    pub fn connect(&mut self, _: &Parameters) -> Result<JsonObject> {
+        self.get_driver()?.set_live(true);
+        Ok(JsonObject::default())
+    }
+
+    pub fn disconnect(&mut self, _: &Parameters) -> Result<JsonObject> {
+        if let Some(driver) = &self.driver {
+            driver.set_live(false);
+        }
+        Ok(JsonObject::default())
+    }
+
+    pub fn subscribe(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let unit = parameters.get_unit()?;
+        if let Some(subscription) = &mut self.subscription {
+            subscription.unit = unit;
+        } else {
+            let events = self.events.clone();
+            let listener = self.replica.get_store().add_listener(move |commit| {
+                if !commit.positions.is_empty() {
+                    events.send(Event::StoreChanged).ok();
+                }
+            });
+            self.subscription = Some(Subscription::new(&mut self.replica, unit, listener)?);
+        }
+        Ok(JsonObject::default())
+    }
+
+    pub fn rotate_actor(&mut self, _: &Parameters) -> Result<JsonObject> {
+        Ok(JsonObject::default().with("actor", self.replica.rotate_actor().to_string()))
+    }
+
+    /// Also hands the hash to the next sync, in which the host compares it with other replicas'.
+    pub fn get_state_hash(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let (document, version) = open_version(&mut self.replica, parameters)?;
+        let (hash, key) = (
+            document.compute_state_hash(&version)?,
+            document.compute_state_key(&version),
+        );
+        if let Some(driver) = &self.driver {
+            driver.report_state_hash(key, std::array::from_fn(|index| hash.0[index]));
+        }
+        Ok(JsonObject::default()
+            .with("hash", hash)
+            .with("version", version))
+    }
+
+    pub fn get_status(&mut self, _: &Parameters) -> Result<JsonObject> {
+        // The counts come first, so that every counted delta is visible at the reported version.
+        let counts = self.replica.get_store().get_counts()?;
+        let status = self
+            .driver
+            .as_ref()
+            .map(SyncDriver::get_status)
+            .unwrap_or_default();
+        Ok(JsonObject::default()
+            .with("version", self.replica.get_head()?)
+            .with("branch", self.replica.get_branch())
+            .with("delta_count", counts.delta_count)
+            .with("unacknowledged_count", counts.unacknowledged_count)
+            .with("connected", status.is_connected)
+            .with(
+                "sync_error",
+                status.last_error.map(|error| error.to_string()),
+            )
+            .with("hash_mismatch_count", status.hash_mismatch_count))
+    }
+}

@@ -1,0 +1,39 @@
+//! `cdg verify`.
+
+use std::process::ExitCode;
+
+use cdg_client::verify_store;
+
+use super::StoreArgument;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    store: StoreArgument,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let report = verify_store(&arguments.store.open_store()?)?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    println!(
+        "Replayed {} deltas; state hash {}",
+        report.delta_count, report.hash
+    );
+    println!(
+        "Checked {} snapshots; rebuilt {} damaged ones",
+        report.snapshot_count, report.damaged_snapshot_count
+    );
+    if report.has_state_mismatch {
+        println!("The cached state differed from the replay; the caches were rebuilt");
+    }
+    for delta in &report.invalid_deltas {
+        println!("Delta {delta} is invalid, and has no effect on any replica");
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,87 @@
+//! `sync`, `connect` and `disconnect` against a real cluster.
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, LinkState, Network, wait_until};
+
+use super::*;
+
+#[test]
+fn a_copied_store_edited_on_both_sides_keeps_both_edits() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (directory, mut original) = create_replica(Some(&endpoint));
+    original.create_file("synced");
+    original.sync();
+    original.splice_text(6, 0, " unsynced");
+    let copy_directory = copy_store(directory.path());
+    let mut copy = start_replica(copy_directory.path(), Some(&endpoint));
+    original.splice_text(0, 0, "original ");
+    copy.splice_text(15, 0, " copy");
+
+    assert_eq!(original.sync()["uploaded_count"], 2);
+    assert_eq!(copy.sync()["downloaded_count"], 1);
+    original.sync();
+    assert_eq!(original.read_text(), "original synced unsynced copy");
+    assert_eq!(original.get_state_hash(), copy.get_state_hash());
+    assert_eq!(original.get_status(), copy.get_status());
+    assert_eq!(copy.get_status()["unacknowledged_count"], 0);
+}
+
+#[test]
+fn a_pending_sync_blocks_no_request() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let network = Network::start(&cluster.get_endpoint()).unwrap();
+    network.set_state(LinkState::Refusing);
+    let (_directory, mut replica) = create_replica(Some(&network.get_endpoint()));
+    replica.create_file("offline");
+    let error = replica.call("sync", json!({"timeout_ms": 50})).unwrap_err();
+    assert_eq!(error.get_rpc_kind(), Some("unavailable"));
+
+    let sync = replica
+        .send_request("sync", json!({"timeout_ms": u64::MAX}))
+        .unwrap();
+    replica.splice_text(0, 0, "still ");
+    assert_eq!(replica.read_text(), "still offline");
+    network.set_state(LinkState::Connected);
+    let report = replica.wait_for_response(sync).unwrap();
+    assert!(
+        ["uploaded_count", "bytes_sent", "bytes_received"]
+            .iter()
+            .all(|field| report[field].as_u64() > Some(0)),
+        "{report}"
+    );
+    assert_eq!(replica.get_status()["connected"], false);
+
+    let (_directory, mut stranger) =
+        create_replica(Some(&cluster.get_endpoint().with_token("wrong")));
+    assert_eq!(
+        stranger.call("sync", json!({})).unwrap_err().get_rpc_kind(),
+        Some("unauthorized")
+    );
+}
+
+#[test]
+fn live_sync_relays_the_saves_of_every_process_on_the_store() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (directory, mut writer) = create_replica(Some(&endpoint));
+    let (_directory, mut reader) = create_replica(Some(&endpoint));
+    reader.request("subscribe", json!({}));
+    for replica in [&mut writer, &mut reader] {
+        replica.request("connect", json!({}));
+        let probe = || (replica.get_status()["connected"] == true).then_some(());
+        wait_until("the replica connects", DEFAULT_TIMEOUT, probe).unwrap();
+    }
+    let mut wait_for_version = |version: Value| {
+        while reader.wait_for_notification(DEFAULT_TIMEOUT).unwrap()["params"]["version"] != version
+        {
+        }
+    };
+    wait_for_version(writer.create_file("live"));
+    wait_for_version(start_replica(directory.path(), None).splice_text(4, 0, " subagent"));
+
+    writer.request("disconnect", json!({}));
+    assert_eq!(writer.get_status()["connected"], false);
+    writer.splice_text(0, 0, "private ");
+    reader.sync();
+    assert_eq!(reader.read_text(), "live subagent");
+}
