@@ -1,0 +1,94 @@
+"""The types of parameters and results. Offsets count code points, as `str` indexes do."""
+
+from typing import Literal, NewType, NotRequired, TypedDict
+
+DeltaId = NewType("DeltaId", str)
+Version = list[DeltaId]
+Role = Literal["user", "assistant", "tool", "system"]
+Splice = tuple[int, int, str]
+"""An offset, the number of characters to delete there, and the text to insert."""
+
+
+class Message(TypedDict):
+    message: DeltaId
+    role: Role
+    text: str
+    parent: DeltaId | None
+    author: str
+    time: int
+
+
+class FileLength(TypedDict):
+    length: int
+    version: Version
+
+
+class FileText(TypedDict):
+    text: str
+    version: Version
+
+
+class BlameSpan(TypedDict):
+    offset: int
+    length: int
+    delta: DeltaId
+    message: DeltaId
+
+
+class ChangeSpan(TypedDict):
+    path: str
+    offset: int
+    length: int
+
+
+class Comment(TypedDict):
+    comment: DeltaId
+    path: str
+    offset: int
+    length: int
+    text: str
+    author: str
+
+
+class Conflict(TypedDict):
+    kind: Literal["overlap", "rename", "path_collision", "edit_remove", "binary"]
+    path: str
+    messages: list[DeltaId]
+    offset: NotRequired[int]
+    length: NotRequired[int]
+
+
+class MergeResult(TypedDict):
+    version: Version
+    conflicts: list[Conflict]
+
+
+class SyncReport(TypedDict):
+    uploaded_count: int
+    downloaded_count: int
+    bytes_sent: int
+    bytes_received: int
+
+
+class Status(TypedDict):
+    branch: str
+    version: Version
+    delta_count: int
+    unacknowledged_count: int
+    connected: bool
+    sync_error: str | None
+    hash_mismatch_count: int
+
+
+class FileChange(TypedDict):
+    path: str
+    old_path: str | None
+    removed: bool
+    splices: list[Splice]
+
+
+class VersionChange(TypedDict):
+    branch: str
+    version: Version
+    previous_version: Version
+    files: list[FileChange]
