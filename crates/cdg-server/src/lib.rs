@@ -1,1 +1,39 @@
-//! Sockets, TLS, HTTP and threads around a node.
+//! Sockets, TLS, HTTP and threads around a [`cdg_node::Node`], and the tools that operate a cluster.
+//!
+//! ```text
+//! clients <-> client runtime (TLS, codec, tokens, HTTP) --+            +-> log thread
+//!                                                         +-> inbox -> node thread -> flush thread
+//! peers   <-> peer runtime (TLS, membership proof) -------+            +-> compaction thread
+//! ```
+//!
+//! The node thread makes every decision; the other threads only move and validate bytes. Peers have
+//! their own runtime so that client load cannot delay heartbeats. Every queue is bounded.
+
+mod address;
+pub mod admin;
+mod authenticator;
+pub mod backup;
+mod budget;
+mod certificates;
+mod client;
+pub mod config;
+mod counters;
+mod descriptors;
+mod error;
+pub mod files;
+mod http;
+mod inbox;
+mod node_thread;
+mod peer;
+pub mod provision;
+mod secret;
+mod server;
+mod tls;
+pub mod tokens;
+mod transport;
+mod write_buffer;
+
+pub use address::{AddressError, NodeAddress, Service};
+pub use error::ServerError;
+pub use secret::{ClusterSecret, TokenHash};
+pub use server::run_server;

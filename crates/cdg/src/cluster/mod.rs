@@ -1,10 +1,71 @@
-//! The cluster commands.
+//! The commands that run and administer a cluster.
+
+mod backup;
+mod connection;
+mod create;
+mod demo;
+mod membership;
+mod serve;
+mod signals;
+mod status;
+mod table;
+mod threads;
+mod token;
+mod up;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run the main job on a temporary cluster, through a network cut and a host failure
+    Demo(demo::Arguments),
+    /// List the threads on the cluster, or delete one
+    Threads(threads::Arguments),
+    /// Run one node
+    Serve(serve::Arguments),
+    /// Create, inspect and change a cluster
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Create, list and revoke access tokens
+    Token(token::Arguments),
+    /// Add an incremental backup of a running cluster to a directory
+    Backup(backup::Arguments),
+}
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Run a cluster on this machine's loopback interface, in the foreground
+    Up(up::Arguments),
+    /// Show the nodes and the health of the shards
+    Status(status::Arguments),
+    /// Create the node directories of a new cluster on separate machines
+    Init(create::InitArguments),
+    /// Create the node directories of a new cluster from a backup
+    Restore(create::RestoreArguments),
+    /// Create the directory of a new node and make the node a member
+    AddNode(membership::AddArguments),
+    /// Move a node's replicas to the other nodes and end its membership
+    RemoveNode(membership::RemoveArguments),
+    /// Let restarted nodes finish recovery without the unreachable ones
+    ForceRecover(membership::RecoverArguments),
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Demo(arguments) => demo::run_demo(arguments),
+        Command::Threads(arguments) => threads::run_threads_command(arguments),
+        Command::Serve(arguments) => return serve::run_node(arguments),
+        Command::Token(arguments) => token::run_token_command(arguments),
+        Command::Backup(arguments) => backup::run_backup(arguments),
+        Command::Cluster(command) => match command {
+            ClusterCommand::Up(arguments) => up::run_local_cluster(arguments),
+            ClusterCommand::Status(arguments) => status::print_status(arguments),
+            ClusterCommand::Init(arguments) => create::initialize_cluster(arguments),
+            ClusterCommand::Restore(arguments) => create::restore_cluster(arguments),
+            ClusterCommand::AddNode(arguments) => membership::add_node(arguments),
+            ClusterCommand::RemoveNode(arguments) => membership::remove_node(arguments),
+            ClusterCommand::ForceRecover(arguments) => membership::force_recovery(arguments),
+        },
+    }?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,127 @@
+//! The blocking client for administrative requests, used by the command line and between nodes.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_node::{ClusterStatus, MembershipChange, ShardId};
+use cdg_protocol::Identity;
+use cdg_protocol::client::SyncError;
+use cdg_protocol::store::{WriteBatch, WriteOperation};
+use serde::de::DeserializeOwned;
+
+use super::{AdminRequest, ScanPage, ScanRequest};
+use crate::TokenHash;
+use crate::secret::{append_certificate_pin, generate_token_secret};
+use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
+
+/// Follows redirects and retries each request until its timeout.
+pub struct AdminClient {
+    requests: RequestClient,
+}
+
+impl AdminClient {
+    pub fn new(config: ServerConfig, timeout: Duration) -> Result<Self, SyncError> {
+        Ok(Self {
+            requests: RequestClient::new(config, timeout)?,
+        })
+    }
+
+    pub fn get_status(&mut self) -> Result<ClusterStatus, SyncError> {
+        self.exchange_json(&AdminRequest::GetStatus)
+    }
+
+    /// Proposes `change` once. Repeat it until the status shows the result.
+    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::ChangeMembership(change))
+    }
+
+    /// Lets the reachable nodes finish recovery without the others.
+    pub fn force_recover(&mut self) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::ForceRecover)
+    }
+
+    /// Returns a new token and its record. Only its hash is sent to the cluster.
+    pub fn create_token(
+        &mut self,
+        identity: Identity,
+        lifetime: Option<Duration>,
+    ) -> Result<(String, TokenRecord), SyncError> {
+        let secret = generate_token_secret();
+        let record = TokenRecord::new(TokenHash::compute(&secret), identity, lifetime);
+        let pin = self.exchange_json(&AdminRequest::PutToken(record.clone()))?;
+        Ok((append_certificate_pin(secret, pin), record))
+    }
+
+    /// Returns once no node accepts a new connection with any of the tokens.
+    pub fn revoke_tokens(&mut self, hashes: &[TokenHash]) -> Result<(), SyncError> {
+        for &hash in hashes {
+            self.exchange_json::<()>(&AdminRequest::DeleteToken(hash))?;
+        }
+        std::thread::sleep(tokens::CACHE_LIFETIME);
+        Ok(())
+    }
+
+    pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
+        let values = self.read_values(TOKEN_SHARD, tokens::RECORD_KEYS)?;
+        values
+            .iter()
+            .map(|value| serde_json::from_slice(value).map_err(create_decode_error))
+            .collect()
+    }
+
+    pub(crate) fn read_token_version(&mut self) -> Result<Option<Bytes>, SyncError> {
+        Ok(self.read_values(TOKEN_SHARD, tokens::VERSION_KEYS)?.pop())
+    }
+
+    pub(crate) fn scan_shard(&mut self, request: ScanRequest) -> Result<ScanPage, SyncError> {
+        ScanPage::decode(&self.send_request(&AdminRequest::Scan(request))?)
+            .map_err(create_decode_error)
+    }
+
+    fn read_values(&mut self, shard: ShardId, keys: KeyRange) -> Result<Vec<Bytes>, SyncError> {
+        let mut values = Vec::new();
+        let mut next_key = Some(keys.start.to_vec());
+        while let Some(start) = next_key.filter(|key| &key[..] < keys.end) {
+            let page = self.scan_shard(ScanRequest {
+                shard,
+                start,
+                end: Some(keys.end.to_vec()),
+                known_digest: None,
+            })?;
+            let batch = WriteBatch::decode(&page.entries.unwrap_or_default())
+                .map_err(create_decode_error)?;
+            values.extend(
+                batch
+                    .operations
+                    .into_iter()
+                    .filter_map(|operation| match operation {
+                        WriteOperation::Put { value, .. } => Some(value),
+                        _ => None,
+                    }),
+            );
+            next_key = page.next_key;
+        }
+        Ok(values)
+    }
+
+    fn exchange_json<T: DeserializeOwned>(
+        &mut self,
+        request: &AdminRequest,
+    ) -> Result<T, SyncError> {
+        serde_json::from_slice(&self.send_request(request)?).map_err(create_decode_error)
+    }
+
+    fn send_request(&mut self, request: &AdminRequest) -> Result<Bytes, SyncError> {
+        self.requests.send_admin(
+            serde_json::to_vec(request)
+                .expect("requests are serializable")
+                .into(),
+        )
+    }
+}
+
+pub(crate) fn create_decode_error(error: impl Display) -> SyncError {
+    SyncError::Corrupt(format!("invalid admin response: {error}"))
+}

@@ -1,0 +1,120 @@
+//! Executes administrative requests on a node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_node::{ShardRequest, ShardResponse};
+use cdg_protocol::store::WriteBatch;
+use cdg_protocol::{AccessRole, Identity, Refusal};
+use cdg_replication::MembershipError;
+use serde::Serialize;
+
+use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
+use crate::inbox::{Inbox, create_retry_refusal};
+use crate::tokens::{self, ALL_PROJECTS, TOKEN_SHARD};
+
+const MAX_REQUEST_BYTES: usize = 256 * 1024;
+
+pub(crate) struct AdminService {
+    pub inbox: Arc<Inbox>,
+    pub certificate_pin: Option<String>,
+}
+
+impl AdminService {
+    pub async fn handle_request(
+        &self,
+        identity: &Identity,
+        payload: &[u8],
+    ) -> Result<Bytes, Refusal> {
+        let request = decode_request(payload)?;
+        let user = &*identity.user;
+        if !matches!(request, AdminRequest::GetStatus)
+            && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
+        {
+            return Err(Refusal::Unauthorized(format!(
+                "user {user:?} lacks the admin role on all projects"
+            )));
+        }
+        match request {
+            AdminRequest::GetStatus => {
+                encode_json(self.inbox.call_node(|node| node.get_status()).await?)
+            }
+            AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
+            AdminRequest::PutToken(record) => {
+                self.write_tokens(tokens::create_put_batch(&record)).await?;
+                tracing::info!(
+                    user,
+                    token_id = record.hash.get_id(),
+                    owner = &*record.identity.user,
+                    "created a token"
+                );
+                encode_json(&self.certificate_pin)
+            }
+            AdminRequest::DeleteToken(hash) => {
+                self.write_tokens(tokens::create_delete_batch(hash)).await?;
+                tracing::info!(user, token_id = hash.get_id(), "revoked a token");
+                encode_json(())
+            }
+            AdminRequest::ChangeMembership(change) => {
+                tracing::info!(user, ?change, "membership change requested");
+                let result = self
+                    .inbox
+                    .call_node(|node| node.change_membership(change))
+                    .await?;
+                result
+                    .map_err(|error| match error {
+                        MembershipError::Unavailable => create_retry_refusal(error.to_string()),
+                        _ => Refusal::Invalid(error.to_string()),
+                    })
+                    .and_then(encode_json)
+            }
+            AdminRequest::ForceRecover => {
+                tracing::warn!(user, "forced recovery requested");
+                self.inbox
+                    .call_node(|node| node.force_recover())
+                    .await
+                    .and_then(encode_json)
+            }
+        }
+    }
+
+    async fn write_tokens(&self, batch: WriteBatch) -> Result<(), Refusal> {
+        self.inbox
+            .execute_request(ShardRequest::Write {
+                shard: TOKEN_SHARD,
+                batch,
+            })
+            .await
+            .map(drop)
+    }
+
+    async fn scan_shard(&self, request: ScanRequest) -> Result<ScanPage, Refusal> {
+        let scan = ShardRequest::Scan {
+            shard: request.shard,
+            start: request.start.clone().into(),
+            end: None,
+            max_bytes: MAX_PAGE_BYTES,
+        };
+        match self.inbox.execute_request(scan).await? {
+            ShardResponse::Page(page) => Ok(ScanPage::new(page, &request)),
+            ShardResponse::Written => unreachable!("a scan is answered with a page"),
+        }
+    }
+}
+
+fn decode_request(payload: &[u8]) -> Result<AdminRequest, Refusal> {
+    if payload.len() > MAX_REQUEST_BYTES {
+        let size = payload.len();
+        return Err(Refusal::LimitExceeded(format!(
+            "the admin request has {size} bytes; the limit is {MAX_REQUEST_BYTES}"
+        )));
+    }
+    serde_json::from_slice(payload)
+        .map_err(|error| Refusal::Invalid(format!("invalid admin request: {error}")))
+}
+
+fn encode_json(response: impl Serialize) -> Result<Bytes, Refusal> {
+    Ok(serde_json::to_vec(&response)
+        .expect("responses are serializable")
+        .into())
+}

@@ -1,0 +1,162 @@
+//! The files of a backup directory.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use cdg_protocol::store::WriteBatch;
+use serde::{Deserialize, Serialize};
+
+use crate::ServerError;
+use crate::admin::PageDigest;
+use crate::files::{create_private_directory, read_text_file, sync_directory, write_private_file};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    format_version: u32,
+    /// The pages of each shard in key order. They cover the whole key space.
+    pub shards: Vec<Vec<PageReference>>,
+}
+
+/// The entries from `start_key` up to the next page's `start_key`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PageReference {
+    #[serde(with = "hex")]
+    pub start_key: Vec<u8>,
+    pub digest: PageDigest,
+}
+
+pub(super) struct Repository {
+    generation_directory: PathBuf,
+    page_directory: PathBuf,
+}
+
+impl Repository {
+    pub fn new(directory: &Path) -> Self {
+        Self {
+            generation_directory: directory.join("generations"),
+            page_directory: directory.join("pages"),
+        }
+    }
+
+    pub fn create_directories(&self) -> Result<(), ServerError> {
+        create_private_directory(&self.generation_directory)?;
+        for prefix in 0..=u8::MAX {
+            create_private_directory(&self.get_prefix_directory(prefix))?;
+        }
+        sync_directory(&self.page_directory)?;
+        sync_directory(&self.page_directory.join(".."))
+    }
+
+    /// Returns the generation numbers in ascending order.
+    pub fn list_generations(&self) -> Result<Vec<u64>, ServerError> {
+        let names = list_file_names(&self.generation_directory)?;
+        let mut generations: Vec<_> = names
+            .iter()
+            .filter_map(|name| name.strip_suffix(".json")?.parse().ok())
+            .collect();
+        generations.sort_unstable();
+        Ok(generations)
+    }
+
+    pub fn read_manifest(&self, generation: u64) -> Result<Manifest, ServerError> {
+        let path = self.get_manifest_path(generation);
+        let manifest: Manifest = serde_json::from_str(&read_text_file(&path)?)
+            .map_err(ServerError::wrap_content(&path))?;
+        match manifest.format_version {
+            FORMAT_VERSION => Ok(manifest),
+            version => Err(ServerError::wrap_content(&path)(format!(
+                "format_version is {version}, expected {FORMAT_VERSION}"
+            ))),
+        }
+    }
+
+    pub fn write_manifest(
+        &self,
+        generation: u64,
+        shards: Vec<Vec<PageReference>>,
+    ) -> Result<(), ServerError> {
+        let manifest = Manifest {
+            format_version: FORMAT_VERSION,
+            shards,
+        };
+        let content = serde_json::to_vec(&manifest).expect("manifests are serializable");
+        write_private_file(&self.get_manifest_path(generation), content)
+    }
+
+    pub fn read_page(&self, digest: PageDigest) -> Result<WriteBatch, ServerError> {
+        let path = self.get_page_path(digest);
+        let content = fs::read(&path).map_err(ServerError::wrap_file("read", &path))?;
+        if PageDigest::compute(&content) != digest {
+            return Err(ServerError::wrap_content(&path)(
+                "the page does not match its digest",
+            ));
+        }
+        WriteBatch::decode(&content.into()).map_err(ServerError::wrap_content(&path))
+    }
+
+    /// Stores a page, unless an intact copy exists.
+    pub fn write_page(&self, page: &WriteBatch) -> Result<PageDigest, ServerError> {
+        let content = page.encode();
+        let digest = PageDigest::compute(&content);
+        if self.read_page(digest).is_err() {
+            write_private_file(&self.get_page_path(digest), content)?;
+        }
+        Ok(digest)
+    }
+
+    /// Deletes all but the last `keep_count` generations, then every page that no generation uses.
+    pub fn prune_generations(&self, keep_count: usize) -> Result<(), ServerError> {
+        let delete_file =
+            |path: PathBuf| fs::remove_file(&path).map_err(ServerError::wrap_file("delete", &path));
+        let mut expired = self.list_generations()?;
+        let mut used_digests = HashSet::new();
+        for generation in expired.split_off(expired.len().saturating_sub(keep_count)) {
+            used_digests.extend(
+                self.read_manifest(generation)?
+                    .shards
+                    .iter()
+                    .flatten()
+                    .map(|page| page.digest.0),
+            );
+        }
+        expired
+            .into_iter()
+            .try_for_each(|generation| delete_file(self.get_manifest_path(generation)))?;
+        for directory in (0..=u8::MAX).map(|prefix| self.get_prefix_directory(prefix)) {
+            for name in list_file_names(&directory)? {
+                if hex::FromHex::from_hex(&name)
+                    .is_ok_and(|digest: [u8; 32]| !used_digests.contains(&digest))
+                {
+                    delete_file(directory.join(name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_manifest_path(&self, generation: u64) -> PathBuf {
+        self.generation_directory.join(format!("{generation}.json"))
+    }
+
+    fn get_prefix_directory(&self, prefix: u8) -> PathBuf {
+        self.page_directory.join(hex::encode([prefix]))
+    }
+
+    fn get_page_path(&self, digest: PageDigest) -> PathBuf {
+        self.get_prefix_directory(digest.0[0])
+            .join(hex::encode(digest.0))
+    }
+}
+
+fn list_file_names(directory: &Path) -> Result<Vec<String>, ServerError> {
+    fs::read_dir(directory)
+        .and_then(|entries| {
+            entries
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                .collect()
+        })
+        .map_err(ServerError::wrap_file("list", directory))
+}

@@ -1,0 +1,350 @@
+//! Copies the changed pages of a running cluster into a new generation.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+
+use cdg_node::ShardId;
+use cdg_protocol::client::SyncError;
+use cdg_protocol::store::{WriteBatch, WriteOperation};
+use serde::Serialize;
+
+use super::repository::{PageReference, Repository};
+use crate::ServerError;
+use crate::admin::{AdminClient, MAX_PAGE_BYTES, ScanPage, ScanRequest, create_decode_error};
+use crate::files::lock_directory;
+
+/// Leaves room to grow, so that a few new entries change a page instead of splitting it.
+const MAX_STORED_PAGE_BYTES: usize = MAX_PAGE_BYTES / 2;
+
+/// The sections of the host's key space, in the order in which they are copied from all shards:
+/// thread logs and tokens, then the thread catalog, then blobs. A log entry is never stored
+/// before its catalog record or its blobs, so the later sections hold whatever the logs need.
+const SECTIONS: [Section; 3] = [
+    Section {
+        start: b"t",
+        end: None,
+    },
+    Section {
+        start: b"c",
+        end: Some(b"t"),
+    },
+    Section {
+        start: b"",
+        end: Some(b"c"),
+    },
+];
+
+struct Section {
+    start: &'static [u8],
+    end: Option<&'static [u8]>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct BackupReport {
+    pub generation: u64,
+    pub page_count: usize,
+    pub unchanged_page_count: usize,
+    pub downloaded_bytes: usize,
+}
+
+type ScanFunction<'a> = &'a mut dyn FnMut(ScanRequest) -> Result<ScanPage, SyncError>;
+
+struct BackupWriter<'a> {
+    scan_shard: ScanFunction<'a>,
+    repository: &'a Repository,
+    shards: Vec<Vec<PageReference>>,
+    report: BackupReport,
+}
+
+/// Adds a generation to `directory`, then deletes all but the last `keep_count` generations.
+pub fn create_backup(
+    client: &mut AdminClient,
+    directory: &Path,
+    keep_count: NonZeroUsize,
+) -> Result<BackupReport, ServerError> {
+    let shard_count = client.get_status()?.shards.len();
+    let _lock = lock_directory(directory)?;
+    let repository = Repository::new(directory);
+    let report = write_generation(
+        &mut |request| client.scan_shard(request),
+        &repository,
+        shard_count,
+    )?;
+    repository.prune_generations(keep_count.get())?;
+    Ok(report)
+}
+
+fn write_generation(
+    scan_shard: ScanFunction,
+    repository: &Repository,
+    shard_count: usize,
+) -> Result<BackupReport, ServerError> {
+    repository.create_directories()?;
+    let previous_generation = repository.list_generations()?.pop();
+    let previous_manifest = previous_generation
+        .map(|generation| repository.read_manifest(generation))
+        .transpose()?;
+    let previous_shards = previous_manifest
+        .map(|manifest| manifest.shards)
+        .unwrap_or_default();
+
+    let mut writer = BackupWriter {
+        scan_shard,
+        repository,
+        shards: vec![Vec::new(); shard_count],
+        report: BackupReport::default(),
+    };
+    for section in &SECTIONS {
+        for shard in 0..shard_count {
+            let previous_pages = previous_shards.get(shard).map_or(&[][..], Vec::as_slice);
+            writer.copy_section(shard as ShardId, section, previous_pages)?;
+        }
+    }
+
+    let BackupWriter {
+        mut shards,
+        mut report,
+        ..
+    } = writer;
+    for pages in &mut shards {
+        pages.sort_by(|left, right| left.start_key.cmp(&right.start_key));
+        report.page_count += pages.len();
+    }
+    report.generation = previous_generation.unwrap_or(0) + 1;
+    repository.write_manifest(report.generation, shards)?;
+    Ok(report)
+}
+
+impl BackupWriter<'_> {
+    /// Ends each page where the previous generation did, so that unchanged pages keep their digests.
+    ///
+    /// Each scan continues at the key that followed the previous page when that page was read. If it
+    /// continued at the old boundary instead, a log that grew past the boundary would get a gap.
+    fn copy_section(
+        &mut self,
+        shard: ShardId,
+        section: &Section,
+        previous_pages: &[PageReference],
+    ) -> Result<(), ServerError> {
+        let mut next_key = Some(section.start.to_vec());
+        while let Some(start_key) =
+            next_key.filter(|key| section.end.is_none_or(|end| &key[..] < end))
+        {
+            let next_index = previous_pages.partition_point(|page| page.start_key <= start_key);
+            let end = previous_pages
+                .get(next_index)
+                .map(|page| &page.start_key[..])
+                .or(section.end);
+            // A damaged or missing page is downloaded again instead of being inherited.
+            let known_digest = (previous_pages[..next_index].last())
+                .map(|page| page.digest)
+                .filter(|&digest| self.repository.read_page(digest).is_ok());
+            let request = ScanRequest {
+                shard,
+                start: start_key.clone(),
+                end: end.map(Vec::from),
+                known_digest,
+            };
+            let page = (self.scan_shard)(request)?;
+            if let (None, Some(digest)) = (&page.entries, known_digest) {
+                self.report.unchanged_page_count += 1;
+                self.shards[shard as usize].push(PageReference { start_key, digest });
+            } else {
+                let entries = page.entries.unwrap_or_default();
+                self.report.downloaded_bytes += entries.len();
+                self.store_page(
+                    shard,
+                    start_key,
+                    WriteBatch::decode(&entries).map_err(create_decode_error)?,
+                )?;
+            }
+            next_key = page.next_key;
+        }
+        Ok(())
+    }
+
+    /// Stores `page`, halved as often as its size requires.
+    fn store_page(
+        &mut self,
+        shard: ShardId,
+        start_key: Vec<u8>,
+        mut page: WriteBatch,
+    ) -> Result<(), ServerError> {
+        let middle_index = page.operations.len() / 2;
+        if middle_index > 0
+            && page.encode().len() > MAX_STORED_PAGE_BYTES
+            && let WriteOperation::Put { key, .. } = &page.operations[middle_index]
+        {
+            let middle_key = key.to_vec();
+            let second_half = WriteBatch {
+                operations: page.operations.split_off(middle_index),
+                purge: false,
+            };
+            self.store_page(shard, start_key, page)?;
+            return self.store_page(shard, middle_key, second_half);
+        }
+        let digest = self.repository.write_page(&page)?;
+        self.shards[shard as usize].push(PageReference { start_key, digest });
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use bytes::Bytes;
+    use cdg_node::Page;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::backup::Backup;
+
+    type Model = BTreeMap<Bytes, Bytes>;
+
+    fn scan_model(model: &Model, request: &ScanRequest) -> ScanPage {
+        let mut page = Page {
+            entries: Vec::new(),
+            next_key: None,
+        };
+        let mut byte_count = 0;
+        for (key, value) in model.range(Bytes::from(request.start.clone())..) {
+            if byte_count >= MAX_PAGE_BYTES {
+                page.next_key = Some(key.clone());
+                break;
+            }
+            byte_count += value.len();
+            page.entries.push((key.clone(), value.clone()));
+        }
+        ScanPage::new(page, request)
+    }
+
+    fn back_up_model(model: &Model, directory: &Path) -> BackupReport {
+        write_generation(
+            &mut |request| Ok(scan_model(model, &request)),
+            &Repository::new(directory),
+            1,
+        )
+        .unwrap()
+    }
+
+    fn restore_model(directory: &Path, generation: u64) -> Result<Model, ServerError> {
+        let mut model = Model::new();
+        for page in Backup::open(directory, Some(generation))?.read_pages() {
+            for operation in page?.1.operations {
+                let WriteOperation::Put { key, value } = operation else {
+                    panic!("expected a put")
+                };
+                assert!(model.insert(key, value).is_none(), "a key is in two pages");
+            }
+        }
+        Ok(model)
+    }
+
+    fn insert_random_entries(model: &mut Model, entry_count: usize, random: &mut StdRng) {
+        for _ in 0..entry_count {
+            let key = vec![
+                random.random_range(b'a'..=b'z'),
+                random.random(),
+                random.random(),
+            ];
+            let value = vec![random.random(); random.random_range(0..100_000)];
+            model.insert(key.into(), value.into());
+        }
+    }
+
+    #[test]
+    fn every_kept_generation_restores_its_own_content() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut random = StdRng::seed_from_u64(1);
+        let mut history = vec![Model::new()];
+        for generation in 1..=6 {
+            let mut model = history.last().unwrap().clone();
+            model.retain(|_, _| random.random_bool(0.97));
+            insert_random_entries(&mut model, 100 / generation, &mut random);
+            assert_eq!(
+                back_up_model(&model, directory.path()).generation,
+                generation as u64
+            );
+            Repository::new(directory.path())
+                .prune_generations(3)
+                .unwrap();
+            history.push(model);
+        }
+        assert!(restore_model(directory.path(), 3).is_err());
+        for generation in 4..=6 {
+            assert!(
+                restore_model(directory.path(), generation).unwrap()
+                    == history[generation as usize]
+            );
+        }
+    }
+
+    #[test]
+    fn only_changed_and_damaged_pages_are_downloaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut random = StdRng::seed_from_u64(2);
+        let mut model = Model::new();
+        insert_random_entries(&mut model, 200, &mut random);
+        back_up_model(&model, directory.path());
+        assert_eq!(back_up_model(&model, directory.path()).downloaded_bytes, 0);
+
+        insert_random_entries(&mut model, 1, &mut random);
+        assert!(
+            (1..MAX_PAGE_BYTES).contains(&back_up_model(&model, directory.path()).downloaded_bytes)
+        );
+
+        let digest = hex::encode(
+            Repository::new(directory.path())
+                .read_manifest(3)
+                .unwrap()
+                .shards[0][1]
+                .digest
+                .0,
+        );
+        std::fs::write(
+            directory
+                .path()
+                .join(format!("pages/{}/{digest}", &digest[..2])),
+            "damaged",
+        )
+        .unwrap();
+        assert!(restore_model(directory.path(), 3).is_err());
+        back_up_model(&model, directory.path());
+        assert!(restore_model(directory.path(), 4).unwrap() == model);
+    }
+
+    #[test]
+    fn logs_are_copied_before_the_catalog_and_the_blobs_of_any_shard() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut start_keys = Vec::new();
+        let mut scan_shard = |request: ScanRequest| {
+            start_keys.push(String::from_utf8(request.start.clone()).unwrap());
+            Ok(scan_model(&Model::new(), &request))
+        };
+        write_generation(&mut scan_shard, &Repository::new(directory.path()), 2).unwrap();
+        assert_eq!(start_keys, ["t", "t", "c", "c", "", ""]);
+    }
+
+    #[test]
+    fn log_that_regrows_past_an_old_page_boundary_has_no_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_log = |length| {
+            (0..length)
+                .map(|offset| (vec![b't', offset].into(), vec![0; 50_000].into()))
+                .collect::<Model>()
+        };
+        back_up_model(&create_log(100), directory.path());
+
+        let mut model = create_log(2);
+        let mut scan_shard = |request: ScanRequest| {
+            Ok(scan_model(
+                &std::mem::replace(&mut model, create_log(100)),
+                &request,
+            ))
+        };
+        write_generation(&mut scan_shard, &Repository::new(directory.path()), 1).unwrap();
+        assert!(restore_model(directory.path(), 2).unwrap() == create_log(2));
+    }
+}

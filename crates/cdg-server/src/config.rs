@@ -1,0 +1,201 @@
+//! The TOML configuration file of one node. docs/operations.md is the reference.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+use cdg_node::{NodeConfig, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_text_file, write_private_file};
+use crate::secret::{ClusterSecret, TokenHash};
+use crate::{NodeAddress, ServerError};
+
+pub(crate) const MIB: usize = 1 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub node_id: NodeId,
+    #[serde(default = "get_default_listen_ip")]
+    pub listen_ip: IpAddr,
+    pub data_directory: PathBuf,
+    pub shard_count: u32,
+    pub cluster_secret: ClusterSecret,
+    /// The hash of the token that has every role and needs no quorum to be verified.
+    pub admin_token_hash: TokenHash,
+    /// Permits a non-loopback `listen_ip` without `tls`, for networks that encrypt by other means.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_plaintext: bool,
+    /// This node and the members through which it finds the cluster.
+    pub nodes: Vec<Member>,
+    pub tls: Option<TlsConfig>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub log: LogConfig,
+    /// Maps a `host:port` of another node to the `host:port` to dial instead.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub address_map: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub id: NodeId,
+    pub address: NodeAddress,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The PEM certificate chain of this node, leaf first.
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// The roots against which the certificates of other nodes are verified.
+    pub ca_file: PathBuf,
+    /// Appends the fingerprint of the authority to new tokens, so that clients need no CA file.
+    /// Such clients skip host name checks: the authority must sign only this cluster's nodes.
+    #[serde(default)]
+    pub pin_ca: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_connections: NonZeroU32,
+    pub max_http_connections: NonZeroU32,
+    /// The sustained rate of one connection, and also its burst size.
+    pub max_frames_per_second: NonZeroU32,
+    /// Memory for large frames that are being received or wait for the node thread.
+    pub receive_buffer_mib: NonZeroU32,
+    // The defaults of the remaining limits are those of `HostConfig`.
+    /// Memory for uploads that are not yet committed.
+    pub backlog_mib: Option<NonZeroU32>,
+    /// Memory for the indexes of threads without connections.
+    pub thread_cache_mib: Option<NonZeroU32>,
+    /// Memory for log entries that downloads have read.
+    pub entry_cache_mib: Option<NonZeroU32>,
+    /// Download bytes in transit beyond which every connection's window shrinks.
+    pub download_buffer_mib: Option<NonZeroU32>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let create_limit = |value| NonZeroU32::new(value).expect("default limits are nonzero");
+        Self {
+            max_connections: create_limit(65_536),
+            max_http_connections: create_limit(1_024),
+            max_frames_per_second: create_limit(200_000),
+            receive_buffer_mib: create_limit(256),
+            backlog_mib: None,
+            thread_cache_mib: None,
+            entry_cache_mib: None,
+            download_buffer_mib: None,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    pub format: LogFormat,
+    /// A `tracing` filter, such as `info` or `info,cdg_server=debug`.
+    pub level: String,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self {
+            format: LogFormat::Json,
+            level: "info".to_owned(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    Json,
+    Text,
+}
+
+impl Config {
+    /// Reads the file at `path` and resolves relative paths against its directory.
+    pub fn load(path: &Path) -> Result<Self, ServerError> {
+        let mut config: Self = read_toml_file(path)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let tls_paths = config.tls.iter_mut().flat_map(|tls| {
+            [
+                &mut tls.certificate_file,
+                &mut tls.key_file,
+                &mut tls.ca_file,
+            ]
+        });
+        for path in tls_paths.chain([&mut config.data_directory]) {
+            *path = directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    pub fn get_address(&self) -> Result<&NodeAddress, ServerError> {
+        let member = self.nodes.iter().find(|member| member.id == self.node_id);
+        member.map(|member| &member.address).ok_or_else(|| {
+            ServerError::InvalidConfig(format!("node_id {} has no [[nodes]] entry", self.node_id))
+        })
+    }
+
+    pub(crate) fn create_node_config(&self) -> NodeConfig {
+        let seeds = self
+            .nodes
+            .iter()
+            .map(|member| (member.id, member.address.to_string()));
+        let cluster_id = self.cluster_secret.derive_cluster_id();
+        let mut replication =
+            cdg_replication::Config::new(cluster_id, self.node_id, seeds.collect());
+        replication.shard_count = self.shard_count;
+        let mut config = NodeConfig::new(replication);
+        for (size_mib, size_bytes) in [
+            (self.limits.backlog_mib, &mut config.host.max_pending_bytes),
+            (
+                self.limits.thread_cache_mib,
+                &mut config.host.thread_cache_bytes,
+            ),
+            (
+                self.limits.entry_cache_mib,
+                &mut config.host.entry_cache_bytes,
+            ),
+            (
+                self.limits.download_buffer_mib,
+                &mut config.host.max_download_bytes,
+            ),
+        ] {
+            if let Some(size_mib) = size_mib {
+                *size_bytes = size_mib.get() as usize * MIB;
+            }
+        }
+        config
+    }
+}
+
+pub(crate) fn read_toml_file<T: serde::de::DeserializeOwned>(
+    path: &Path,
+) -> Result<T, ServerError> {
+    toml::from_str(&read_text_file(path)?).map_err(ServerError::wrap_content(path))
+}
+
+pub(crate) fn write_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ServerError> {
+    write_private_file(
+        path,
+        toml::to_string(value).map_err(ServerError::wrap_content(path))?,
+    )
+}
+
+fn get_default_listen_ip() -> IpAddr {
+    Ipv4Addr::LOCALHOST.into()
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

@@ -1,0 +1,108 @@
+//! The HTTP listener: health, readiness and metrics, which hold no user data and need no token.
+
+mod metrics;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::get;
+use cdg_node::Node;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::config::Limits;
+use crate::counters::Counters;
+use crate::inbox::Inbox;
+use crate::tls::Tls;
+use crate::transport::{HANDSHAKE_TIMEOUT, accept_socket, accept_stream, run_with_timeout};
+
+const MAX_REQUEST_HEAD_BYTES: usize = 256 * 1024;
+const NODE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct HttpContext {
+    pub inbox: Arc<Inbox>,
+    pub counters: Arc<Counters>,
+    pub is_stopping: AtomicBool,
+}
+
+type HttpResult<T> = Result<T, (StatusCode, &'static str)>;
+
+pub(crate) async fn serve_http(
+    listener: TcpListener,
+    tls: Option<Tls>,
+    limits: Limits,
+    context: Arc<HttpContext>,
+) {
+    let router = Router::new()
+        .route("/healthz", get(check_health))
+        .route("/readyz", get(check_readiness))
+        .route("/metrics", get(metrics::export_metrics))
+        .with_state(context.clone());
+    let slots = Arc::new(Semaphore::new(limits.max_http_connections.get() as usize));
+    loop {
+        let (socket, remote_address) = accept_socket(&listener).await;
+        let Ok(slot) = slots.clone().try_acquire_owned() else {
+            context.counters.refused_connections.increment();
+            continue;
+        };
+        let (tls, router) = (tls.clone(), router.clone());
+        tokio::spawn(async move {
+            if let Err(error) = serve_socket(socket, tls, router).await {
+                tracing::debug!(%remote_address, %error, "HTTP connection failed");
+            }
+            drop(slot);
+        });
+    }
+}
+
+async fn serve_socket(socket: TcpStream, tls: Option<Tls>, router: Router) -> std::io::Result<()> {
+    let stream = run_with_timeout(HANDSHAKE_TIMEOUT, accept_stream(socket, tls.as_ref())).await?;
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .max_buf_size(MAX_REQUEST_HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await
+        .map_err(std::io::Error::other)
+}
+
+impl HttpContext {
+    async fn query_node<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&mut Node) -> T + Send + 'static,
+    ) -> HttpResult<T> {
+        match tokio::time::timeout(NODE_THREAD_TIMEOUT, self.inbox.call_node(query)).await {
+            Ok(Ok(value)) => Ok(value),
+            _ => Err((
+                StatusCode::SERVICE_UNAVAILABLE,
+                "the node thread does not respond\n",
+            )),
+        }
+    }
+}
+
+async fn check_health(State(context): State<Arc<HttpContext>>) -> HttpResult<&'static str> {
+    context.query_node(|_| "ok\n").await
+}
+
+async fn check_readiness(State(context): State<Arc<HttpContext>>) -> HttpResult<&'static str> {
+    if context.is_stopping.load(Ordering::Relaxed) {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, "the node is stopping\n"));
+    }
+    match context
+        .query_node(|node| node.get_metrics().replication.recovering_replica_count)
+        .await?
+    {
+        0 => Ok("ready\n"),
+        _ => Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the node's replicas are recovering\n",
+        )),
+    }
+}

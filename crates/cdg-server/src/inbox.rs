@@ -1,0 +1,133 @@
+//! The queue from socket tasks and job threads to the node thread.
+//!
+//! Replication events overtake client events, so a backlog of uploads delays neither heartbeats nor
+//! commits. An event with a payload holds a semaphore permit for its bytes, which bounds the queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cdg_node::{JobResult, Node, NodeId, ShardRequest, ShardResponse};
+use cdg_protocol::host::ConnectionId;
+use cdg_protocol::wire::ClientFrame;
+use cdg_protocol::{Identity, Refusal};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::client::Outbox;
+
+/// Bounds the client work of one turn of the node thread to a few milliseconds.
+const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;
+const RETRY_DELAY_MS: u32 = 200;
+
+pub(crate) type ShardReply = oneshot::Sender<Result<ShardResponse, Refusal>>;
+
+pub(crate) enum Event {
+    Connected {
+        connection: ConnectionId,
+        identity: Arc<Identity>,
+        outbox: Arc<Outbox>,
+    },
+    Frames {
+        connection: ConnectionId,
+        frames: Vec<ClientFrame>,
+        permit: OwnedSemaphorePermit,
+    },
+    Disconnected(ConnectionId),
+    Packet {
+        packet: Bytes,
+        _permit: OwnedSemaphorePermit,
+    },
+    PeerDisconnected(NodeId),
+    JobFinished(JobResult),
+    Request {
+        request: ShardRequest,
+        reply: ShardReply,
+    },
+    Call(Box<dyn FnOnce(&mut Node) + Send>),
+    Stop,
+}
+
+#[derive(Default)]
+struct Queues {
+    priority_events: Vec<Event>,
+    client_events: VecDeque<Event>,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queues: Mutex<Queues>,
+    event_added: Condvar,
+}
+
+impl Inbox {
+    pub fn push_event(&self, event: Event) {
+        let mut queues = self.queues.lock();
+        match event {
+            Event::Connected { .. } | Event::Frames { .. } | Event::Disconnected(_) => {
+                queues.client_events.push_back(event)
+            }
+            _ => queues.priority_events.push(event),
+        }
+        drop(queues);
+        self.event_added.notify_one();
+    }
+
+    /// Moves the events of one turn to `events`. Waits at most `timeout` when there are none.
+    pub fn take_events(&self, events: &mut Vec<Event>, timeout: Duration) {
+        let mut queues = self.queues.lock();
+        if queues.priority_events.is_empty()
+            && queues.client_events.is_empty()
+            && !timeout.is_zero()
+        {
+            self.event_added.wait_for(&mut queues, timeout);
+        }
+        events.append(&mut queues.priority_events);
+        let mut byte_count = 0;
+        while byte_count < MAX_CLIENT_BYTES_PER_TURN
+            && let Some(event) = queues.client_events.pop_front()
+        {
+            if let Event::Frames { permit, .. } = &event {
+                byte_count += permit.num_permits();
+            }
+            events.push(event);
+        }
+    }
+
+    pub fn get_client_event_count(&self) -> usize {
+        self.queues.lock().client_events.len()
+    }
+
+    /// Runs `function` on the node thread.
+    pub async fn call_node<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Node) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (reply, result) = oneshot::channel();
+        self.push_event(Event::Call(Box::new(|node| {
+            drop(reply.send(function(node)))
+        })));
+        wait_for_reply(result).await
+    }
+
+    /// Reads or writes a shard that this node leads; otherwise returns a redirect.
+    pub async fn execute_request(&self, request: ShardRequest) -> Result<ShardResponse, Refusal> {
+        let (reply, result) = oneshot::channel();
+        self.push_event(Event::Request { request, reply });
+        wait_for_reply(result).await?
+    }
+}
+
+async fn wait_for_reply<T>(result: oneshot::Receiver<T>) -> Result<T, Refusal> {
+    result
+        .await
+        .map_err(|_| create_retry_refusal("the node is stopping"))
+}
+
+pub(crate) fn create_retry_refusal(reason: impl Into<String>) -> Refusal {
+    Refusal::Retry {
+        delay_ms: RETRY_DELAY_MS,
+        reason: reason.into(),
+    }
+}

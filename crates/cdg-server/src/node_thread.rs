@@ -1,0 +1,200 @@
+//! The thread that owns the [`Node`] state machine, and the threads that run its disk jobs.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use cdg_node::{Job, JobKind, MAX_ADVANCE_INTERVAL, Node, NodeError, NodeOutput};
+use cdg_protocol::host::ConnectionId;
+use cdg_protocol::wire::ServerFrame;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::ServerError;
+use crate::client::Outbox;
+use crate::inbox::{Event, Inbox, ShardReply};
+use crate::peer::PeerLinks;
+
+/// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
+/// the node thread starts one task that wakes the others.
+const MAX_DIRECT_WAKE_COUNT: usize = 2;
+
+struct NodeThread {
+    node: Node,
+    inbox: Arc<Inbox>,
+    peers: PeerLinks,
+    client_runtime: Handle,
+    job_queues: BTreeMap<JobKind, mpsc::Sender<Job>>,
+    outboxes: FxHashMap<ConnectionId, Arc<Outbox>>,
+    outboxes_to_wake: Vec<Arc<Outbox>>,
+    replies: FxHashMap<u64, ShardReply>,
+    request_count: u64,
+}
+
+/// Runs `node` until [`Event::Stop`] or a fatal error, which the returned channel reports.
+pub(crate) fn spawn_node_thread(
+    node: Node,
+    inbox: Arc<Inbox>,
+    peers: PeerLinks,
+    client_runtime: Handle,
+) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
+    let job_queues = JobKind::ALL
+        .into_iter()
+        .map(|kind| Ok((kind, spawn_job_thread(kind, inbox.clone())?)))
+        .collect::<Result<_, ServerError>>()?;
+    let node_thread = NodeThread {
+        node,
+        inbox,
+        peers,
+        client_runtime,
+        job_queues,
+        outboxes: FxHashMap::default(),
+        outboxes_to_wake: Vec::new(),
+        replies: FxHashMap::default(),
+        request_count: 0,
+    };
+    let (sender, result) = oneshot::channel();
+    spawn_thread("cdg-node", || {
+        drop(sender.send(node_thread.run_event_loop()))
+    })?;
+    Ok(result)
+}
+
+fn spawn_job_thread(kind: JobKind, inbox: Arc<Inbox>) -> Result<mpsc::Sender<Job>, ServerError> {
+    // The node has at most one job of each kind outstanding, which bounds the channel.
+    let (sender, jobs) = mpsc::channel::<Job>();
+    spawn_thread(&format!("cdg-{kind:?}").to_lowercase(), move || {
+        for job in jobs {
+            inbox.push_event(Event::JobFinished(job.run()));
+        }
+    })?;
+    Ok(sender)
+}
+
+fn spawn_thread(name: &str, function: impl FnOnce() + Send + 'static) -> Result<(), ServerError> {
+    thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(function)
+        .map(drop)
+        .map_err(ServerError::Thread)
+}
+
+impl NodeThread {
+    fn run_event_loop(mut self) -> Result<(), NodeError> {
+        let start_time = Instant::now();
+        let mut events = Vec::new();
+        let mut timeout = Duration::ZERO;
+        loop {
+            self.inbox.take_events(&mut events, timeout);
+            for event in events.drain(..) {
+                if self.handle_event(event).is_break() {
+                    return Ok(());
+                }
+            }
+            let has_more_work = self.node.advance(start_time.elapsed());
+            timeout = if has_more_work {
+                Duration::ZERO
+            } else {
+                MAX_ADVANCE_INTERVAL
+            };
+            while let Some(output) = self.node.poll_output() {
+                self.handle_output(output)?;
+            }
+            self.wake_writers();
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> ControlFlow<()> {
+        match event {
+            Event::Connected {
+                connection,
+                identity,
+                outbox,
+            } => {
+                self.outboxes.insert(connection, outbox);
+                self.node.handle_connect(connection, identity);
+            }
+            Event::Frames {
+                connection, frames, ..
+            } => {
+                for frame in frames {
+                    self.node.handle_frame(connection, frame);
+                }
+            }
+            Event::Disconnected(connection) => {
+                if self.outboxes.remove(&connection).is_some() {
+                    self.node.handle_disconnect(connection);
+                }
+            }
+            Event::Packet { packet, .. } => {
+                if let Err(error) = self.node.handle_packet(packet) {
+                    tracing::warn!(%error, "discarded a peer packet");
+                }
+            }
+            Event::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
+            Event::JobFinished(result) => self.node.handle_job_result(result),
+            Event::Request { request, reply } => {
+                self.request_count += 1;
+                self.replies.insert(self.request_count, reply);
+                self.node.handle_request(self.request_count, request);
+            }
+            Event::Call(function) => function(&mut self.node),
+            Event::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn handle_output(&mut self, output: NodeOutput) -> Result<(), NodeError> {
+        match output {
+            NodeOutput::SendFrame { connection, frame } => self.send_frame(connection, frame),
+            NodeOutput::Close { connection } => {
+                if let Some(outbox) = self.outboxes.remove(&connection) {
+                    outbox.close();
+                    self.outboxes_to_wake.push(outbox);
+                }
+            }
+            NodeOutput::SendPacket { peer, lane, packet } => {
+                if let Some(address) = self.node.get_address(peer) {
+                    self.peers.send_packet(peer, address, lane, packet);
+                }
+            }
+            NodeOutput::RunJob(job) => {
+                let queue = &self.job_queues[&job.get_kind()];
+                queue
+                    .send(job)
+                    .expect("job threads outlive the node thread");
+            }
+            NodeOutput::Response { request_id, result } => {
+                if let Some(reply) = self.replies.remove(&request_id) {
+                    // The requester may have disconnected.
+                    let _ = reply.send(result);
+                }
+            }
+            NodeOutput::Stopped(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn send_frame(&mut self, connection: ConnectionId, frame: ServerFrame) {
+        if let Some(outbox) = self.outboxes.get(&connection)
+            && outbox.push_frame(frame)
+        {
+            self.outboxes_to_wake.push(outbox.clone());
+        }
+    }
+
+    fn wake_writers(&mut self) {
+        if self.outboxes_to_wake.len() <= MAX_DIRECT_WAKE_COUNT {
+            self.outboxes_to_wake
+                .drain(..)
+                .for_each(|outbox| outbox.wake_writer());
+        } else {
+            let outboxes = std::mem::take(&mut self.outboxes_to_wake);
+            self.client_runtime
+                .spawn(async move { outboxes.iter().for_each(|outbox| outbox.wake_writer()) });
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Mutual proof that both ends of a peer connection hold the cluster secret.
+//!
+//! ```text
+//! dialer   -> acceptor   MAGIC, dialer nonce
+//! acceptor -> dialer     acceptor nonce
+//! dialer   -> acceptor   MAC("dialer", transcript)
+//! acceptor -> dialer     MAC("acceptor", transcript)
+//! ```
+//!
+//! The transcript holds both nonces, the acceptor's node ID and a value exported from the TLS
+//! session, so a proof is valid on no other connection. A certificate alone does not prove
+//! membership, because a supplied authority also signs hosts outside the cluster.
+
+use std::io;
+
+use cdg_node::NodeId;
+use rustls::ConnectionCommon;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::PeerContext;
+use crate::NodeAddress;
+use crate::secret::ClusterSecret;
+use crate::transport::Stream;
+
+const MAGIC: [u8; 8] = *b"cdgpeer1";
+
+type Nonce = [u8; 32];
+
+/// What both ends know before the first message.
+struct Session<'a> {
+    secret: &'a ClusterSecret,
+    acceptor_id: NodeId,
+    /// Zero without TLS.
+    tls_binding: [u8; 32],
+}
+
+/// Secures and authenticates a connection that this node opened to `peer`.
+pub(super) async fn authenticate_outbound(
+    socket: TcpStream,
+    context: &PeerContext,
+    peer: NodeId,
+    address: &NodeAddress,
+) -> io::Result<Stream> {
+    let (tls_binding, stream): (_, Stream) = match &context.tls {
+        Some(tls) => {
+            let stream = tls
+                .connector
+                .connect(address.get_server_name(), socket)
+                .await?;
+            (export_tls_binding(stream.get_ref().1)?, Box::new(stream))
+        }
+        None => ([0; 32], Box::new(socket)),
+    };
+    Session {
+        secret: &context.secret,
+        acceptor_id: peer,
+        tls_binding,
+    }
+    .run_dialer(stream)
+    .await
+}
+
+/// Secures and authenticates a connection that this node accepted.
+pub(super) async fn authenticate_inbound(
+    socket: TcpStream,
+    context: &PeerContext,
+) -> io::Result<Stream> {
+    let (tls_binding, stream): (_, Stream) = match &context.tls {
+        Some(tls) => {
+            let stream = tls.acceptor.accept(socket).await?;
+            (export_tls_binding(stream.get_ref().1)?, Box::new(stream))
+        }
+        None => ([0; 32], Box::new(socket)),
+    };
+    Session {
+        secret: &context.secret,
+        acceptor_id: context.node_id,
+        tls_binding,
+    }
+    .run_acceptor(stream)
+    .await
+}
+
+impl Session<'_> {
+    async fn run_dialer(&self, mut stream: Stream) -> io::Result<Stream> {
+        let dialer_nonce: Nonce = rand::random();
+        write_message(&mut stream, &[&MAGIC[..], &dialer_nonce].concat()).await?;
+        let nonces = [dialer_nonce, read_array(&mut stream).await?];
+        write_message(
+            &mut stream,
+            self.compute_proof("dialer", &nonces).as_bytes(),
+        )
+        .await?;
+        verify_proof(&mut stream, self.compute_proof("acceptor", &nonces)).await?;
+        Ok(stream)
+    }
+
+    async fn run_acceptor(&self, mut stream: Stream) -> io::Result<Stream> {
+        if read_array(&mut stream).await? != MAGIC {
+            return Err(io::Error::other(
+                "the connection does not use version 1 of the peer protocol",
+            ));
+        }
+        let nonces = [read_array(&mut stream).await?, rand::random()];
+        write_message(&mut stream, &nonces[1]).await?;
+        verify_proof(&mut stream, self.compute_proof("dialer", &nonces)).await?;
+        write_message(
+            &mut stream,
+            self.compute_proof("acceptor", &nonces).as_bytes(),
+        )
+        .await?;
+        Ok(stream)
+    }
+
+    fn compute_proof(&self, role: &str, nonces: &[Nonce; 2]) -> blake3::Hash {
+        blake3::Hasher::new_keyed(&self.secret.derive_handshake_key())
+            .update(nonces.as_flattened())
+            .update(&self.acceptor_id.to_le_bytes())
+            .update(&self.tls_binding)
+            .update(role.as_bytes())
+            .finalize()
+    }
+}
+
+fn export_tls_binding<Side>(connection: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
+    connection
+        .export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)
+        .map_err(io::Error::other)
+}
+
+async fn verify_proof(stream: &mut Stream, expected: blake3::Hash) -> io::Result<()> {
+    // `blake3::Hash` compares in constant time.
+    if expected == read_array::<32>(stream).await? {
+        return Ok(());
+    }
+    Err(io::Error::other(
+        "the peer has another cluster_secret or expects another node_id",
+    ))
+}
+
+async fn read_array<const N: usize>(stream: &mut Stream) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}
+
+async fn write_message(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn run_handshake(dialer: &Session<'_>, acceptor: &Session<'_>) -> [bool; 2] {
+        let (near, far) = tokio::io::duplex(1024);
+        let results = tokio::join!(
+            dialer.run_dialer(Box::new(near)),
+            acceptor.run_acceptor(Box::new(far))
+        );
+        [results.0.is_ok(), results.1.is_ok()]
+    }
+
+    #[tokio::test]
+    async fn handshake_requires_equal_secret_node_id_and_tls_session() {
+        let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate());
+        let acceptor = Session {
+            secret: &secret,
+            acceptor_id: 1,
+            tls_binding: [1; 32],
+        };
+        assert_eq!(run_handshake(&acceptor, &acceptor).await, [true; 2]);
+        for dialer in [
+            Session {
+                secret: &other_secret,
+                ..acceptor
+            },
+            Session {
+                acceptor_id: 2,
+                ..acceptor
+            },
+            Session {
+                tls_binding: [2; 32],
+                ..acceptor
+            },
+        ] {
+            assert_eq!(run_handshake(&dialer, &acceptor).await, [false; 2]);
+        }
+    }
+}

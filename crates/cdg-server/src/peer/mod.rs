@@ -1,0 +1,30 @@
+//! The transport between nodes.
+//!
+//! Each node dials one one-way connection to each peer for each lane, so heartbeats never queue
+//! behind log entries or shard transfers. After the [`handshake`], a connection carries packets as
+//! `length: u32 (big-endian), bytes`. Replication tolerates loss, so packets are dropped when a
+//! queue is full or a peer is unreachable.
+
+mod handshake;
+mod receiver;
+mod sender;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) use receiver::serve_peers;
+pub(crate) use sender::PeerLinks;
+
+use crate::counters::Counters;
+use crate::inbox::Inbox;
+use crate::secret::ClusterSecret;
+use crate::tls::Tls;
+
+pub(crate) struct PeerContext {
+    pub node_id: cdg_node::NodeId,
+    pub secret: ClusterSecret,
+    pub tls: Option<Tls>,
+    pub address_map: BTreeMap<String, String>,
+    pub inbox: Arc<Inbox>,
+    pub counters: Arc<Counters>,
+}

@@ -1,0 +1,339 @@
+//! The operator's cluster directory, from which nodes are created.
+//!
+//! ```text
+//! cluster.toml       secret, settings and members; written last, so it marks a complete directory
+//! admin.token        the administrator token
+//! ca.pem, ca.key     the generated authority, if any
+//! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
+//! ```
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+
+use cdg_node::{NodeBuilder, NodeId};
+use cdg_protocol::client::SyncError;
+use serde::{Deserialize, Serialize};
+
+use crate::backup::Backup;
+use crate::certificates::{
+    self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
+};
+use crate::config::{Config, Member, TlsConfig, read_toml_file, write_toml_file};
+use crate::files::{create_private_directory, read_text_file, write_private_file};
+use crate::secret::{append_certificate_pin, generate_token_secret};
+use crate::server::open_disk;
+use crate::tls::read_certificate_pin;
+use crate::{ClusterSecret, NodeAddress, ServerError, TokenHash};
+
+pub use cdg_replication::DEFAULT_SHARD_COUNT;
+
+const RECORD_FILE: &str = "cluster.toml";
+const ADMIN_TOKEN_FILE: &str = "admin.token";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TlsMode {
+    /// No TLS; nodes refuse to listen on other than loopback addresses.
+    LoopbackOnly,
+    /// No TLS on any address, at the operator's request.
+    Plaintext,
+    /// Certificates are signed by an authority that is generated for this cluster.
+    Generated,
+    /// The operator copies `node.pem`, `node.key` and `ca.pem` into each node directory.
+    Supplied,
+}
+
+pub struct ClusterSpec {
+    pub addresses: Vec<NodeAddress>,
+    pub tls_mode: TlsMode,
+    pub content: InitialContent,
+}
+
+pub enum InitialContent {
+    Empty {
+        shard_count: u32,
+    },
+    /// `previous_directory` supplies the authority and the administrator token of the lost cluster.
+    Restored {
+        backup: Backup,
+        previous_directory: Option<ClusterDirectory>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClusterRecord {
+    shard_count: u32,
+    tls_mode: TlsMode,
+    cluster_secret: ClusterSecret,
+    /// Node IDs are never reused, because removed nodes may still have data under theirs.
+    last_node_id: NodeId,
+    nodes: Vec<Member>,
+}
+
+pub struct ClusterDirectory {
+    path: PathBuf,
+    record: ClusterRecord,
+}
+
+impl ClusterDirectory {
+    pub fn exists(path: &Path) -> bool {
+        path.join(RECORD_FILE).exists()
+    }
+
+    pub fn open(path: &Path) -> Result<Self, ServerError> {
+        Ok(Self {
+            path: path.to_owned(),
+            record: read_toml_file(&path.join(RECORD_FILE))?,
+        })
+    }
+
+    /// Creates a cluster with a new secret, which no node of an earlier cluster can join.
+    pub fn create(path: &Path, spec: ClusterSpec) -> Result<Self, ServerError> {
+        let (shard_count, backup, previous_directory) = match spec.content {
+            InitialContent::Empty { shard_count } => (shard_count, None, None),
+            InitialContent::Restored {
+                backup,
+                previous_directory,
+            } => (backup.get_shard_count(), Some(backup), previous_directory),
+        };
+        let nodes: Vec<_> = (1..)
+            .zip(spec.addresses)
+            .map(|(id, address)| Member { id, address })
+            .collect();
+        check_addresses(&nodes)?;
+        let record = ClusterRecord {
+            shard_count,
+            tls_mode: spec.tls_mode,
+            cluster_secret: ClusterSecret::generate(),
+            last_node_id: nodes.len() as NodeId,
+            nodes,
+        };
+        let cluster = Self {
+            path: path.to_owned(),
+            record,
+        };
+        cluster.check_unused()?;
+
+        create_private_directory(path)?;
+        cluster.create_credentials(previous_directory.as_ref())?;
+        for member in cluster.list_members() {
+            cluster.write_node_files(member)?;
+            let config = Config::load(&cluster.get_config_path(member.id))?;
+            let mut builder = NodeBuilder::new(
+                &config.create_node_config(),
+                open_disk(&config)?,
+                rand::random(),
+            )?;
+            for page in backup.iter().flat_map(Backup::read_pages) {
+                let (shard, batch) = page?;
+                builder.write_batch(shard, &batch)?;
+            }
+            builder.finish()?;
+        }
+        cluster.save_record()?;
+        Ok(cluster)
+    }
+
+    pub fn list_members(&self) -> &[Member] {
+        &self.record.nodes
+    }
+
+    pub fn get_tls_mode(&self) -> TlsMode {
+        self.record.tls_mode
+    }
+
+    pub fn get_node_directory(&self, id: NodeId) -> PathBuf {
+        self.path.join(format!("node-{id}"))
+    }
+
+    pub fn get_config_path(&self, id: NodeId) -> PathBuf {
+        self.get_node_directory(id).join("cdg.toml")
+    }
+
+    /// Returns the certificate of the generated authority.
+    pub fn get_ca_path(&self) -> Option<PathBuf> {
+        (self.record.tls_mode == TlsMode::Generated).then(|| self.path.join(CA_CERTIFICATE_FILE))
+    }
+
+    pub fn get_admin_token_path(&self) -> PathBuf {
+        self.path.join(ADMIN_TOKEN_FILE)
+    }
+
+    pub fn read_admin_token(&self) -> Result<String, ServerError> {
+        Ok(read_text_file(&self.get_admin_token_path())?
+            .trim()
+            .to_owned())
+    }
+
+    /// Calls `request_membership` with the ID for `address`, then writes the node's directory unless
+    /// an earlier call did. Its data directory is empty: peers fill it.
+    pub fn add_member(
+        &mut self,
+        address: &NodeAddress,
+        mut members: Vec<Member>,
+        request_membership: impl FnOnce(NodeId) -> Result<(), SyncError>,
+    ) -> Result<NodeId, ServerError> {
+        let last_id = members
+            .iter()
+            .map(|member| member.id)
+            .fold(self.record.last_node_id, NodeId::max);
+        let known_member = members
+            .iter()
+            .chain(&self.record.nodes)
+            .find(|member| member.address == *address);
+        let member = known_member.cloned().unwrap_or(Member {
+            id: last_id + 1,
+            address: address.clone(),
+        });
+        if !members.contains(&member) {
+            members.push(member.clone());
+        }
+        check_addresses(&members)?;
+        request_membership(member.id)?;
+        if !self.record.nodes.contains(&member) {
+            self.record.last_node_id = last_id.max(member.id);
+            self.record.nodes = members;
+            self.write_node_files(&member)?;
+            self.save_record()?;
+        }
+        Ok(member.id)
+    }
+
+    /// Forgets a node that has left the cluster. Its files are kept.
+    pub fn remove_member(&mut self, id: NodeId) -> Result<(), ServerError> {
+        self.record.nodes.retain(|member| member.id != id);
+        self.save_record()
+    }
+
+    /// Gives the members, in order, new addresses on the same hosts. All nodes must be stopped.
+    pub fn set_addresses(&mut self, addresses: Vec<NodeAddress>) -> Result<(), ServerError> {
+        if self
+            .record
+            .nodes
+            .iter()
+            .map(|member| &member.address)
+            .eq(&addresses)
+        {
+            return Ok(());
+        }
+        for (member, address) in self.record.nodes.iter_mut().zip(addresses) {
+            member.address = address;
+        }
+        for member in self.list_members() {
+            let path = self.get_config_path(member.id);
+            let config = Config {
+                nodes: self.record.nodes.clone(),
+                ..read_toml_file(&path)?
+            };
+            write_toml_file(&path, &config)?;
+        }
+        self.save_record()
+    }
+
+    fn check_unused(&self) -> Result<(), ServerError> {
+        let node_directories = self
+            .record
+            .nodes
+            .iter()
+            .map(|member| self.get_node_directory(member.id));
+        let files = [
+            RECORD_FILE,
+            ADMIN_TOKEN_FILE,
+            CA_CERTIFICATE_FILE,
+            CA_KEY_FILE,
+        ]
+        .map(|name| self.path.join(name));
+        match files
+            .into_iter()
+            .chain(node_directories)
+            .find(|path| path.exists())
+        {
+            Some(path) => Err(ServerError::wrap_file("create", &path)(
+                std::io::ErrorKind::AlreadyExists.into(),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn create_credentials(&self, previous: Option<&Self>) -> Result<(), ServerError> {
+        let ca_path = self.get_ca_path();
+        if let Some(previous) = previous {
+            let copy_file = |name| {
+                write_private_file(
+                    &self.path.join(name),
+                    read_text_file(&previous.path.join(name))?,
+                )
+            };
+            if ca_path.is_some() {
+                copy_file(CA_CERTIFICATE_FILE)?;
+                copy_file(CA_KEY_FILE)?;
+            }
+            return copy_file(ADMIN_TOKEN_FILE);
+        }
+        if ca_path.is_some() {
+            certificates::generate_authority(&self.path)?;
+        }
+        let pin = ca_path.as_deref().map(read_certificate_pin).transpose()?;
+        write_private_file(
+            &self.get_admin_token_path(),
+            append_certificate_pin(generate_token_secret(), pin) + "\n",
+        )
+    }
+
+    fn write_node_files(&self, member: &Member) -> Result<(), ServerError> {
+        let directory = self.get_node_directory(member.id);
+        create_private_directory(&directory)?;
+        let tls_mode = self.record.tls_mode;
+        if tls_mode == TlsMode::Generated {
+            certificates::issue_certificate(&self.path, &member.address, &directory)?;
+        }
+        let config = Config {
+            node_id: member.id,
+            listen_ip: choose_listen_ip(&member.address),
+            data_directory: "data".into(),
+            shard_count: self.record.shard_count,
+            cluster_secret: self.record.cluster_secret.clone(),
+            admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
+            allow_plaintext: tls_mode == TlsMode::Plaintext,
+            nodes: self.record.nodes.clone(),
+            tls: matches!(tls_mode, TlsMode::Generated | TlsMode::Supplied).then(|| TlsConfig {
+                certificate_file: NODE_CERTIFICATE_FILE.into(),
+                key_file: NODE_KEY_FILE.into(),
+                ca_file: CA_CERTIFICATE_FILE.into(),
+                pin_ca: tls_mode == TlsMode::Generated,
+            }),
+            limits: Default::default(),
+            log: Default::default(),
+            address_map: Default::default(),
+        };
+        write_toml_file(&self.get_config_path(member.id), &config)
+    }
+
+    fn save_record(&self) -> Result<(), ServerError> {
+        write_toml_file(&self.path.join(RECORD_FILE), &self.record)
+    }
+}
+
+fn check_addresses(members: &[Member]) -> Result<(), ServerError> {
+    for (index, Member { address, .. }) in members.iter().enumerate() {
+        if let Some(other) = members[..index]
+            .iter()
+            .find(|other| other.address.overlaps(address))
+        {
+            return Err(ServerError::InvalidConfig(format!(
+                "addresses {} and {address} overlap: each node uses three consecutive ports",
+                other.address
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn choose_listen_ip(address: &NodeAddress) -> IpAddr {
+    match address.get_host().parse() {
+        Ok(ip) if address.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if address.is_loopback() => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}

@@ -1,0 +1,62 @@
+//! The cluster secret, token secrets and the values derived from them.
+
+use serde::{Deserialize, Serialize};
+
+/// Lets secret scanners recognize a leaked token.
+const TOKEN_PREFIX: &str = "cdg_";
+
+/// The key whose possession makes a process a member of the cluster. It is never transmitted.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClusterSecret(#[serde(with = "hex")] [u8; 32]);
+
+impl ClusterSecret {
+    pub(crate) fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    pub(crate) fn derive_cluster_id(&self) -> u64 {
+        let key = blake3::derive_key("cdg cluster id v1", &self.0);
+        u64::from_le_bytes(*key.first_chunk().expect("the key has 32 bytes"))
+    }
+
+    /// Returns the token with which a node acts as a client of its own cluster.
+    pub(crate) fn derive_node_token(&self) -> String {
+        format_token_secret(&blake3::derive_key("cdg node token v1", &self.0))
+    }
+
+    pub(crate) fn derive_handshake_key(&self) -> [u8; 32] {
+        blake3::derive_key("cdg peer handshake v1", &self.0)
+    }
+}
+
+/// The only form in which nodes store a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenHash(#[serde(with = "hex")] pub(crate) [u8; 32]);
+
+impl TokenHash {
+    /// Hashes the secret part of `token`, without its certificate pin.
+    pub(crate) fn compute(token: &str) -> Self {
+        let (secret, _) = cdg_protocol::split_token(token);
+        Self(blake3::hash(secret.as_bytes()).into())
+    }
+
+    /// Returns the public identifier by which logs and commands name the token.
+    pub fn get_id(&self) -> String {
+        hex::encode(&self.0[..8])
+    }
+}
+
+pub(crate) fn generate_token_secret() -> String {
+    format_token_secret(&rand::random::<[u8; 20]>())
+}
+
+pub(crate) fn append_certificate_pin(secret: String, certificate_pin: Option<String>) -> String {
+    match certificate_pin {
+        Some(pin) => format!("{secret}.{pin}"),
+        None => secret,
+    }
+}
+
+fn format_token_secret(bytes: &[u8]) -> String {
+    format!("{TOKEN_PREFIX}{}", hex::encode(bytes))
+}

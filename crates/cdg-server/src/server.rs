@@ -1,0 +1,173 @@
+//! Starts the threads and listeners of a node, and stops them after handing over leadership.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use cdg_client::sync::ServerConfig;
+use cdg_node::Node;
+use cdg_storage::RealDisk;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::admin::{AdminClient, AdminService};
+use crate::authenticator::Authenticator;
+use crate::client::{ClientContext, ReceiveBudgets, serve_clients};
+use crate::config::Config;
+use crate::counters::Counters;
+use crate::descriptors::fit_descriptor_limit;
+use crate::http::{HttpContext, serve_http};
+use crate::inbox::{Event, Inbox};
+use crate::node_thread::spawn_node_thread;
+use crate::peer::{PeerContext, PeerLinks, serve_peers};
+use crate::tls::Tls;
+use crate::transport::bind_listener;
+use crate::{ServerError, Service};
+
+/// More workers than this only contend for the one node thread.
+const MAX_CLIENT_WORKER_COUNT: usize = 8;
+const PEER_WORKER_COUNT: usize = 2;
+const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Runs a node until `stop_signal` completes or its storage fails.
+pub fn run_server(
+    config: &Config,
+    stop_signal: impl Future<Output = ()>,
+) -> Result<(), ServerError> {
+    let address = config.get_address()?;
+    let tls = config.tls.as_ref().map(Tls::load).transpose()?;
+    if tls.is_none() && !config.listen_ip.is_loopback() && !config.allow_plaintext {
+        return Err(ServerError::PlaintextListener(config.listen_ip));
+    }
+    let limits = fit_descriptor_limit(config.limits);
+    // Opened before listening, so that clients try another node instead of waiting for this one.
+    let node = Node::open(
+        config.create_node_config(),
+        open_disk(config)?,
+        rand::random(),
+    )?;
+
+    let worker_count = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(MAX_CLIENT_WORKER_COUNT);
+    let client_runtime = create_runtime("cdg-client", worker_count)?;
+    let peer_runtime = create_runtime("cdg-peer", PEER_WORKER_COUNT.min(worker_count))?;
+    let client_listener = bind_service(config, Service::Client, &client_runtime)?;
+    let peer_listener = bind_service(config, Service::Peer, &peer_runtime)?;
+    let http_listener = bind_service(config, Service::Http, &client_runtime)?;
+
+    let inbox = Arc::new(Inbox::default());
+    let counters = Arc::new(Counters::default());
+    let admin_client = AdminClient::new(create_node_client_config(config)?, TOKEN_READ_TIMEOUT)?;
+    let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
+    let peer_context = Arc::new(PeerContext {
+        node_id: config.node_id,
+        secret: config.cluster_secret.clone(),
+        tls: tls.clone(),
+        address_map: config.address_map.clone(),
+        inbox: inbox.clone(),
+        counters: counters.clone(),
+    });
+    let http_context = Arc::new(HttpContext {
+        inbox: inbox.clone(),
+        counters: counters.clone(),
+        is_stopping: false.into(),
+    });
+    let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
+    let client_context = Arc::new(ClientContext {
+        limits,
+        tls: tls.clone(),
+        inbox: inbox.clone(),
+        authenticator: authenticator.clone(),
+        admin: AdminService {
+            inbox: inbox.clone(),
+            certificate_pin,
+        },
+        budgets: ReceiveBudgets::new(&limits, worker_count),
+        counters,
+    });
+
+    let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
+    let node_result =
+        spawn_node_thread(node, inbox.clone(), peers, client_runtime.handle().clone())?;
+    tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
+    peer_runtime.spawn(serve_peers(peer_listener, peer_context));
+    client_runtime.spawn(serve_clients(client_listener, client_context));
+    client_runtime.spawn(serve_http(http_listener, tls, limits, http_context.clone()));
+    client_runtime.spawn(authenticator.refresh_periodically());
+
+    let stop_node = async {
+        stop_signal.await;
+        http_context.is_stopping.store(true, Ordering::Relaxed);
+        hand_over_leadership(&inbox).await;
+        inbox.push_event(Event::Stop);
+        std::future::pending().await
+    };
+    let result = client_runtime.block_on(async {
+        tokio::select! {
+            result = node_result => result.expect("the node thread panicked"),
+            result = stop_node => result,
+        }
+    });
+    client_runtime.shutdown_background();
+    peer_runtime.shutdown_background();
+    Ok(result?)
+}
+
+pub(crate) fn open_disk(config: &Config) -> Result<Arc<RealDisk>, ServerError> {
+    let path = &config.data_directory;
+    RealDisk::open(path)
+        .map(Arc::new)
+        .map_err(ServerError::wrap_file("open", path))
+}
+
+async fn hand_over_leadership(inbox: &Inbox) {
+    let start_time = Instant::now();
+    let mut is_complete = inbox.call_node(Node::begin_shutdown).await.is_err();
+    while !is_complete && start_time.elapsed() < HANDOVER_TIMEOUT {
+        is_complete = inbox
+            .call_node(|node| node.is_handover_complete())
+            .await
+            .unwrap_or(true);
+        // After the last check, this lets queued redirects and packets leave.
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+    }
+    let duration_ms = start_time.elapsed().as_millis() as u64;
+    tracing::info!(is_complete, duration_ms, "handed over leadership; stopping");
+}
+
+/// Returns the settings with which this node is a client of its own cluster.
+fn create_node_client_config(config: &Config) -> Result<ServerConfig, ServerError> {
+    let mut client = ServerConfig::new(
+        &config.get_address()?.to_string(),
+        &config.cluster_secret.derive_node_token(),
+    );
+    client.ca_file = config.tls.as_ref().map(|tls| tls.ca_file.clone());
+    client.is_plaintext = config.tls.is_none();
+    client.address_map = config.address_map.clone().into_iter().collect();
+    Ok(client)
+}
+
+fn create_runtime(thread_name: &str, worker_count: usize) -> Result<Runtime, ServerError> {
+    Builder::new_multi_thread()
+        .thread_name(thread_name)
+        .worker_threads(worker_count)
+        .enable_all()
+        .build()
+        .map_err(ServerError::Thread)
+}
+
+fn bind_service(
+    config: &Config,
+    service: Service,
+    runtime: &Runtime,
+) -> Result<TcpListener, ServerError> {
+    let _context = runtime.enter();
+    bind_listener(SocketAddr::new(
+        config.listen_ip,
+        config.get_address()?.get_port(service),
+    ))
+}

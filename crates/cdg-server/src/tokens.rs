@@ -1,0 +1,88 @@
+//! User tokens as stored in the token shard.
+//!
+//! ```text
+//! "ur" + token hash   a TokenRecord as JSON
+//! "uv"                random bytes that change with every write, so that nodes poll only this key
+//! ```
+//!
+//! These keys sort after the host's, so a scan of them reads no thread data.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use cdg_node::ShardId;
+use cdg_protocol::Identity;
+use cdg_protocol::store::WriteBatch;
+use serde::{Deserialize, Serialize};
+
+use crate::TokenHash;
+
+/// The project name that stands for every project.
+pub const ALL_PROJECTS: &str = "*";
+
+pub(crate) type KeyRange = Range<&'static [u8]>;
+
+pub(crate) const TOKEN_SHARD: ShardId = 0;
+pub(crate) const RECORD_KEYS: KeyRange = b"ur"..b"us";
+pub(crate) const VERSION_KEYS: KeyRange = b"uv"..b"uw";
+
+/// A node accepts a new connection only on a copy of the records that is at most this old.
+pub(crate) const CACHE_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TokenRecord {
+    pub hash: TokenHash,
+    pub identity: Identity,
+    pub created_ms: u64,
+    pub expires_ms: Option<u64>,
+}
+
+impl TokenRecord {
+    pub(crate) fn new(hash: TokenHash, identity: Identity, lifetime: Option<Duration>) -> Self {
+        let now = get_unix_time();
+        let convert_to_ms = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
+        let expires_ms = lifetime.map(|lifetime| convert_to_ms(now.saturating_add(lifetime)));
+        Self {
+            hash,
+            identity,
+            created_ms: convert_to_ms(now),
+            expires_ms,
+        }
+    }
+
+    /// Returns zero for an expired token, and `None` for one that never expires.
+    pub fn get_remaining_lifetime(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.expires_ms?).saturating_sub(get_unix_time()))
+    }
+}
+
+pub(crate) fn create_put_batch(record: &TokenRecord) -> WriteBatch {
+    let mut batch = create_version_batch();
+    batch.put(
+        create_record_key(record.hash),
+        serde_json::to_vec(record).expect("records are serializable"),
+    );
+    batch
+}
+
+pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
+    let mut batch = create_version_batch();
+    batch.delete(create_record_key(hash));
+    batch
+}
+
+fn create_version_batch() -> WriteBatch {
+    let mut batch = WriteBatch::default();
+    batch.put(VERSION_KEYS.start, rand::random::<[u8; 16]>().to_vec());
+    batch
+}
+
+fn create_record_key(hash: TokenHash) -> Vec<u8> {
+    [RECORD_KEYS.start, &hash.0].concat()
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+}

@@ -1,0 +1,41 @@
+//! `cdg backup`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cdg_server::backup::create_backup;
+use indicatif::HumanBytes;
+
+use super::connection::ConnectionArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The backup directory. Only what changed since its last generation is downloaded
+    directory: PathBuf,
+    /// Number of generations to keep
+    #[arg(long, default_value = "7")]
+    keep: NonZeroUsize,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run_backup(arguments: Arguments) -> Result<()> {
+    let mut client = arguments.connection.create_admin_client()?;
+    let report = create_backup(&mut client, &arguments.directory, arguments.keep)?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        println!(
+            "Wrote generation {}: downloaded {}; {} of {} pages were unchanged.",
+            report.generation,
+            HumanBytes(report.downloaded_bytes as u64),
+            report.unchanged_page_count,
+            report.page_count
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,31 @@
+//! The options with which administrative commands reach a cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_server::admin::AdminClient;
+
+#[derive(clap::Args)]
+pub struct ConnectionArguments {
+    /// Comma-separated HOST:PORT of any nodes [default: CDG_SERVER]. The token is read from CDG_TOKEN
+    #[arg(long, global = true)]
+    server: Option<String>,
+    /// How long to retry each request
+    #[arg(long, global = true, default_value = "15s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+}
+
+impl ConnectionArguments {
+    pub fn create_admin_client(&self) -> Result<AdminClient> {
+        Ok(AdminClient::new(self.load_config()?, self.timeout)?)
+    }
+
+    pub fn create_request_client(&self) -> Result<RequestClient> {
+        Ok(RequestClient::new(self.load_config()?, self.timeout)?)
+    }
+
+    fn load_config(&self) -> Result<ServerConfig> {
+        Ok(ServerConfig::from_environment(self.server.as_deref())?)
+    }
+}

@@ -1,0 +1,147 @@
+//! `cdg cluster init` and `cdg cluster restore`: write the node directories of a new cluster.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cdg_server::NodeAddress;
+use cdg_server::backup::Backup;
+use cdg_server::provision::{
+    ClusterDirectory, ClusterSpec, DEFAULT_SHARD_COUNT, InitialContent, TlsMode,
+};
+
+const MAX_SHARD_COUNT: i64 = 4096;
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    #[command(flatten)]
+    layout: LayoutArguments,
+    #[command(flatten)]
+    shards: ShardArguments,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    /// The directory written by `cdg backup`
+    #[arg(long)]
+    backup: PathBuf,
+    /// The generation to restore [default: the latest]
+    #[arg(long)]
+    generation: Option<u64>,
+    /// The lost cluster's directory. Its certificate authority and administrator token are reused, so that existing tokens keep working
+    #[arg(long, conflicts_with_all = ["plaintext", "supply_certificates"])]
+    previous_dir: Option<PathBuf>,
+    #[command(flatten)]
+    layout: LayoutArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ShardArguments {
+    /// Number of shards of a new cluster; it cannot be changed later
+    #[arg(long, default_value_t = DEFAULT_SHARD_COUNT, value_parser = clap::value_parser!(u32).range(1..=MAX_SHARD_COUNT))]
+    shards: u32,
+}
+
+impl ShardArguments {
+    pub fn create_empty_content(&self) -> InitialContent {
+        InitialContent::Empty {
+            shard_count: self.shards,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+struct LayoutArguments {
+    /// The address on which clients reach a node; repeat for each node. A node also uses the next two ports
+    #[arg(long = "node", value_name = "HOST:PORT", required = true)]
+    addresses: Vec<NodeAddress>,
+    /// The cluster directory to create
+    #[arg(long)]
+    output_dir: PathBuf,
+    /// Generate no certificates: you copy node.pem, node.key and ca.pem into each node directory
+    #[arg(long)]
+    supply_certificates: bool,
+    /// Send source code and tokens unencrypted, for networks that encrypt by other means
+    #[arg(long, conflicts_with = "supply_certificates")]
+    plaintext: bool,
+}
+
+impl LayoutArguments {
+    fn get_tls_mode(&self) -> TlsMode {
+        match (self.plaintext, self.supply_certificates) {
+            (true, _) => TlsMode::Plaintext,
+            (_, true) => TlsMode::Supplied,
+            _ => TlsMode::Generated,
+        }
+    }
+}
+
+pub fn initialize_cluster(arguments: InitArguments) -> Result<()> {
+    let tls_mode = arguments.layout.get_tls_mode();
+    create_cluster(
+        arguments.layout,
+        tls_mode,
+        arguments.shards.create_empty_content(),
+    )
+}
+
+pub fn restore_cluster(arguments: RestoreArguments) -> Result<()> {
+    let backup = Backup::open(&arguments.backup, arguments.generation)?;
+    let previous_directory = arguments
+        .previous_dir
+        .as_deref()
+        .map(ClusterDirectory::open)
+        .transpose()?;
+    let tls_mode = previous_directory.as_ref().map_or(
+        arguments.layout.get_tls_mode(),
+        ClusterDirectory::get_tls_mode,
+    );
+    create_cluster(
+        arguments.layout,
+        tls_mode,
+        InitialContent::Restored {
+            backup,
+            previous_directory,
+        },
+    )
+}
+
+fn create_cluster(
+    layout: LayoutArguments,
+    tls_mode: TlsMode,
+    content: InitialContent,
+) -> Result<()> {
+    let spec = ClusterSpec {
+        addresses: layout.addresses,
+        tls_mode,
+        content,
+    };
+    let directory = ClusterDirectory::create(&layout.output_dir, spec)?;
+    println!(
+        "Move each node directory to its machine and run `cdg serve --config DIRECTORY/cdg.toml` there:"
+    );
+    for member in directory.list_members() {
+        println!(
+            "  {}  {}",
+            directory.get_node_directory(member.id).display(),
+            member.address
+        );
+    }
+    print_client_environment(&directory);
+    Ok(())
+}
+
+pub fn print_client_environment(directory: &ClusterDirectory) {
+    let addresses: Vec<_> = directory
+        .list_members()
+        .iter()
+        .map(|member| member.address.to_string())
+        .collect();
+    let token_path = directory
+        .get_admin_token_path()
+        .display()
+        .to_string()
+        .replace('\'', r"'\''");
+    println!("To connect as the administrator:");
+    println!("  export CDG_SERVER='{}'", addresses.join(","));
+    println!("  export CDG_TOKEN=\"$(cat '{token_path}')\"");
+}

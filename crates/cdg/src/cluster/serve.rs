@@ -1,0 +1,51 @@
+//! `cdg serve`: process-wide settings around one node.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use cdg_server::config::{Config, LogConfig, LogFormat};
+use tracing_subscriber::EnvFilter;
+
+use super::signals::StopSignal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's TOML file, as written by `cdg cluster init`
+    #[arg(long)]
+    config: PathBuf,
+}
+
+pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
+    let mut stop_signal = StopSignal::install()?;
+    let config = Config::load(&arguments.config)?;
+    install_logger(&config.log)?;
+    // A node with a dead thread must not keep answering heartbeats.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "node panicked");
+        std::process::abort();
+    }));
+    if let Err(error) = cdg_server::run_server(&config, stop_signal.receive_signal()) {
+        tracing::error!(
+            error = format!("{:#}", anyhow::Error::new(error)),
+            "node failed"
+        );
+        return Ok(ExitCode::FAILURE);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn install_logger(config: &LogConfig) -> Result<()> {
+    let filter = EnvFilter::try_new(&config.level)
+        .with_context(|| format!("invalid log.level {:?}", config.level))?;
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    match config.format {
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+    }
+    Ok(())
+}

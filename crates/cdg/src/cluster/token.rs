@@ -1,0 +1,163 @@
+//! `cdg token`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cdg_protocol::{AccessRole, Identity};
+use cdg_server::admin::AdminClient;
+use cdg_server::tokens::TokenRecord;
+use serde_json::{Value, json};
+
+use super::connection::ConnectionArguments;
+use super::table::{format_time, print_table};
+
+const MAX_USER_BYTES: usize = 255;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print a new token. It cannot be shown again
+    Create {
+        /// The name recorded as the uploader of this token's deltas
+        #[arg(long, value_parser = parse_user)]
+        user: String,
+        /// A role (read, write or admin) on a project, or on all projects with '*'; may be repeated
+        #[arg(long = "role", value_name = "PROJECT=ROLE", required = true, value_parser = parse_project_role)]
+        roles: Vec<(String, AccessRole)>,
+        /// The lifetime, such as 12h or 30d
+        #[arg(long, default_value = "90d", value_parser = humantime::parse_duration)]
+        expires_in: Duration,
+        /// Create a token that is valid until it is revoked
+        #[arg(long, conflicts_with = "expires_in")]
+        no_expiry: bool,
+    },
+    /// List the tokens that have not been revoked
+    List,
+    /// Revoke tokens and close their connections
+    Revoke {
+        /// The ID shown by `cdg token list`
+        #[arg(required_unless_present = "user")]
+        id: Option<String>,
+        /// Revoke every token of this user
+        #[arg(long, conflicts_with = "id")]
+        user: Option<String>,
+    },
+}
+
+pub fn run_token_command(arguments: Arguments) -> Result<()> {
+    let mut client = arguments.connection.create_admin_client()?;
+    match arguments.command {
+        Command::Create {
+            user,
+            roles,
+            expires_in,
+            no_expiry,
+        } => {
+            let identity = Identity {
+                user: user.into(),
+                roles: roles.into_iter().collect(),
+            };
+            let (token, record) =
+                client.create_token(identity, (!no_expiry).then_some(expires_in))?;
+            if arguments.json {
+                let mut description = describe_token(&record);
+                description["token"] = token.into();
+                println!("{description}");
+            } else {
+                println!("{token}");
+            }
+            Ok(())
+        }
+        Command::List => print_tokens(client.list_tokens()?, arguments.json),
+        Command::Revoke { id, user } => {
+            print_tokens(revoke_tokens(&mut client, id, user)?, arguments.json)
+        }
+    }
+}
+
+fn revoke_tokens(
+    client: &mut AdminClient,
+    id: Option<String>,
+    user: Option<String>,
+) -> Result<Vec<TokenRecord>> {
+    let mut records = client.list_tokens()?;
+    records.retain(|record| {
+        id == Some(record.hash.get_id()) || user.as_deref() == Some(&record.identity.user)
+    });
+    ensure!(
+        !records.is_empty(),
+        "no token matches {:?}; see `cdg token list`",
+        id.or(user).unwrap_or_default()
+    );
+    client.revoke_tokens(&records.iter().map(|record| record.hash).collect::<Vec<_>>())?;
+    eprintln!("Revoked:");
+    Ok(records)
+}
+
+fn print_tokens(mut records: Vec<TokenRecord>, is_json: bool) -> Result<()> {
+    records.sort_by_key(|record| (record.identity.user.clone(), record.created_ms));
+    if is_json {
+        println!(
+            "{}",
+            json!({"tokens": records.iter().map(describe_token).collect::<Vec<_>>()})
+        );
+        return Ok(());
+    }
+    let rows = records.iter().map(|record| {
+        let roles: Vec<_> = record
+            .identity
+            .roles
+            .iter()
+            .map(|(project, role)| format!("{project}={role}"))
+            .collect();
+        let expiry = record.expires_ms.map_or("never".to_owned(), format_time);
+        [
+            record.hash.get_id(),
+            record.identity.user.to_string(),
+            expiry,
+            roles.join(","),
+        ]
+    });
+    Ok(print_table(["ID", "USER", "EXPIRES", "ROLES"], rows)?)
+}
+
+fn describe_token(record: &TokenRecord) -> Value {
+    json!({
+        "id": record.hash.get_id(),
+        "hash": record.hash,
+        "user": record.identity.user,
+        "roles": record.identity.roles,
+        "created_ms": record.created_ms,
+        "expires_ms": record.expires_ms,
+    })
+}
+
+fn parse_user(text: &str) -> Result<String> {
+    ensure!(
+        (1..=MAX_USER_BYTES).contains(&text.len()) && !text.contains(char::is_control),
+        "expected 1 to {MAX_USER_BYTES} bytes without control characters"
+    );
+    Ok(text.to_owned())
+}
+
+fn parse_project_role(text: &str) -> Result<(String, AccessRole)> {
+    let (project, role) = text.rsplit_once('=').context("expected PROJECT=ROLE")?;
+    ensure!(
+        !project.is_empty() && !project.contains('/'),
+        "expected a project: the part of a thread name before '/'"
+    );
+    Ok((
+        project.to_owned(),
+        role.parse().map_err(anyhow::Error::msg)?,
+    ))
+}
