@@ -267,7 +267,7 @@ impl SyncClient {
             deadlines
                 .into_iter()
                 .flatten()
-                .fold(session.get_deadline_ms(now_ms), u64::min)
+                .fold(session.get_deadline_ms(now_ms, self.is_active()), u64::min)
                 .max(now_ms),
         )
     }

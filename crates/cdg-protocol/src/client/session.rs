@@ -191,12 +191,13 @@ impl Session {
         !(self.uploader.blobs.is_finished() && self.inbox.blobs.is_finished())
     }
 
-    pub fn get_deadline_ms(&self, now_ms: u64) -> u64 {
+    /// `is_uploading` is false while the session only lingers.
+    pub fn get_deadline_ms(&self, now_ms: u64, is_uploading: bool) -> u64 {
         let deadlines = [
             self.inbox.is_ready().then_some(now_ms),
             self.uploader
                 .get_deadline_ms()
-                .filter(|_| self.inbox.is_empty()),
+                .filter(|_| is_uploading && self.inbox.is_empty()),
             self.follower
                 .as_ref()
                 .map(|follower| follower.get_deadline_ms(now_ms)),

@@ -1,0 +1,137 @@
+//! Blobs are stored once for each project, before the deltas that need them.
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, FileMode, ManifestEntry, Operation, RunBody, encode_manifest};
+use cdg_protocol::client::{MemoryStore, ReplicaStore};
+use cdg_protocol::wire::{Request, Response};
+
+use crate::harness::{THREAD, WRITER_TOKEN, World};
+use crate::writer::Writer;
+
+/// Adds a replica of `thread` with an unsynced import of `file_count` files.
+fn import_repository(
+    world: &mut World,
+    thread: &str,
+    file_count: usize,
+) -> (usize, Writer, Vec<BlobId>) {
+    let mut store = MemoryStore::default();
+    let create_entry = |index| {
+        let blob = store.insert_blob(Bytes::from(format!("the content of file {index}")));
+        ManifestEntry {
+            path: format!("{index:06}").into(),
+            mode: FileMode::Regular,
+            blob,
+            scalar_count: None,
+        }
+    };
+    let entries: Vec<_> = (0..file_count).map(create_entry).collect();
+    let manifest = encode_manifest(&entries)
+        .into_iter()
+        .map(|part| store.insert_blob(part))
+        .collect();
+    let replica = world.add_replica_with(thread, WRITER_TOKEN, store);
+    let mut writer = Writer::new(replica as u64);
+    world.save_run(replica, writer.write_message("import"));
+    world.save_run(
+        replica,
+        writer.write_run(
+            Operation::Import {
+                commit: "c0".into(),
+                manifest,
+            },
+            RunBody::default(),
+        ),
+    );
+    (
+        replica,
+        writer,
+        entries.iter().map(|entry| entry.blob).collect(),
+    )
+}
+
+#[test]
+fn second_thread_of_a_repository_uploads_almost_nothing() {
+    let mut world = World::new();
+    let (first, ..) = import_repository(&mut world, "project/first", 20_000);
+    let (second, _, blobs) = import_repository(&mut world, THREAD, 20_000);
+    let first_bytes = world.sync_replica(first).unwrap().bytes_sent;
+    let second_bytes = world.sync_replica(second).unwrap().bytes_sent;
+    assert!(
+        second_bytes * 50 < first_bytes,
+        "{second_bytes} of {first_bytes} bytes"
+    );
+    let reader = world.add_replica();
+    world.sync_replica(reader).unwrap();
+    assert!(blobs.iter().all(|id| {
+        world.replicas[reader]
+            .store
+            .read_blob(id)
+            .unwrap()
+            .is_some()
+    }));
+}
+
+#[test]
+fn delta_is_uploaded_only_after_its_blobs_commit() {
+    let mut world = World::new();
+    let (replica, _, ids) = import_repository(&mut world, THREAD, 100);
+    world.has_quorum = false;
+    world.set_live(replica, true);
+    world.advance_time(5000);
+    assert_eq!(world.get_metrics().upload_count, 0);
+    world.elect_leader(1);
+    world.has_quorum = true;
+    world.wait_until(|world| world.get_metrics().upload_count > 0);
+    world.set_live(replica, false);
+    let response = world.send_request(
+        WRITER_TOKEN,
+        Request::FindMissingBlobs {
+            project: "project".into(),
+            ids,
+        },
+    );
+    assert_eq!(response, Ok(Response::MissingBlobs(Vec::new())));
+}
+
+#[test]
+fn redacted_blob_is_not_uploaded_again() {
+    let mut world = World::new();
+    let (replica, mut writer, blobs) = import_repository(&mut world, THREAD, 2);
+    world.sync_replica(replica).unwrap();
+    world.save_run(
+        replica,
+        writer.write_run(
+            Operation::Redact {
+                ranges: [].into(),
+                blobs: [blobs[0]].into(),
+            },
+            RunBody::default(),
+        ),
+    );
+    world.sync_replica(replica).unwrap();
+    let (laptop, ..) = import_repository(&mut world, "project/laptop", 3);
+    world.sync_replica(laptop).unwrap();
+    let reader = world.add_replica_with("project/laptop", WRITER_TOKEN, MemoryStore::default());
+    world.sync_replica(reader).unwrap();
+    let store = &mut world.replicas[reader].store;
+    assert_eq!(
+        (store.contains_blob(&blobs[0]), store.read_blob(&blobs[0])),
+        (Ok(true), Ok(None))
+    );
+    assert!(store.read_blob(&blobs[1]).unwrap().is_some());
+}
+
+#[test]
+fn missing_blob_does_not_stall_the_thread() {
+    let mut world = World::new();
+    let (author, mut writer) = (world.add_replica(), Writer::new(1));
+    world.add_replica();
+    world.save_run(author, writer.write_message("one"));
+    let operation = Operation::CreateFile {
+        path: "a".into(),
+        mode: FileMode::Regular,
+        blob: Some(BlobId([1; 32])),
+    };
+    world.save_run(author, writer.write_run(operation, RunBody::default()));
+    world.assert_convergence();
+}

@@ -1,0 +1,78 @@
+//! Overload and slow readers.
+
+use cdg_protocol::client::{MemoryStore, SyncError};
+use cdg_protocol::host::HostConfig;
+use cdg_protocol::wire::{ClientFrame, ServerFrame, Upload};
+
+use crate::harness::{WRITER_TOKEN, World};
+use crate::writer::Writer;
+
+#[test]
+fn stuck_reader_receives_only_its_window() {
+    let mut world = World::new_tiny();
+    let mut reader = world.open_raw_session("reader:read");
+    world.exchange_frames(&mut reader, ClientFrame::Subscribe(true));
+    let (author, mut writer) = (world.add_replica(), Writer::new(1));
+    for _ in 0..200 {
+        world.save_run(author, writer.write_random_message(200));
+        world.sync_replica(author).unwrap();
+    }
+    let sent_bytes = world.get_metrics().downloaded_bytes as usize;
+    assert!((1..=HostConfig::new_tiny(1).download_window_bytes).contains(&sent_bytes));
+}
+
+#[test]
+fn overloaded_host_bounds_its_memory_and_drains_every_backlog() {
+    let mut world = World::new_tiny();
+    for actor in 0..20 {
+        let (replica, mut writer) = (world.add_replica(), Writer::new(actor));
+        for _ in 0..3 {
+            world.save_run(replica, writer.write_random_message(50_000));
+        }
+        world.set_live(replica, true);
+    }
+    world.wait_until(|world| {
+        assert!(world.get_metrics().pending_bytes < 60_000);
+        world
+            .replicas
+            .iter()
+            .all(|replica| replica.store.get_delta_count() == 60)
+    });
+    assert!(world.get_metrics().refusal_count > 0);
+    world.assert_convergence();
+}
+
+#[test]
+fn one_thread_cannot_take_all_capacity() {
+    let mut world = World::new_tiny();
+    let (mut busy, mut writer) = (world.open_raw_session(WRITER_TOKEN), Writer::new(1));
+    world.has_quorum = false;
+    let mut frames = Vec::new();
+    for _ in 0..50 {
+        let upload = Upload::from_runs(vec![writer.write_message("line")]).unwrap();
+        frames.extend(world.exchange_frames(&mut busy, ClientFrame::Upload(upload.into())));
+    }
+    let [ServerFrame::UploadsRefused { accepted_count, .. }] = frames[..] else {
+        panic!("unexpected frames {frames:?}")
+    };
+    let other = world.add_replica_with("project/other", WRITER_TOKEN, MemoryStore::default());
+    world.save_run(other, Writer::new(2).write_message("line"));
+    world.start_sync(other);
+    world.wait_until(|world| world.get_metrics().upload_count == accepted_count + 1);
+}
+
+#[test]
+fn full_disk_refuses_uploads_and_serves_downloads() {
+    let mut world = World::new();
+    let (first, second) = (world.add_replica(), world.add_replica());
+    world.save_run(first, Writer::new(1).write_message("one"));
+    world.sync_replica(first).unwrap();
+    world.nodes[0].host.set_overload(Some("the disk is full"));
+    world.save_run(second, Writer::new(2).write_message("two"));
+    assert!(
+        matches!(world.sync_replica(second), Err(SyncError::Unavailable(message)) if message.contains("disk is full"))
+    );
+    assert_eq!(world.replicas[second].store.get_delta_count(), 2);
+    world.nodes[0].host.set_overload(None);
+    world.assert_convergence();
+}

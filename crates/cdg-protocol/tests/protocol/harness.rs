@@ -1,0 +1,509 @@
+//! Three hosts, any number of clients, and the pipes between them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use cdg_delta::{Chunk, Run};
+use cdg_protocol::client::{
+    ClientConfig, ClientOutput, MemoryStore, SocketId, SyncClient, SyncError, SyncReport,
+};
+use cdg_protocol::host::{
+    ConnectionId, Host, HostConfig, HostMetrics, HostOutput, ShardRoute, read_thread_chunks,
+};
+use cdg_protocol::store::{MemoryShards, WriteBatch};
+use cdg_protocol::wire::{
+    ClientDecoder, ClientEncoder, ClientFrame, Request, Response, ServerDecoder, ServerEncoder,
+    ServerFrame,
+};
+use cdg_protocol::{Cursor, Identity, Refusal, ThreadName, get_thread_shard};
+
+pub const SHARD_COUNT: u32 = 2;
+pub const THREAD: &str = "project/thread";
+/// A test token is `USER:ROLE`, for the project of [`THREAD`].
+pub const WRITER_TOKEN: &str = "writer:write";
+const NODE_COUNT: usize = 3;
+const SYNC_TIMEOUT_MS: u64 = 20_000;
+
+pub struct Node {
+    pub host: Host,
+    pub shards: MemoryShards,
+    /// A silent node receives nothing, and its connections stay open.
+    pub is_silent: bool,
+    /// A lagging node applies nothing.
+    pub is_lagging: bool,
+}
+
+pub struct Replica {
+    pub client: SyncClient,
+    pub store: MemoryStore,
+    results: BTreeMap<u64, Result<SyncReport, SyncError>>,
+}
+
+#[derive(Default)]
+struct Pipe {
+    node: usize,
+    /// `None` for a raw connection, whose output goes to `World::raw_inputs`.
+    client: Option<(usize, SocketId)>,
+    input: BytesMut,
+    decoder: ServerDecoder,
+    encoder: ServerEncoder,
+}
+
+/// A connection on which the test sends frames itself.
+pub struct RawConnection {
+    id: ConnectionId,
+    encoder: ClientEncoder,
+    decoder: ClientDecoder,
+}
+
+pub struct World {
+    pub now_ms: u64,
+    pub nodes: Vec<Node>,
+    pub replicas: Vec<Replica>,
+    pub leader: usize,
+    /// Without a quorum, proposals and read indexes wait.
+    pub has_quorum: bool,
+    replication_queue: VecDeque<HostOutput>,
+    pipes: BTreeMap<ConnectionId, Pipe>,
+    raw_inputs: BTreeMap<ConnectionId, BytesMut>,
+    last_connection: ConnectionId,
+}
+
+pub fn parse_name(name: &str) -> ThreadName {
+    name.parse().unwrap()
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::with_config(HostConfig {
+            shard_count: SHARD_COUNT,
+            ..HostConfig::default()
+        })
+    }
+
+    pub fn new_tiny() -> Self {
+        Self::with_config(HostConfig::new_tiny(SHARD_COUNT))
+    }
+
+    pub fn with_config(config: HostConfig) -> Self {
+        let create_node = |_| Node {
+            host: Host::new(config.clone()),
+            shards: MemoryShards::default(),
+            is_silent: false,
+            is_lagging: false,
+        };
+        let mut world = Self {
+            now_ms: 0,
+            nodes: (0..NODE_COUNT).map(create_node).collect(),
+            replicas: Vec::new(),
+            leader: 0,
+            has_quorum: true,
+            replication_queue: VecDeque::new(),
+            pipes: BTreeMap::new(),
+            raw_inputs: BTreeMap::new(),
+            last_connection: 0,
+        };
+        world.elect_leader(0);
+        world
+    }
+
+    /// Moves every shard to `leader`. Uncommitted proposals are lost.
+    pub fn elect_leader(&mut self, leader: usize) {
+        self.replication_queue.clear();
+        self.leader = leader;
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            for shard in 0..SHARD_COUNT {
+                let followers = (0..NODE_COUNT)
+                    .filter(|&other| other != leader)
+                    .map(|other| other.to_string())
+                    .collect();
+                node.host.set_route(
+                    shard,
+                    ShardRoute {
+                        leader: (index != leader).then(|| leader.to_string()),
+                        followers,
+                        is_readable: true,
+                    },
+                );
+                node.host.handle_leadership_lost(shard);
+                if index == leader {
+                    node.host.handle_leadership_gained(shard);
+                }
+            }
+        }
+    }
+
+    pub fn restore_backup(&mut self, backup: &MemoryShards) {
+        self.cut_connections();
+        self.nodes
+            .iter_mut()
+            .for_each(|node| node.shards = backup.clone());
+        (0..NODE_COUNT).for_each(|node| self.elect_leader(node));
+    }
+
+    pub fn get_metrics(&self) -> HostMetrics {
+        self.nodes[self.leader].host.get_metrics()
+    }
+
+    pub fn add_replica(&mut self) -> usize {
+        self.add_replica_with(THREAD, WRITER_TOKEN, MemoryStore::default())
+    }
+
+    pub fn copy_replica(&mut self, replica: usize) -> usize {
+        self.add_replica_with(THREAD, WRITER_TOKEN, self.replicas[replica].store.clone())
+    }
+
+    pub fn add_replica_with(&mut self, thread: &str, token: &str, store: MemoryStore) -> usize {
+        let servers = (0..NODE_COUNT).map(|node| node.to_string()).collect();
+        let client = SyncClient::new(ClientConfig::new(
+            servers,
+            token.into(),
+            parse_name(thread),
+            self.replicas.len() as u64,
+        ));
+        self.replicas.push(Replica {
+            client,
+            store,
+            results: BTreeMap::new(),
+        });
+        self.replicas.len() - 1
+    }
+
+    pub fn save_run(&mut self, replica: usize, run: Run) {
+        self.replicas[replica]
+            .store
+            .save_chunk(Chunk::encode(&[run]))
+            .unwrap();
+        self.replicas[replica].client.handle_saved();
+        self.advance_replica(replica);
+    }
+
+    pub fn set_live(&mut self, replica: usize, is_live: bool) {
+        self.replicas[replica].client.set_live(is_live);
+        self.advance_replica(replica);
+    }
+
+    pub fn start_sync(&mut self, replica: usize) -> u64 {
+        let request = self.replicas[replica]
+            .client
+            .start_sync(self.now_ms, SYNC_TIMEOUT_MS);
+        self.advance_replica(replica);
+        request
+    }
+
+    pub fn finish_sync(&mut self, replica: usize, request: u64) -> Result<SyncReport, SyncError> {
+        self.wait_until(|world| world.replicas[replica].results.contains_key(&request));
+        self.replicas[replica].results.remove(&request).unwrap()
+    }
+
+    pub fn sync_replica(&mut self, replica: usize) -> Result<SyncReport, SyncError> {
+        let request = self.start_sync(replica);
+        self.finish_sync(replica, request)
+    }
+
+    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline_ms = self.now_ms + 2 * SYNC_TIMEOUT_MS;
+        while !condition(self) {
+            assert!(self.now_ms < deadline_ms, "the condition stayed false");
+            self.advance_time(1);
+        }
+    }
+
+    /// Advances a client only on input or at its deadline, so a missing deadline stalls the test.
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now_ms += 1;
+            self.replicate_outputs();
+            (0..NODE_COUNT).for_each(|node| self.advance_node(node));
+            for replica in 0..self.replicas.len() {
+                if self.is_due(replica) {
+                    self.advance_replica(replica);
+                }
+            }
+        }
+    }
+
+    fn is_due(&self, replica: usize) -> bool {
+        self.replicas[replica]
+            .client
+            .get_deadline_ms()
+            .is_some_and(|deadline_ms| deadline_ms <= self.now_ms)
+    }
+
+    fn advance_replica(&mut self, index: usize) {
+        for _ in 0..100 {
+            let Replica { client, store, .. } = &mut self.replicas[index];
+            client.advance(self.now_ms, store);
+            while let Some(output) = self.replicas[index].client.poll_output() {
+                self.run_client_output(index, output);
+            }
+            if !self.is_due(index) {
+                return;
+            }
+        }
+        panic!("the deadline of replica {index} does not advance");
+    }
+
+    fn run_client_output(&mut self, replica: usize, output: ClientOutput) {
+        let find_pipe = |socket| {
+            self.pipes
+                .iter()
+                .find(|(_, pipe)| pipe.client == Some((replica, socket)))
+                .map(|(&id, _)| id)
+        };
+        match output {
+            ClientOutput::Connect { socket, address } => {
+                self.add_pipe(address.parse().unwrap(), Some((replica, socket)));
+                self.replicas[replica].client.handle_connected(socket);
+            }
+            ClientOutput::Send { socket, bytes } => {
+                if let Some(id) = find_pipe(socket) {
+                    self.pipes
+                        .get_mut(&id)
+                        .unwrap()
+                        .input
+                        .extend_from_slice(&bytes);
+                }
+            }
+            ClientOutput::Close { socket } => {
+                if let Some(id) = find_pipe(socket) {
+                    self.remove_pipe(id);
+                }
+            }
+            ClientOutput::SyncFinished { request, result } => {
+                drop(self.replicas[replica].results.insert(request, result))
+            }
+        }
+    }
+
+    fn add_pipe(&mut self, node: usize, client: Option<(usize, SocketId)>) -> ConnectionId {
+        self.last_connection += 1;
+        self.pipes.insert(
+            self.last_connection,
+            Pipe {
+                node,
+                client,
+                ..Pipe::default()
+            },
+        );
+        self.last_connection
+    }
+
+    /// Returns the replica at the pipe's end.
+    fn remove_pipe(&mut self, id: ConnectionId) -> Option<usize> {
+        let pipe = self.pipes.remove(&id)?;
+        self.nodes[pipe.node].host.handle_disconnect(id);
+        let (replica, socket) = pipe.client?;
+        self.replicas[replica]
+            .client
+            .handle_closed(socket, SyncError::Unavailable("connection closed".into()));
+        Some(replica)
+    }
+
+    pub fn cut_connections(&mut self) {
+        for id in self.pipes.keys().copied().collect::<Vec<_>>() {
+            if let Some(replica) = self.remove_pipe(id) {
+                self.advance_replica(replica);
+            }
+        }
+    }
+
+    fn replicate_outputs(&mut self) {
+        while let Some(output) = self.replication_queue.pop_front_if(|_| self.has_quorum) {
+            for (index, node) in self
+                .nodes
+                .iter_mut()
+                .enumerate()
+                .filter(|(_, node)| !node.is_lagging)
+            {
+                match &output {
+                    HostOutput::Propose {
+                        shard,
+                        proposal,
+                        batch,
+                    } => {
+                        let batch = WriteBatch::decode(&batch.encode()).unwrap();
+                        node.shards.apply(*shard, &batch);
+                        node.host.handle_applied(
+                            *shard,
+                            (index == self.leader).then_some(*proposal),
+                            &batch,
+                        );
+                    }
+                    HostOutput::ReadIndex { shard, request } if index == self.leader => {
+                        node.host
+                            .handle_read_confirmed(&mut node.shards, *shard, *request);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn advance_node(&mut self, index: usize) {
+        let Node {
+            host,
+            shards,
+            is_silent: false,
+            ..
+        } = &mut self.nodes[index]
+        else {
+            return;
+        };
+        host.handle_tick(self.now_ms);
+        for (&id, pipe) in self.pipes.iter_mut().filter(|(_, pipe)| pipe.node == index) {
+            while let Some(frame) = pipe.decoder.decode_frame(&mut pipe.input).unwrap() {
+                match frame {
+                    ClientFrame::Hello { token } => {
+                        let (user, role) = token.split_once(':').unwrap();
+                        let roles = [("project".to_owned(), role.parse().unwrap())].into();
+                        host.handle_connect(
+                            id,
+                            Arc::new(Identity {
+                                user: user.into(),
+                                roles,
+                            }),
+                        );
+                    }
+                    frame => host.handle_frame(shards, id, frame),
+                }
+            }
+        }
+        host.run_deferred_work(shards);
+        let mut woken_replicas = Vec::new();
+        while let Some(output) = self.nodes[index].host.poll_output() {
+            match output {
+                HostOutput::Send { connection, frame } => {
+                    woken_replicas.extend(self.deliver_frame(connection, &frame))
+                }
+                HostOutput::Close { connection } => {
+                    woken_replicas.extend(self.remove_pipe(connection))
+                }
+                output => self.replication_queue.push_back(output),
+            }
+        }
+        woken_replicas.dedup();
+        woken_replicas
+            .into_iter()
+            .for_each(|replica| self.advance_replica(replica));
+    }
+
+    fn deliver_frame(&mut self, id: ConnectionId, frame: &ServerFrame) -> Option<usize> {
+        let (pipe, mut bytes) = (self.pipes.get_mut(&id)?, Vec::new());
+        pipe.encoder.encode_frame(frame, &mut bytes);
+        let Some((replica, socket)) = pipe.client else {
+            self.raw_inputs
+                .entry(id)
+                .or_default()
+                .extend_from_slice(&bytes);
+            return None;
+        };
+        self.replicas[replica].client.handle_bytes(socket, &bytes);
+        Some(replica)
+    }
+
+    pub fn connect_raw(&mut self, token: &str) -> RawConnection {
+        let id = self.add_pipe(self.leader, None);
+        let mut connection = RawConnection {
+            id,
+            encoder: ClientEncoder::default(),
+            decoder: ClientDecoder::default(),
+        };
+        self.exchange_frames(
+            &mut connection,
+            ClientFrame::Hello {
+                token: token.into(),
+            },
+        );
+        connection
+    }
+
+    pub fn open_raw_session(&mut self, token: &str) -> RawConnection {
+        let mut connection = self.connect_raw(token);
+        let open = ClientFrame::Open {
+            thread: parse_name(THREAD),
+            downloaded: Cursor::default(),
+            acknowledged: Cursor::default(),
+        };
+        assert_eq!(
+            self.exchange_frames(&mut connection, open),
+            [ServerFrame::Opened]
+        );
+        connection
+    }
+
+    /// Sends `frame`, and returns every frame that has arrived a few milliseconds later.
+    pub fn exchange_frames(
+        &mut self,
+        connection: &mut RawConnection,
+        frame: ClientFrame,
+    ) -> Vec<ServerFrame> {
+        let mut bytes = Vec::new();
+        connection.encoder.encode_frame(&frame, &mut bytes);
+        self.pipes
+            .get_mut(&connection.id)
+            .unwrap()
+            .input
+            .extend_from_slice(&bytes);
+        self.advance_time(5);
+        let input = self.raw_inputs.entry(connection.id).or_default();
+        std::iter::from_fn(|| connection.decoder.decode_frame(input).unwrap()).collect()
+    }
+
+    pub fn send_request(&mut self, token: &str, request: Request) -> Result<Response, Refusal> {
+        let mut connection = self.connect_raw(token);
+        match self
+            .exchange_frames(&mut connection, ClientFrame::Request { id: 1, request })
+            .remove(0)
+        {
+            ServerFrame::Response { id: 1, result } => result,
+            frame => panic!("unexpected frame {frame:?}"),
+        }
+    }
+
+    /// Returns the runs of a replica, sorted by ID.
+    pub fn list_replica_runs(&self, replica: usize) -> Vec<Run> {
+        decode_sorted_runs(self.replicas[replica].store.list_chunks())
+    }
+
+    /// Returns the committed runs of [`THREAD`], sorted by ID.
+    pub fn list_host_runs(&mut self) -> Vec<Run> {
+        decode_sorted_runs(&self.list_host_chunks())
+    }
+
+    pub fn list_host_chunks(&mut self) -> Vec<Chunk> {
+        let name = parse_name(THREAD);
+        read_thread_chunks(
+            &mut self.nodes[self.leader].shards,
+            get_thread_shard(&name, SHARD_COUNT),
+            &name,
+        )
+        .unwrap()
+    }
+
+    /// Syncs every replica twice, and checks that each then holds exactly the host's runs.
+    pub fn assert_convergence(&mut self) {
+        let replicas = 0..self.replicas.len();
+        for replica in replicas.clone().chain(replicas.clone()) {
+            self.sync_replica(replica).unwrap();
+        }
+        let expected = self.list_host_runs();
+        for replica in replicas {
+            assert!(
+                self.list_replica_runs(replica) == expected,
+                "replica {replica} differs from the host"
+            );
+            assert_eq!(self.replicas[replica].store.get_unacknowledged_count(), 0);
+        }
+    }
+}
+
+fn decode_sorted_runs(chunks: &[Chunk]) -> Vec<Run> {
+    let mut runs: Vec<_> = chunks
+        .iter()
+        .flat_map(|chunk| chunk.decode_runs().unwrap())
+        .collect();
+    runs.sort_by_key(|run| run.header.id);
+    runs
+}

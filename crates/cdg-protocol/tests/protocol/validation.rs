@@ -1,0 +1,151 @@
+//! Invalid uploads and missing roles get a clear refusal and change nothing.
+
+use cdg_delta::{Run, RunBody};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::Refusal;
+use cdg_protocol::client::{MemoryStore, SyncError};
+use cdg_protocol::wire::{ClientFrame, Request, ServerFrame, Upload};
+
+use crate::harness::{THREAD, WRITER_TOKEN, World, parse_name};
+use crate::writer::Writer;
+
+/// Uploads `runs` in a new session without an offer, and returns the reply, if any.
+pub fn upload_runs(world: &mut World, token: &str, runs: Vec<Run>) -> Option<ServerFrame> {
+    let mut connection = world.open_raw_session(token);
+    world
+        .exchange_frames(
+            &mut connection,
+            ClientFrame::Upload(Upload::from_runs(runs).unwrap().into()),
+        )
+        .pop()
+}
+
+fn assert_invalid(reply: Option<ServerFrame>, expected_text: &str) {
+    assert!(
+        matches!(&reply, Some(ServerFrame::Refused(Refusal::Invalid(message))) if message.contains(expected_text)),
+        "{reply:?}"
+    );
+}
+
+#[test]
+fn missing_dependencies_are_refused() {
+    let mut world = World::new();
+    let mut writer = Writer::new(1);
+    let (first, second) = (writer.write_message("one"), writer.write_message("two"));
+    let mut child_writer = Writer::new(2);
+    child_writer.parent = Some(DeltaId::new(ActorId(1), 0));
+    let child = child_writer.write_message("child");
+    for runs in [vec![second], vec![child.clone()], vec![child, first]] {
+        assert_invalid(
+            upload_runs(&mut world, WRITER_TOKEN, runs),
+            "which the thread lacks",
+        );
+    }
+    assert_eq!(world.list_host_runs(), []);
+}
+
+#[test]
+fn known_id_with_different_content_is_refused() {
+    for has_quorum in [true, false] {
+        let mut world = World::new();
+        world.has_quorum = has_quorum;
+        let original = Writer::new(1).write_message("one");
+        upload_runs(&mut world, WRITER_TOKEN, vec![original.clone()]);
+        let mut other_author = original.clone();
+        other_author.header.author = "other".into();
+        let other_text = Run {
+            body: RunBody::from_text("two"),
+            ..original.clone()
+        };
+        for run in [other_author, other_text] {
+            assert_invalid(
+                upload_runs(&mut world, WRITER_TOKEN, vec![run]),
+                "different content",
+            );
+        }
+        let reply = upload_runs(&mut world, WRITER_TOKEN, vec![original]);
+        assert_eq!(
+            matches!(reply, Some(ServerFrame::Acknowledged { .. })),
+            has_quorum
+        );
+    }
+}
+
+#[test]
+fn duplicates_are_found_after_the_index_is_loaded_again() {
+    let mut world = World::new_tiny();
+    let mut writer = Writer::new(1);
+    let runs: Vec<_> = (0..300).map(|_| writer.write_random_message(400)).collect();
+    for run in &runs[..299] {
+        upload_runs(&mut world, WRITER_TOKEN, vec![run.clone()]);
+    }
+    world.elect_leader(1);
+    for start in [298, 150, 0] {
+        assert!(matches!(
+            upload_runs(&mut world, WRITER_TOKEN, runs[start..].to_vec()),
+            Some(ServerFrame::Acknowledged { .. })
+        ));
+    }
+    assert_eq!(world.list_host_runs(), runs);
+}
+
+#[test]
+fn roles_are_enforced() {
+    let mut world = World::new();
+    let (author, message) = (world.add_replica(), Writer::new(1).write_message("one"));
+    world.save_run(author, message.clone());
+    world.sync_replica(author).unwrap();
+
+    let outsider = world.add_replica_with("other/thread", "outsider:admin", MemoryStore::default());
+    assert!(matches!(
+        world.sync_replica(outsider),
+        Err(SyncError::Unauthorized(_))
+    ));
+    let reader = world.add_replica_with(THREAD, "reader:read", MemoryStore::default());
+    assert_eq!(world.sync_replica(reader).unwrap().downloaded_count, 1);
+    let edit = Writer::new(2).write_message("two");
+    world.save_run(reader, edit.clone());
+    assert!(matches!(
+        world.sync_replica(reader),
+        Err(SyncError::Unauthorized(_))
+    ));
+    assert!(matches!(
+        upload_runs(&mut world, "reader:read", vec![edit]),
+        Some(ServerFrame::Refused(Refusal::Unauthorized(_)))
+    ));
+    for (token, request) in [
+        (
+            WRITER_TOKEN,
+            Request::DeleteThread {
+                thread: parse_name(THREAD),
+            },
+        ),
+        (
+            WRITER_TOKEN,
+            Request::GetBlobs {
+                project: "other".into(),
+                ids: Vec::new(),
+            },
+        ),
+        (
+            "reader:read",
+            Request::PutBlobs {
+                project: "project".into(),
+                blobs: Vec::new(),
+            },
+        ),
+        (
+            "reader:read",
+            Request::RedactBlobs {
+                project: "project".into(),
+                ids: Vec::new(),
+            },
+        ),
+    ] {
+        assert!(matches!(
+            world.send_request(token, request),
+            Err(Refusal::Unauthorized(_))
+        ));
+    }
+    assert_eq!(world.list_host_runs(), [message]);
+}

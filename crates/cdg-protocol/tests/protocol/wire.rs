@@ -1,0 +1,259 @@
+//! Every frame survives a round trip, and damaged streams cause errors, never panics.
+
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use cdg_delta::{BlobId, Chunk};
+use cdg_graph::ActorId;
+use cdg_protocol::wire::{
+    BlobContent, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob, PREFACE, PROTOCOL_VERSION,
+    Request, Response, ServerDecoder, ServerEncoder, ServerFrame, ThreadSummary, Upload, Uploaders,
+};
+use cdg_protocol::{Cursor, Refusal};
+use rand::prelude::*;
+
+use crate::harness::{THREAD, parse_name};
+use crate::writer::Writer;
+
+const CURSOR: Cursor = Cursor {
+    offset: 300,
+    hash: u64::MAX - 5,
+};
+
+fn list_client_frames() -> Vec<ClientFrame> {
+    let (thread, mut writer) = (parse_name(THREAD), Writer::new(1));
+    let mut frames = vec![
+        ClientFrame::Hello {
+            token: "secret".into(),
+        },
+        ClientFrame::Open {
+            thread: thread.clone(),
+            downloaded: Cursor::default(),
+            acknowledged: CURSOR,
+        },
+        ClientFrame::Offer(vec![(ActorId(7), 70_000)]),
+        ClientFrame::Barrier { id: 1 },
+        ClientFrame::Subscribe(true),
+        ClientFrame::Credit(1 << 40),
+        ClientFrame::Ping,
+        ClientFrame::Progress,
+        ClientFrame::Fetch {
+            thread: thread.clone(),
+            start: CURSOR,
+            end_offset: 400,
+        },
+        ClientFrame::Resume { offset: 400 },
+        ClientFrame::StateHash {
+            key: [1; 16],
+            hash: [2; 16],
+        },
+    ];
+    let runs = [
+        writer.write_message("one"),
+        writer.write_message(&"long".repeat(200)),
+        writer.write_keystroke(3),
+    ];
+    frames
+        .extend(runs.map(|run| ClientFrame::Upload(Upload::from_runs(vec![run]).unwrap().into())));
+    let requests = [
+        Request::Admin(Bytes::from("{}")),
+        Request::ListThreads {
+            shard: 3,
+            prefix: "p".into(),
+            after: String::new(),
+        },
+        Request::DeleteThread { thread },
+        Request::FindMissingBlobs {
+            project: "p".into(),
+            ids: vec![BlobId([1; 32])],
+        },
+        Request::GetBlobs {
+            project: "p".into(),
+            ids: vec![BlobId([2; 32])],
+        },
+        Request::RedactBlobs {
+            project: "p".into(),
+            ids: vec![BlobId([3; 32])],
+        },
+        Request::PutBlobs {
+            project: "p".into(),
+            blobs: vec![EncodedBlob::compress(&[0; 1000])],
+        },
+    ];
+    frames.extend(requests.map(|request| ClientFrame::Request { id: 9, request }));
+    frames
+}
+
+fn list_server_frames() -> Vec<ServerFrame> {
+    let mut writer = Writer::new(1);
+    let mut frames = vec![
+        ServerFrame::Opened,
+        ServerFrame::CursorMismatch,
+        ServerFrame::Inventory {
+            cursor: CURSOR,
+            lengths: vec![0, 70_000],
+        },
+        ServerFrame::Acknowledged {
+            cursor: Cursor::default(),
+            is_downloaded: true,
+        },
+        ServerFrame::UploadsRefused {
+            accepted_count: 2,
+            delay_ms: 100,
+        },
+        ServerFrame::Chunk {
+            end: CURSOR,
+            uploaders: Uploaders::default(),
+            chunk: Chunk::encode(&[writer.write_message("one")]),
+        },
+        ServerFrame::Runs {
+            end: CURSOR,
+            uploader: "ann".into(),
+            runs: Arc::new(vec![writer.write_keystroke(1)]),
+        },
+        ServerFrame::Runs {
+            end: CURSOR,
+            uploader: "ann".into(),
+            runs: Arc::new(vec![writer.write_keystroke(2)]),
+        },
+        ServerFrame::Skip { end: CURSOR },
+        ServerFrame::Barrier { id: 1, offset: 2 },
+        ServerFrame::Delegate {
+            address: "a:1".into(),
+            end_offset: 3,
+        },
+        ServerFrame::CreditRequest(4),
+        ServerFrame::Pong,
+        ServerFrame::StateHashMismatch,
+        ServerFrame::Refused(Refusal::Redirect {
+            address: "a:1".into(),
+        }),
+        ServerFrame::Refused(Refusal::Retry {
+            delay_ms: 5,
+            reason: "busy".into(),
+        }),
+    ];
+    let threads = vec![ThreadSummary {
+        name: parse_name(THREAD),
+        creator: "ann".into(),
+        created_ms: 6,
+    }];
+    let responses = [
+        Response::Admin(Bytes::from("{}")),
+        Response::Done,
+        Response::Threads {
+            shard_count: 256,
+            threads,
+            next_after: THREAD.into(),
+        },
+        Response::MissingBlobs(vec![BlobId([1; 32])]),
+        Response::Blobs(vec![
+            BlobContent::Missing,
+            BlobContent::Redacted,
+            BlobContent::Compressed(Bytes::from("x")),
+        ]),
+    ];
+    let refusals = [
+        Refusal::Unauthorized,
+        Refusal::NotFound,
+        Refusal::Invalid,
+        Refusal::LimitExceeded,
+    ];
+    let results = responses
+        .map(Ok)
+        .into_iter()
+        .chain(refusals.map(|create_refusal| Err(create_refusal("why".into()))));
+    frames.extend(results.map(|result| ServerFrame::Response { id: 9, result }));
+    frames
+}
+
+/// Returns the client's stream and the server's stream.
+fn encode_streams() -> [Vec<u8>; 2] {
+    let mut streams = [Vec::new(), Vec::new()];
+    let (mut client_encoder, mut server_encoder) =
+        (ClientEncoder::default(), ServerEncoder::default());
+    list_client_frames()
+        .iter()
+        .for_each(|frame| client_encoder.encode_frame(frame, &mut streams[0]));
+    list_server_frames()
+        .iter()
+        .for_each(|frame| server_encoder.encode_frame(frame, &mut streams[1]));
+    streams
+}
+
+/// Feeds `stream` to `decode_frame` in pieces of `piece_bytes`.
+fn decode_stream<F, E>(
+    stream: &[u8],
+    piece_bytes: usize,
+    mut decode_frame: impl FnMut(&mut BytesMut) -> Result<Option<F>, E>,
+) -> Result<Vec<F>, E> {
+    let (mut input, mut frames) = (BytesMut::new(), Vec::new());
+    for piece in stream.chunks(piece_bytes) {
+        input.extend_from_slice(piece);
+        while let Some(frame) = decode_frame(&mut input)? {
+            frames.push(frame);
+        }
+    }
+    Ok(frames)
+}
+
+#[test]
+fn frames_round_trip_however_the_stream_is_split() {
+    let [client_stream, server_stream] = encode_streams();
+    for piece_bytes in [1, 7, usize::MAX] {
+        let (mut server, mut client) = (ServerDecoder::default(), ClientDecoder::default());
+        assert_eq!(
+            decode_stream(&client_stream, piece_bytes, |input| server
+                .decode_frame(input)),
+            Ok(list_client_frames())
+        );
+        assert_eq!(
+            decode_stream(&server_stream, piece_bytes, |input| client
+                .decode_frame(input)),
+            Ok(list_server_frames())
+        );
+    }
+}
+
+#[test]
+fn damaged_streams_never_panic() {
+    let (streams, mut random) = (encode_streams(), StdRng::seed_from_u64(1));
+    for _ in 0..20_000 {
+        let [client_stream, server_stream] = streams.clone().map(|mut stream| {
+            *stream.choose_mut(&mut random).unwrap() = random.random();
+            stream
+        });
+        let (mut server, mut client) = (ServerDecoder::default(), ClientDecoder::default());
+        decode_stream(&client_stream, usize::MAX, |input| {
+            server.decode_frame(input)
+        })
+        .ok();
+        decode_stream(&server_stream, usize::MAX, |input| {
+            client.decode_frame(input)
+        })
+        .ok();
+    }
+}
+
+#[test]
+fn invalid_openings_are_refused_at_once() {
+    let decode_opening = |suffix: &[u8]| {
+        ServerDecoder::default()
+            .decode_frame(&mut PREFACE.iter().chain(suffix).collect())
+            .unwrap_err()
+    };
+    assert!(
+        decode_opening(&[PROTOCOL_VERSION + 1])
+            .to_string()
+            .contains("unsupported protocol version")
+    );
+    assert!(matches!(
+        decode_opening(&[PROTOCOL_VERSION, 0xff, 0x7f]),
+        Refusal::LimitExceeded(_)
+    ));
+    assert!(
+        decode_opening(&[PROTOCOL_VERSION, 0])
+            .to_string()
+            .contains("Hello")
+    );
+}
