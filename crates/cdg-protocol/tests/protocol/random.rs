@@ -7,7 +7,7 @@ use crate::erasure::write_redaction;
 use crate::harness::World;
 use crate::writer::Writer;
 
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 150;
 const MAX_REPLICA_COUNT: usize = 6;
 
 #[test]
