@@ -1,5 +1,6 @@
 //! Data that is derived from the source on demand and kept under a memory budget.
 
+mod batches;
 mod loader;
 mod lru;
 mod weaves;
@@ -7,7 +8,7 @@ mod weaves;
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
 pub(crate) use self::loader::Loader;
-pub(crate) use self::weaves::WeaveCache;
+pub(crate) use self::weaves::{Overflow, WeaveCache};
 
 /// Maps `items` in order, on the `rayon` pool if `is_parallel` and there is more than one.
 fn map_items<T: Send, U: Send>(

@@ -7,6 +7,7 @@ use cdg_graph::DeltaId;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
+use crate::cache::Overflow;
 use crate::{Document, FileReader, Result, Source, Unit};
 
 /// A maximal range of characters that one delta inserted.
@@ -128,7 +129,7 @@ impl<S: Source> Document<S> {
         let message = index.resolve_message(message, clock);
         let states = self.tree.select_states(files.into_iter());
         Ok(self
-            .map_text_files(states, clock, |reader| {
+            .map_text_files(states, clock, Overflow::Save, |reader| {
                 reader.list_change_spans(message, unit)
             })?
             .concat())

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cdg_graph::{Clock, DeltaId};
 use serde::Serialize;
 
+use crate::cache::Overflow;
 use crate::index::{CommentRecord, RunNumber};
 use crate::{Document, FileReader, Result, Source, Unit};
 
@@ -98,8 +99,9 @@ impl<S: Source> Document<S> {
             None => self.tree.select_states(self.index.comments.keys().copied()),
         };
         states.retain(|state| self.index.comments.contains_key(&state.entry.file));
-        let locations =
-            self.map_text_files(states, clock, |reader| reader.locate_comments(unit))?;
+        let locations = self.map_text_files(states, clock, Overflow::Save, |reader| {
+            reader.locate_comments(unit)
+        })?;
         let mut locations: Vec<_> = locations.into_iter().flatten().collect();
         let index = &self.index;
         locations

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::overlaps::{find_overlaps, has_common_descendant};
+use crate::cache::Overflow;
 use crate::index::{FileRecord, Index, Register};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::{Document, FileReader, Result, Source, Unit};
@@ -311,9 +312,10 @@ impl<S: Source> Document<S> {
             if conflicts.len() >= limit {
                 break;
             }
-            let overlaps = self.map_text_files(batch.to_vec(), clock, |reader| {
-                reader.list_overlaps(limit, unit)
-            })?;
+            let overlaps =
+                self.map_text_files(batch.to_vec(), clock, Overflow::Save, |reader| {
+                    reader.list_overlaps(limit, unit)
+                })?;
             conflicts.extend(overlaps.into_iter().flatten());
         }
         conflicts.truncate(limit);

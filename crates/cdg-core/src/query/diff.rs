@@ -140,7 +140,7 @@ impl<S: Source> Document<S> {
         let Some(new) = new.as_ref().filter(is_text) else {
             return Ok(Vec::new());
         };
-        self.map_weave(new, |index, weave| {
+        self.map_weave(new, &[from, to], |index, weave| {
             let graph = &index.graph;
             if old.as_ref().filter(is_text).is_none() {
                 let text = weave.read_text(graph, to);

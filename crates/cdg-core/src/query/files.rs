@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use cdg_text::Weave;
 
+use crate::cache::Overflow;
 use crate::index::Index;
 use crate::tree::FileState;
 use crate::unit::OffsetMap;
@@ -198,7 +199,7 @@ impl<S: Source> Document<S> {
         read: impl FnOnce(&mut FileReader<'_>) -> T,
     ) -> Result<T> {
         let (clock, state) = self.open_text_file(version, path)?;
-        self.map_weave(&state, |index, weave| {
+        self.map_weave(&state, &[clock], |index, weave| {
             read(&mut FileReader {
                 index,
                 state: &state,
@@ -209,13 +210,16 @@ impl<S: Source> Document<S> {
     }
 
     /// Calls `read` with each text file, in parallel, and returns the results in path order.
+    ///
+    /// Merged files that exceed the memory budget are dropped without a snapshot, so that the read
+    /// ends as soon as possible. [`Self::update_snapshots`] persists them later.
     pub fn map_files<T: Send>(
         &mut self,
         version: &[DeltaId],
         read: impl Fn(&mut FileReader<'_>) -> T + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
-        self.map_text_files(self.tree.list_states(), clock, read)
+        self.map_text_files(self.tree.list_states(), clock, Overflow::Discard, read)
     }
 
     /// Calls `read` with each of `states` that is a text file.
@@ -223,10 +227,11 @@ impl<S: Source> Document<S> {
         &mut self,
         mut states: Vec<FileState>,
         clock: Clock,
+        overflow: Overflow,
         read: impl Fn(&mut FileReader<'_>) -> T + Sync,
     ) -> Result<Vec<T>> {
         states.retain(|state| state.entry.blob.is_none());
-        self.map_weaves(&states, |index, state, weave| {
+        self.map_weaves(&states, clock, overflow, |index, state, weave| {
             read(&mut FileReader {
                 index,
                 state,

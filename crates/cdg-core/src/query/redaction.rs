@@ -7,6 +7,7 @@ use cdg_delta::{BlobId, RunBody, TextRange};
 use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
+use crate::cache::Overflow;
 use crate::index::RunRecord;
 use crate::{Document, FileReader, Result, Source, Unit};
 
@@ -268,7 +269,7 @@ impl<S: Source> Document<S> {
                     .into_iter()
                     .filter_map(|change| Some(change.new?.file)),
             );
-            let selections = self.map_text_files(states, clock, |reader| {
+            let selections = self.map_text_files(states, clock, Overflow::Save, |reader| {
                 let occurrences = find_occurrences(&reader.read_text(), pattern);
                 reader.select_ranges(&occurrences)
             })?;

@@ -17,6 +17,8 @@ use std::fmt;
 use cdg_delta::binary::write_varint;
 use cdg_graph::{DeltaId, Frontier};
 
+use crate::cache::Overflow;
+use crate::tree::FileState;
 use crate::{Document, FileReader, OriginSpan, Result, Source, Unit};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
@@ -163,14 +165,16 @@ impl<S: Source> Document<S> {
     /// Hashes the paths, contents, provenance, messages and comments of `version`.
     pub fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
         let mut hasher = RecordHasher::default();
-        for entry in self.list_files(version)? {
+        let clock = self.check_out(version)?;
+        let states = self.tree.list_states();
+        for FileState { entry, .. } in &states {
             hasher
                 .write_integer(b'F')
                 .write_bytes(&*entry.path)
                 .write_integer(entry.mode as u8);
             hasher.write_bytes(entry.blob.as_ref().map_or(&[][..], |blob| &blob.0));
         }
-        for digest in self.map_files(version, hash_text_file)? {
+        for digest in self.map_text_files(states, clock, Overflow::Save, hash_text_file)? {
             hasher.write_integer(b'T').write_bytes(digest);
         }
         let mut page = self.list_messages(version, None, Some(MESSAGE_PAGE_SIZE))?;

@@ -310,9 +310,11 @@ impl<S: Source> Transaction<'_, S> {
         if let (Some(pending), Unit::Scalar) = (pending, unit) {
             return Ok(OffsetMap::from_scalar_count(pending.scalar_count));
         }
-        let mut offsets = self.document.map_weave(state, |index, weave| {
-            build_offset_map(weave, &index.graph, self.clock, unit)
-        })?;
+        let mut offsets = self
+            .document
+            .map_weave(state, &[self.clock], |index, weave| {
+                build_offset_map(weave, &index.graph, self.clock, unit)
+            })?;
         for splice in pending
             .iter()
             .flat_map(|pending| &pending.bodies)
