@@ -17,7 +17,7 @@ use crate::client::{ClientContext, ReceiveBudgets, serve_clients};
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
-use crate::http::{HttpContext, serve_http};
+use crate::http::{ClusterThreads, HttpContext, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::node_thread::spawn_node_thread;
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
@@ -61,7 +61,8 @@ pub fn run_server(
 
     let inbox = Arc::new(Inbox::default());
     let counters = Arc::new(Counters::default());
-    let admin_client = AdminClient::new(create_node_client_config(config)?, TOKEN_READ_TIMEOUT)?;
+    let client_config = create_node_client_config(config)?;
+    let admin_client = AdminClient::new(client_config.clone(), TOKEN_READ_TIMEOUT)?;
     let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
     let peer_context = Arc::new(PeerContext {
         node_id: config.node_id,
@@ -71,9 +72,16 @@ pub fn run_server(
         inbox: inbox.clone(),
         counters: counters.clone(),
     });
+    let viewer_directory = config.data_directory.join("viewer");
+    let threads = Arc::new(ClusterThreads::new(
+        authenticator.clone(),
+        client_config,
+        viewer_directory,
+    )?);
     let http_context = Arc::new(HttpContext {
         inbox: inbox.clone(),
         counters: counters.clone(),
+        threads: threads.clone(),
         is_stopping: false.into(),
     });
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
@@ -97,6 +105,7 @@ pub fn run_server(
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
     client_runtime.spawn(serve_clients(client_listener, client_context));
     client_runtime.spawn(serve_http(http_listener, tls, limits, http_context.clone()));
+    client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
 
     let stop_node = async {

@@ -23,6 +23,10 @@ impl Tls {
     pub fn load(config: &TlsConfig) -> Result<Self, ServerError> {
         let key = PrivateKeyDer::from_pem_slice(read_text_file(&config.key_file)?.as_bytes())
             .map_err(ServerError::wrap_content(&config.key_file))?;
+        #[allow(
+            deprecated,
+            reason = "ring is the provider that builds with only a C compiler"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?

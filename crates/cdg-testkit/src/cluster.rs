@@ -308,7 +308,7 @@ impl Cluster {
 
     /// Returns one Prometheus sample of the node, or `None` when it does not answer.
     pub fn get_metric(&self, index: usize, name: &str) -> Option<u64> {
-        let response = fetch_http(&self.get_node(index).http_address, "/metrics", None).ok()?;
+        let response = fetch_http(&self.get_node(index).http_address, "/metrics").ok()?;
         response
             .body
             .lines()
@@ -318,7 +318,7 @@ impl Cluster {
     pub fn wait_until_node_ready(&self, index: usize) -> Result<()> {
         let address = self.get_node(index).http_address;
         wait_until("the node is ready", DEFAULT_TIMEOUT, || {
-            (fetch_http(&address, "/readyz", None).ok()?.status == 200).then_some(())
+            (fetch_http(&address, "/readyz").ok()?.status == 200).then_some(())
         })
     }
 

@@ -13,27 +13,45 @@ pub struct HttpResponse {
 }
 
 /// Sends `GET path` to `address` without TLS.
-pub fn fetch_http(address: &str, path: &str, token: Option<&str>) -> Result<HttpResponse> {
-    let socket = TcpStream::connect(address)
+pub fn fetch_http(address: &str, path: &str) -> Result<HttpResponse> {
+    send_get_request(open_socket(address)?, path)
+}
+
+pub fn send_get_request(stream: impl Read + Write, path: &str) -> Result<HttpResponse> {
+    exchange_request(
+        stream,
+        &format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n"),
+    )
+}
+
+/// Sends `POST path` with a bearer token to `address` without TLS.
+pub fn post_json(
+    address: &str,
+    path: &str,
+    token: &str,
+    body: &serde_json::Value,
+) -> Result<HttpResponse> {
+    let body = body.to_string();
+    let request = format!(
+        "POST {path} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    exchange_request(open_socket(address)?, &request)
+}
+
+fn open_socket(address: &str) -> Result<TcpStream> {
+    TcpStream::connect(address)
         .and_then(|socket| {
             socket
                 .set_read_timeout(Some(DEFAULT_TIMEOUT))
                 .map(|()| socket)
         })
-        .map_err(Error::wrap_io("connect to an HTTP port"))?;
-    send_http_request(socket, path, token)
+        .map_err(Error::wrap_io("connect to an HTTP port"))
 }
 
-/// Sends `GET path` on `stream`. HTTP/1.0 makes the body end where the stream ends.
-pub fn send_http_request(
-    mut stream: impl Read + Write,
-    path: &str,
-    token: Option<&str>,
-) -> Result<HttpResponse> {
-    let header = token
-        .map(|token| format!("Authorization: Bearer {token}\r\n"))
-        .unwrap_or_default();
-    let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n{header}\r\n");
+/// `request` must use HTTP/1.0, so that the body ends where the stream ends.
+fn exchange_request(mut stream: impl Read + Write, request: &str) -> Result<HttpResponse> {
     let mut response = Vec::new();
     stream
         .write_all(request.as_bytes())

@@ -1,6 +1,8 @@
-//! The HTTP listener: health, readiness and metrics, which hold no user data and need no token.
+//! The HTTP listener: the web viewer, which checks tokens, and health, readiness and metrics,
+//! which hold no user data and need no token.
 
 mod metrics;
+mod viewer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,6 +18,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+pub(crate) use viewer::ClusterThreads;
 
 use crate::config::Limits;
 use crate::counters::Counters;
@@ -29,6 +32,7 @@ const NODE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct HttpContext {
     pub inbox: Arc<Inbox>,
     pub counters: Arc<Counters>,
+    pub threads: Arc<ClusterThreads>,
     pub is_stopping: AtomicBool,
 }
 
@@ -44,7 +48,8 @@ pub(crate) async fn serve_http(
         .route("/healthz", get(check_health))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(metrics::export_metrics))
-        .with_state(context.clone());
+        .with_state(context.clone())
+        .merge(cdg_web::create_router(context.threads.clone()));
     let slots = Arc::new(Semaphore::new(limits.max_http_connections.get() as usize));
     loop {
         let (socket, remote_address) = accept_socket(&listener).await;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_testkit::{Cluster, LinkState, Network, RpcProcess};
+use cdg_web::Link;
 use serde_json::{Value, json};
 
 use super::signals::StopSignal;
@@ -174,9 +175,15 @@ pub fn run_demo(arguments: Arguments) -> Result<()> {
 
     cluster.restart_node(host_index)?;
     let endpoint = cluster.get_endpoint();
+    let link = Link {
+        thread: Some(THREAD),
+        path: Some(SOURCE_PATH),
+        token: Some(&endpoint.token),
+        ..Link::default()
+    };
     println!(
-        "\nViewer:   http://{}/#token={}",
-        new_host.http_address, endpoint.token
+        "\nViewer:   {}",
+        link.format_url(&format!("http://{}", new_host.http_address))
     );
     println!(
         "Clients:  export CDG_SERVER={} CDG_TOKEN={}",

@@ -1,0 +1,110 @@
+//! `cdg backup` and `cdg cluster restore`.
+
+use std::path::Path;
+use std::process::Command;
+
+use cdg_testkit::{Cluster, run_command, run_json_command};
+use serde_json::Value;
+
+use crate::failover::check_uploads_during;
+use crate::support::{
+    BINARY, Client, THREAD, create_command, create_token, download_messages, generate_text,
+    open_cluster, start_cluster, start_tls_cluster, upload_message,
+};
+
+fn back_up_cluster(cluster: &Cluster, directory: &Path) -> Value {
+    run_json_command(
+        create_command(&cluster.get_endpoint(), "backup --json --timeout 100s").arg(directory),
+    )
+    .unwrap()
+}
+
+fn restore_cluster(lost_cluster: &Cluster, backup_directory: &Path, node_count: usize) -> Cluster {
+    (0..3).for_each(|index| lost_cluster.wipe_node(index).unwrap());
+    let directory = lost_cluster.get_scratch_path("restored");
+    let mut command = Command::new(BINARY);
+    command
+        .args(["cluster", "restore", "--backup"])
+        .arg(backup_directory)
+        .arg("--output-dir")
+        .arg(&directory);
+    command
+        .arg("--previous-dir")
+        .arg(lost_cluster.get_data_directory());
+    // `cdg cluster up` moves the nodes to reserved ports before it starts them.
+    run_command(command.args((1..=node_count).map(|index| format!("--node=127.0.0.1:{index}0"))))
+        .unwrap();
+    open_cluster(&directory, node_count).unwrap()
+}
+
+#[test]
+fn restore_keeps_tokens_and_replicas_upload_what_the_backup_lacks() {
+    let cluster = start_tls_cluster();
+    let backup_directory = cluster.get_scratch_path("backup");
+    let alice = create_token(&cluster, "--user alice --role project=write");
+    let mut client = Client::start(&alice, THREAD);
+    for _ in 0..40 {
+        client
+            .append_message(&generate_text(400_000))
+            .sync_thread()
+            .unwrap();
+    }
+    let full_bytes = back_up_cluster(&cluster, &backup_directory)["downloaded_bytes"]
+        .as_u64()
+        .unwrap();
+    client
+        .append_message("before the second backup")
+        .sync_thread()
+        .unwrap();
+    let incremental_bytes = back_up_cluster(&cluster, &backup_directory)["downloaded_bytes"]
+        .as_u64()
+        .unwrap();
+    assert!(
+        incremental_bytes < full_bytes / 5,
+        "{incremental_bytes} of {full_bytes} bytes"
+    );
+    let backed_up_messages = client.list_messages();
+    client
+        .append_message("after the last backup")
+        .sync_thread()
+        .unwrap();
+
+    let restored = restore_cluster(&cluster, &backup_directory, 3);
+    let alice = restored.get_endpoint().with_token(&alice.token);
+    assert!(download_messages(&alice, THREAD) == backed_up_messages);
+    upload_message(&alice, THREAD, "after the restore");
+
+    client.process.close().unwrap();
+    let mut client = Client::open_store(client.store, &alice, THREAD);
+    let report = client.sync_thread().unwrap();
+    assert_eq!(
+        (
+            report["uploaded_count"].as_u64(),
+            report["downloaded_count"].as_u64()
+        ),
+        (Some(1), Some(1))
+    );
+    let messages = download_messages(&alice, THREAD);
+    assert!(messages.len() == backed_up_messages.len() + 2 && messages == client.list_messages());
+}
+
+#[test]
+fn backup_under_load_restores_a_prefix_to_a_larger_cluster() {
+    let cluster = start_cluster();
+    let backup_directory = cluster.get_scratch_path("backup");
+    let mut earlier_messages = Vec::new();
+    check_uploads_during(&cluster, |wait_for_uploads| {
+        back_up_cluster(&cluster, &backup_directory);
+        wait_for_uploads();
+        earlier_messages = download_messages(&cluster.get_endpoint(), THREAD);
+        cluster
+            .kill_node(cluster.find_host(THREAD).unwrap())
+            .unwrap();
+        back_up_cluster(&cluster, &backup_directory);
+    });
+    let all_messages = download_messages(&cluster.get_endpoint(), THREAD);
+
+    let restored = restore_cluster(&cluster, &backup_directory, 4);
+    let messages = download_messages(&restored.get_endpoint(), THREAD);
+    assert!(messages.starts_with(&earlier_messages) && all_messages.starts_with(&messages));
+}

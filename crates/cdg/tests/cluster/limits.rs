@@ -1,0 +1,319 @@
+//! The limits of docs/limits.md, against a node whose memory is capped.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
+
+use bytes::BytesMut;
+use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_PARENT_COUNT, MAX_RUN_BYTES};
+use cdg_delta::{Chunk, Operation, Role, Run, RunBody, RunHeader, binary};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::Refusal;
+use cdg_protocol::wire::{
+    ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
+    Request, ServerFrame,
+};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use serde_json::json;
+
+use crate::support::{BINARY, Client, THREAD, download_messages, generate_text, upload_message};
+
+const MEMORY_CAP_BYTES: u64 = 1 << 30;
+const UPLOAD_CHUNK_TAG: u8 = 4;
+
+/// Starts one node with the given `[limits]` table. An allocation past the cap aborts the node.
+fn start_capped_node(limits: &str) -> Cluster {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    cluster
+        .edit_config(0, |text| format!("{text}[limits]\n{limits}\n"))
+        .unwrap();
+    let cap_memory = |command: &mut std::process::Command| {
+        // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+        unsafe {
+            command.pre_exec(|| rlimit::Resource::DATA.set(MEMORY_CAP_BYTES, MEMORY_CAP_BYTES))
+        };
+    };
+    cluster.restart_node_with(0, cap_memory).unwrap();
+    cluster.wait_until_node_ready(0).unwrap();
+    cluster
+}
+
+fn check_node_still_serves(cluster: &Cluster) {
+    upload_message(&cluster.get_endpoint(), "project/probe", "text");
+    assert_eq!(
+        download_messages(&cluster.get_endpoint(), "project/probe"),
+        ["text"]
+    );
+}
+
+/// A client that skips the checks of the client library.
+struct RawConnection {
+    socket: TcpStream,
+    decoder: ClientDecoder,
+    input: BytesMut,
+}
+
+impl RawConnection {
+    fn open(cluster: &Cluster) -> Self {
+        Self::open_with_token(cluster, cluster.get_endpoint().token)
+    }
+
+    fn open_with_token(cluster: &Cluster, token: String) -> Self {
+        let socket = TcpStream::connect(cluster.get_node(0).address).unwrap();
+        socket.set_read_timeout(Some(DEFAULT_TIMEOUT)).unwrap();
+        let mut connection = Self {
+            socket,
+            decoder: ClientDecoder::default(),
+            input: BytesMut::new(),
+        };
+        connection.send_bytes(&encode_frame(ClientFrame::Hello { token }));
+        connection
+    }
+
+    /// Ignores errors, because the node may refuse and close at any byte.
+    fn send_bytes(&mut self, bytes: &[u8]) -> &mut Self {
+        let _ = self.socket.write_all(bytes);
+        self
+    }
+
+    fn read_frame(&mut self) -> ServerFrame {
+        loop {
+            if let Some(frame) = self.decoder.decode_frame(&mut self.input).unwrap() {
+                return frame;
+            }
+            let mut buffer = [0; 4096];
+            let byte_count = self.socket.read(&mut buffer).unwrap();
+            assert!(
+                byte_count > 0,
+                "the node closed the connection without a refusal"
+            );
+            self.input.extend_from_slice(&buffer[..byte_count]);
+        }
+    }
+
+    fn read_refusal(&mut self) -> Refusal {
+        loop {
+            if let ServerFrame::Refused(refusal) = self.read_frame() {
+                return refusal;
+            }
+        }
+    }
+
+    fn is_served(&mut self) -> bool {
+        !matches!(
+            self.send_bytes(&encode_frame(ClientFrame::Ping))
+                .read_frame(),
+            ServerFrame::Refused(_)
+        )
+    }
+}
+
+fn encode_frame(frame: ClientFrame) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ClientEncoder::default().encode_frame(&frame, &mut bytes);
+    bytes
+}
+
+fn encode_frame_length(byte_count: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    binary::write_varint(&mut bytes, byte_count as u64);
+    bytes
+}
+
+fn encode_message_upload(text: String, parent_count: usize) -> Vec<u8> {
+    let create_id = |actor| DeltaId {
+        actor: ActorId(actor as u64),
+        sequence: 0,
+    };
+    let header = RunHeader {
+        id: create_id(0),
+        parents: (1..=parent_count).map(create_id).collect(),
+        branch: "main".into(),
+        author: "author".into(),
+        time_ms: 0,
+        cause: create_id(0),
+        is_cause_inferred: false,
+        operation: Operation::Message {
+            role: Role::User,
+            external_id: None,
+        },
+    };
+    let chunk = Chunk::encode(&[Run {
+        header,
+        body: RunBody::from_text(text),
+    }]);
+    [
+        &encode_frame_length(1 + chunk.as_bytes().len()),
+        &[UPLOAD_CHUNK_TAG][..],
+        chunk.as_bytes(),
+    ]
+    .concat()
+}
+
+fn encode_blob_upload(byte_count: usize, blob_count: usize) -> Vec<u8> {
+    let blobs = vec![EncodedBlob::compress(&vec![0; byte_count]); blob_count];
+    encode_frame(ClientFrame::Request {
+        id: 1,
+        request: Request::PutBlobs {
+            project: "project".into(),
+            blobs,
+        },
+    })
+}
+
+#[test]
+fn oversized_input_is_refused() {
+    let cluster = start_capped_node("");
+    for (name, bytes) in [
+        ("frame", encode_frame_length(MAX_FRAME_BYTES + 1)),
+        (
+            "message",
+            encode_message_upload("x".repeat(MAX_RUN_BYTES + 1), 0),
+        ),
+        (
+            "parent count",
+            encode_message_upload(String::new(), MAX_PARENT_COUNT + 1),
+        ),
+        ("file", encode_blob_upload(MAX_BLOB_BYTES + 1, 1)),
+        (
+            "decompressed size",
+            encode_blob_upload(MEMORY_CAP_BYTES as usize, 1),
+        ),
+        (
+            "decompressed size of a batch",
+            encode_blob_upload(MAX_BLOB_BYTES, 100),
+        ),
+    ] {
+        let frame = RawConnection::open(&cluster)
+            .send_bytes(&bytes)
+            .read_frame();
+        assert!(
+            matches!(frame, ServerFrame::Refused(Refusal::LimitExceeded(_))),
+            "{name}: {frame:?}"
+        );
+    }
+    let refusal =
+        RawConnection::open_with_token(&cluster, "x".repeat(MAX_HELLO_BYTES)).read_refusal();
+    assert!(matches!(refusal, Refusal::LimitExceeded(_)), "{refusal}");
+    check_node_still_serves(&cluster);
+}
+
+#[test]
+fn malformed_frames_and_missing_parents_are_refused_and_change_nothing() {
+    let cluster = start_capped_node("");
+    let open = encode_frame(ClientFrame::Open {
+        thread: THREAD.parse().unwrap(),
+        downloaded: Default::default(),
+        acknowledged: Default::default(),
+    });
+    check_node_still_serves(&cluster);
+    let mut damaged_upload = encode_message_upload("text".into(), 0);
+    *damaged_upload.last_mut().unwrap() ^= 1;
+    for bytes in [
+        vec![1, u8::MAX],
+        damaged_upload,
+        encode_message_upload("text".into(), 1),
+    ] {
+        let refusal = RawConnection::open(&cluster)
+            .send_bytes(&open)
+            .send_bytes(&bytes)
+            .read_refusal();
+        assert!(matches!(refusal, Refusal::Invalid(_)), "{refusal}");
+    }
+    assert!(download_messages(&cluster.get_endpoint(), THREAD).is_empty());
+}
+
+#[test]
+fn largest_message_syncs_and_a_larger_one_is_never_saved() {
+    let cluster = start_capped_node("");
+    let mut client = Client::start(&cluster.get_endpoint(), THREAD);
+    let text = generate_text(MAX_RUN_BYTES);
+    let error = client
+        .process
+        .call(
+            "append_message",
+            json!({"role": "user", "text": text.clone() + "x"}),
+        )
+        .unwrap_err();
+    assert_eq!(error.get_rpc_kind(), Some("limit_exceeded"));
+    client.append_message(&text).sync_thread().unwrap();
+    assert!(download_messages(&cluster.get_endpoint(), THREAD) == [text]);
+}
+
+#[test]
+fn incomplete_frames_cannot_exhaust_memory() {
+    let cluster = start_capped_node("");
+    let incomplete_frame = [
+        encode_frame_length(MAX_FRAME_BYTES),
+        vec![0; MAX_FRAME_BYTES - 1],
+    ]
+    .concat();
+    let connection_count = 2 * MEMORY_CAP_BYTES as usize / MAX_FRAME_BYTES;
+    let mut connections: Vec<_> = (0..connection_count)
+        .map(|_| RawConnection::open(&cluster))
+        .collect();
+    std::thread::scope(|scope| {
+        for connection in &mut connections {
+            scope.spawn(|| connection.send_bytes(&incomplete_frame));
+        }
+    });
+    assert!(
+        cluster
+            .get_metric(0, "cdg_refused_connections_total")
+            .unwrap()
+            > 0
+    );
+    check_node_still_serves(&cluster);
+}
+
+#[test]
+fn concurrent_decompression_cannot_exhaust_memory() {
+    let cluster = start_capped_node("");
+    let upload = encode_blob_upload(MAX_BLOB_BYTES, 1);
+    let connection_count = 2 * MEMORY_CAP_BYTES as usize / MAX_BLOB_BYTES;
+    std::thread::scope(|scope| {
+        for _ in 0..connection_count {
+            scope.spawn(|| {
+                RawConnection::open(&cluster)
+                    .send_bytes(&upload)
+                    .read_frame()
+            });
+        }
+    });
+    check_node_still_serves(&cluster);
+}
+
+#[test]
+fn excess_connection_is_asked_to_retry() {
+    let cluster = start_capped_node("max_connections = 10");
+    let open_served_connection = || {
+        let mut connection = RawConnection::open(&cluster);
+        connection.is_served().then_some(connection)
+    };
+    let mut connections: Vec<_> = (0..10).map(|_| open_served_connection().unwrap()).collect();
+    let refusal = RawConnection::open(&cluster).read_refusal();
+    assert!(
+        matches!(&refusal, Refusal::Retry { reason, .. } if reason.contains("max_connections")),
+        "{refusal}"
+    );
+    connections.pop();
+    wait_until(
+        "a connection is admitted",
+        DEFAULT_TIMEOUT,
+        open_served_connection,
+    )
+    .unwrap();
+}
+
+#[test]
+fn excess_frame_rate_is_asked_to_retry() {
+    let cluster = start_capped_node("max_frames_per_second = 100");
+    let refusal = RawConnection::open(&cluster)
+        .send_bytes(&encode_frame(ClientFrame::Ping).repeat(10_000))
+        .read_refusal();
+    assert!(
+        matches!(&refusal, Refusal::Retry { reason, .. } if reason.contains("max_frames_per_second")),
+        "{refusal}"
+    );
+    check_node_still_serves(&cluster);
+}

@@ -1,0 +1,86 @@
+//! Metrics, health endpoints and logs.
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, fetch_http, wait_until};
+use serde_json::Value;
+
+use crate::support::{Client, THREAD, start_cluster, upload_message};
+
+fn sum_metric(cluster: &Cluster, name: &str) -> u64 {
+    (0..cluster.get_node_count())
+        .filter_map(|index| cluster.get_metric(index, name))
+        .sum()
+}
+
+#[test]
+fn metrics_follow_uploads_refusals_and_leader_changes() {
+    let cluster = start_cluster();
+    for path in ["/healthz", "/readyz"] {
+        assert_eq!(
+            fetch_http(&cluster.get_node(0).http_address, path)
+                .unwrap()
+                .status,
+            200
+        );
+    }
+    for name in [
+        "cdg_backlog_bytes",
+        "cdg_refusals_total",
+        "cdg_replication_lag_entries",
+        "cdg_hash_mismatches_total",
+    ] {
+        assert!(cluster.get_metric(0, name).is_some(), "{name}");
+    }
+
+    upload_message(&cluster.get_endpoint(), THREAD, "text");
+    assert_eq!(sum_metric(&cluster, "cdg_uploaded_deltas_total"), 1);
+    assert!(sum_metric(&cluster, "cdg_acknowledgement_latency_seconds_count") >= 1);
+    Client::start(&cluster.get_endpoint().with_token("wrong"), THREAD)
+        .expect_sync_error("unauthorized");
+    assert!(sum_metric(&cluster, "cdg_authentication_failures_total") >= 1);
+
+    let count_leader_changes = || {
+        (1..3)
+            .map(|index| {
+                cluster
+                    .get_metric(index, "cdg_leader_changes_total")
+                    .unwrap()
+            })
+            .sum::<u64>()
+    };
+    let initial_count = count_leader_changes();
+    cluster.kill_node(0).unwrap();
+    wait_until("the other nodes lead every shard", DEFAULT_TIMEOUT, || {
+        (sum_metric(&cluster, "cdg_led_shards") == 8).then_some(())
+    })
+    .unwrap();
+    assert!(count_leader_changes() > initial_count);
+}
+
+#[test]
+fn logs_are_json_without_tokens_or_content() {
+    let cluster = start_cluster();
+    upload_message(&cluster.get_endpoint(), THREAD, "confidential text");
+    Client::start(
+        &cluster.get_endpoint().with_token("confidential_token"),
+        THREAD,
+    )
+    .expect_sync_error("unauthorized");
+    for index in 0..3 {
+        cluster.stop_node(index).unwrap();
+        let log = std::fs::read_to_string(cluster.get_node(index).log_file).unwrap();
+        assert!(
+            log.contains("node started")
+                && !log.contains("confidential")
+                && !log.contains(&cluster.get_endpoint().token)
+        );
+        for line in log.lines() {
+            let event: Value = serde_json::from_str(line).unwrap();
+            assert!(
+                ["timestamp", "level", "message"]
+                    .iter()
+                    .all(|field| event[field].is_string()),
+                "{line}"
+            );
+        }
+    }
+}
