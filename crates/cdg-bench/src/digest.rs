@@ -2,7 +2,9 @@
 
 use std::hash::{BuildHasher, Hash};
 
-use cdg_core::{FileReader, OriginSpan};
+use anyhow::Result;
+use cdg_core::{Document, FileReader, OriginSpan, Source};
+use cdg_graph::DeltaId;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
@@ -59,9 +61,19 @@ pub fn compute_file_digest(reader: &mut FileReader<'_>) -> FileDigest {
     digest
 }
 
+/// Reads the whole text and provenance of every file at `version`.
+pub fn compute_tree_digest<S: Source>(
+    document: &mut Document<S>,
+    version: &[DeltaId],
+) -> Result<u64> {
+    Ok(compute_hash(
+        document.map_files(version, compute_file_digest)?,
+    ))
+}
+
 #[cfg(test)]
 mod tests {
-    use cdg_graph::{ActorId, DeltaId};
+    use cdg_graph::ActorId;
 
     use super::*;
 

@@ -4,12 +4,22 @@
 //! on stdout. `docs/benchmarks.md` describes the methods.
 
 mod archive;
+mod combine;
+mod deep_thread;
 mod digest;
+mod everyday;
+mod fleet;
 mod merge;
 mod model;
+#[cfg(feature = "peers")]
+mod peers;
 mod replay;
 mod report;
+mod scaling;
+mod scratch;
+mod storm;
 mod system;
+mod target;
 mod trace;
 mod worker;
 mod workload;
@@ -31,6 +41,24 @@ enum Command {
     Merge(merge::Arguments),
     /// Merge an input saved by `merge --save-input` once, in this process, for a profiler
     MergeInput(merge::InputArguments),
+    /// Time old versions, blame and ancestry on a long history
+    DeepThread(deep_thread::Arguments),
+    /// Time replica processes with offline work that rejoin one thread at once
+    Storm(storm::Arguments),
+    /// Send open-loop live traffic over many threads
+    Fleet(fleet::Arguments),
+    /// Time subagent start and merge-back, live keystrokes and failover
+    Everyday(everyday::Arguments),
+    /// Time difficult histories at 1x and 10x
+    Scaling(scaling::Arguments),
+    /// Run one case of `scaling` at one size, in this process, for a profiler
+    ScalingCase(scaling::CaseArguments),
+    /// Join the reports of a storm or fleet that was split over machines
+    Combine(combine::Arguments),
+    #[command(hide = true)]
+    QueryStore { job: String },
+    #[command(hide = true)]
+    StormReplica(storm::replica::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -38,6 +66,15 @@ fn main() -> ExitCode {
         Command::Replay(arguments) => replay::run_command(&arguments),
         Command::Merge(arguments) => merge::run_command(&arguments),
         Command::MergeInput(arguments) => merge::run_worker(&arguments),
+        Command::DeepThread(arguments) => deep_thread::run_command(&arguments),
+        Command::Storm(arguments) => storm::run_command(&arguments),
+        Command::Fleet(arguments) => fleet::run_command(&arguments),
+        Command::Everyday(arguments) => everyday::run_command(&arguments),
+        Command::Scaling(arguments) => scaling::run_command(&arguments),
+        Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
+        Command::Combine(arguments) => combine::run_command(&arguments),
+        Command::QueryStore { job } => deep_thread::run_worker(&job),
+        Command::StormReplica(arguments) => storm::replica::run_worker(&arguments),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -18,7 +18,10 @@ use serde_json::{Value, json};
 use crate::archive::{read_archive, write_archive};
 use crate::digest::compute_hash;
 use crate::model::Model;
+#[cfg(feature = "peers")]
+use crate::peers;
 use crate::report::{Distribution, measure_time, print_json_line, print_report};
+use crate::scratch::ScratchDirectory;
 use crate::system;
 use crate::trace::read_single_trace;
 use crate::worker::{Worker, create_worker_command};
@@ -63,6 +66,12 @@ pub struct InputArguments {
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Engine {
     Cdg,
+    #[cfg(feature = "peers")]
+    Yrs,
+    #[cfg(feature = "peers")]
+    Loro,
+    #[cfg(feature = "peers")]
+    DiamondTypes,
 }
 
 /// The edits to merge: a history, and concurrent backlogs that each start at its end.
@@ -72,7 +81,7 @@ pub struct Edits {
 }
 
 impl Edits {
-    fn list_runs(&self) -> impl Iterator<Item = &Run> {
+    pub fn list_runs(&self) -> impl Iterator<Item = &Run> {
         self.history.iter().chain(self.backlogs.iter().flatten())
     }
 
@@ -140,6 +149,12 @@ impl Engine {
                 .iter()
                 .map(|chunk| chunk.as_bytes().clone())
                 .collect()),
+            #[cfg(feature = "peers")]
+            Self::Yrs => peers::encode_updates::<yrs::Doc>(edits),
+            #[cfg(feature = "peers")]
+            Self::Loro => peers::encode_updates::<loro::LoroDoc>(edits),
+            #[cfg(feature = "peers")]
+            Self::DiamondTypes => peers::diamond_types::encode_log(edits),
         }
     }
 
@@ -147,6 +162,12 @@ impl Engine {
     fn merge_input(self, input: Vec<Bytes>, is_parallel: bool) -> Result<Vec<String>> {
         match self {
             Self::Cdg => merge_chunks(input, is_parallel),
+            #[cfg(feature = "peers")]
+            Self::Yrs => peers::yrs::merge_updates(&input),
+            #[cfg(feature = "peers")]
+            Self::Loro => peers::loro::merge_updates(&input),
+            #[cfg(feature = "peers")]
+            Self::DiamondTypes => peers::diamond_types::merge_logs(&input),
         }
     }
 }
@@ -204,14 +225,14 @@ impl Series {
 pub fn run_command(arguments: &Arguments) -> Result<()> {
     let (edits, mut report) = create_edits(arguments)?;
     let expected = compute_expected_digest(&edits, &mut report)?;
-    let directory = tempfile::tempdir()?;
+    let directory = ScratchDirectory::new()?;
     let mut all_series = Vec::new();
     for &engine in &arguments.engines {
         let saved_input = arguments
             .save_input
             .clone()
             .filter(|_| engine == Engine::Cdg);
-        let input = saved_input.unwrap_or_else(|| directory.path().join(engine.get_name()));
+        let input = saved_input.unwrap_or_else(|| directory.join(engine.get_name()));
         write_archive(&input, engine.encode_input(&edits)?)?;
         let parallel_count =
             Some(system::get_core_count()).filter(|&count| count > 1 && engine == Engine::Cdg);

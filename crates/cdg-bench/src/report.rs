@@ -1,9 +1,10 @@
 //! Summaries of samples, and the JSON report that every benchmark prints.
 
 use std::io::Write;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -19,21 +20,34 @@ pub struct Distribution {
     pub max: f64,
 }
 
+impl Distribution {
+    /// Summarizes (value, sample count) pairs in ascending order of value.
+    pub fn from_sorted_counts(counts: impl Iterator<Item = (f64, usize)> + Clone) -> Self {
+        let count: usize = counts.clone().map(|(_, count)| count).sum();
+        let get_percentile = |percent: usize| {
+            let mut rank = 0;
+            let pair = counts.clone().find(|pair| {
+                rank += pair.1;
+                rank * 100 >= count * percent
+            });
+            pair.map_or(0.0, |(value, _)| round_figure(value))
+        };
+        let [min, p50, p99, max] = [0, 50, 99, 100].map(get_percentile);
+        Self {
+            count,
+            min,
+            p50,
+            p99,
+            max,
+        }
+    }
+}
+
 impl FromIterator<f64> for Distribution {
     fn from_iter<I: IntoIterator<Item = f64>>(samples: I) -> Self {
         let mut samples = Vec::from_iter(samples);
         samples.sort_unstable_by(f64::total_cmp);
-        let get_percentile = |percent: usize| {
-            let index = (samples.len() * percent).div_ceil(100).saturating_sub(1);
-            samples.get(index).copied().map_or(0.0, round_figure)
-        };
-        Self {
-            count: samples.len(),
-            min: get_percentile(0),
-            p50: get_percentile(50),
-            p99: get_percentile(99),
-            max: get_percentile(100),
-        }
+        Self::from_sorted_counts(samples.iter().map(|&sample| (sample, 1)))
     }
 }
 
@@ -61,6 +75,12 @@ pub fn print_report(benchmark: &str, mut report: Value) -> Result<()> {
         "load_average": system::get_load_average(),
     });
     Ok(writeln!(std::io::stdout(), "{report:#}")?)
+}
+
+pub fn read_report(path: &Path) -> Result<Value> {
+    let describe_failure = || format!("cannot read report {}", path.display());
+    serde_json::from_slice(&std::fs::read(path).with_context(describe_failure)?)
+        .with_context(describe_failure)
 }
 
 pub fn print_json_line(value: &impl Serialize) -> Result<()> {

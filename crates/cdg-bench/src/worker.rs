@@ -1,11 +1,12 @@
 //! Child processes of `cdg-bench` that answer with one JSON value a line.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// A child process. Dropping it kills the process.
@@ -38,6 +39,20 @@ impl Worker {
         Ok(Self { child, lines })
     }
 
+    pub fn send_value(&mut self, value: &impl Serialize) -> Result<()> {
+        let input = self.child.stdin.as_mut().expect("stdin is piped");
+        let line = serde_json::to_string(value)? + "\n";
+        input
+            .write_all(line.as_bytes())
+            .context("cannot write to a worker process")
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T> {
+        let pid = self.child.id();
+        self.poll_value(timeout)?
+            .with_context(|| format!("worker process {pid} did not answer within {timeout:?}"))
+    }
+
     /// Returns the next value, or `None` when none arrives within `timeout`.
     pub fn poll_value<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<Option<T>> {
         match self.lines.recv_timeout(timeout) {
@@ -59,5 +74,25 @@ impl Drop for Worker {
         // Both calls fail only when the process has already been reaped.
         let _ = self.child.kill();
         let _ = self.child.wait();
+    }
+}
+
+/// A worker's input from its parent process. The worker exits when the parent does.
+pub struct Parent(Receiver<String>);
+
+impl Parent {
+    pub fn connect() -> Self {
+        let (sender, lines) = mpsc::channel();
+        std::thread::spawn(move || {
+            let mut input = std::io::stdin().lines().map_while(Result::ok);
+            if input.try_for_each(|line| sender.send(line)).is_ok() {
+                std::process::exit(1);
+            }
+        });
+        Self(lines)
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&self) -> Result<T> {
+        Ok(serde_json::from_str(&self.0.recv()?)?)
     }
 }

@@ -58,13 +58,13 @@ impl ActorLog {
     pub fn merge_into_main(&mut self, actor: ActorId, main_tips: &[DeltaId]) {
         let source_branch = std::mem::replace(&mut self.branch, MAIN_BRANCH.into());
         self.next_id = DeltaId::new(actor, 0);
-        self.add_parents(main_tips);
+        self.version = self.version.iter().chain(main_tips).copied().collect();
         self.add_operation(Operation::Merge { source_branch }, "");
     }
 
-    /// Makes `parents` further parents of the next delta.
-    pub fn add_parents(&mut self, parents: &[DeltaId]) {
-        self.version = self.version.iter().chain(parents).copied().collect();
+    /// Sets the parents of the next delta.
+    pub fn set_version(&mut self, version: Frontier) {
+        self.version = version;
     }
 
     pub fn get_version(&self) -> Frontier {

@@ -28,8 +28,8 @@ pub enum Profile {
 /// Generates the edits of one actor.
 pub struct Editor<'a> {
     pub random: SmallRng,
+    pub profile: Profile,
     corpus: &'a Corpus,
-    profile: Profile,
     run_length: u32,
     /// The rest of the recording being typed.
     keystrokes: &'a [Keystroke],
@@ -73,8 +73,21 @@ impl<'a> Editor<'a> {
 
     /// Adds `count` splices, continuing the current recording.
     pub fn add_edits(&mut self, log: &mut ActorLog, file: FileId, length: &mut u32, count: u32) {
-        let mut splices = SpliceWriter::default();
+        self.extend_run(SpliceWriter::default(), log, file, length, count);
+    }
+
+    fn extend_run(
+        &mut self,
+        mut splices: SpliceWriter,
+        log: &mut ActorLog,
+        file: FileId,
+        length: &mut u32,
+        count: u32,
+    ) {
         for _ in 0..count {
+            if splices.get_count() >= self.run_length {
+                log.add_splices(file, std::mem::take(&mut splices));
+            }
             match self.profile {
                 Profile::Typing | Profile::Clamped | Profile::OneFile => {
                     self.push_keystroke(&mut splices, length)
@@ -85,9 +98,6 @@ impl<'a> Editor<'a> {
                     let insert_count = self.random.random_range(20..=240);
                     self.push_block(&mut splices, length, delete_count, insert_count);
                 }
-            }
-            if splices.get_count() == self.run_length {
-                log.add_splices(file, std::mem::take(&mut splices));
             }
         }
         log.add_splices(file, splices);
@@ -115,12 +125,12 @@ impl<'a> Editor<'a> {
             return;
         }
         log.add_message(Role::Tool, self.draw_line());
+        let mut splices = SpliceWriter::default();
         let mut edit_count = tool_count - 2;
         match self.random.random_range(0..100) {
             0..2 => {
                 let new_length = (*length).clamp(1, MAX_TEXT_LENGTH);
-                log.add_splice(
-                    file,
+                splices.push(
                     0,
                     *length,
                     self.corpus.draw_text(new_length, &mut self.random),
@@ -145,7 +155,7 @@ impl<'a> Editor<'a> {
             }
             _ => edit_count += 1,
         }
-        self.add_edits(log, file, length, edit_count);
+        self.extend_run(splices, log, file, length, edit_count);
     }
 
     fn draw_line(&mut self) -> &'a str {

@@ -2,6 +2,7 @@
 
 mod actor_log;
 mod corpus;
+pub mod deep_thread;
 mod editor;
 mod history;
 
@@ -14,6 +15,8 @@ pub use corpus::Corpus;
 pub use editor::{Editor, Profile};
 pub use history::{Generator, create_reference_document};
 
+/// A prompt, a fork marker, one further delta and a merge marker.
+pub const MIN_FORK_DELTA_COUNT: u32 = 4;
 /// Replicas in the storm at scale 1.
 const STORM_REPLICA_COUNT: usize = 300;
 
@@ -46,6 +49,16 @@ pub struct WorkloadArguments {
     pub run_length: u32,
 }
 
+impl From<SizeArguments> for WorkloadArguments {
+    fn from(size: SizeArguments) -> Self {
+        Self {
+            size,
+            profile: Profile::Typing,
+            run_length: editor::MAX_BURST_LENGTH,
+        }
+    }
+}
+
 /// The offline work of the replicas in a storm.
 #[derive(Clone, Copy, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct BacklogArguments {
@@ -53,7 +66,7 @@ pub struct BacklogArguments {
     #[arg(long)]
     replicas: Option<std::num::NonZeroUsize>,
     /// Deltas that each replica saves offline
-    #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(4..))]
+    #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(i64::from(MIN_FORK_DELTA_COUNT)..))]
     pub deltas: u32,
 }
 
@@ -73,7 +86,7 @@ pub fn parse_positive_number(text: &str) -> Result<f64, String> {
 }
 
 /// The size of a set of runs.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     pub deltas: u64,
     pub runs: u64,
@@ -84,6 +97,13 @@ pub struct Totals {
 }
 
 impl Totals {
+    pub fn add_totals(&mut self, other: Self) {
+        self.deltas += other.deltas;
+        self.runs += other.runs;
+        self.characters += other.characters;
+        self.bytes += other.bytes;
+    }
+
     pub fn add_runs<'a>(&mut self, runs: impl IntoIterator<Item = &'a Run>) {
         for run in runs {
             self.deltas += u64::from(run.header.get_delta_count());

@@ -1,0 +1,131 @@
+//! Creates many small threads that then stay idle, and measures what they cost a node.
+
+use anyhow::{Result, ensure};
+use cdg_client::sync::ServerConfig;
+use cdg_protocol::ThreadName;
+use serde_json::{Value, json};
+
+use super::event_loop::{EventLoop, IDLE_TIMEOUT, MAX_PENDING_SYNC_COUNT};
+use super::replica::FleetReplica;
+use super::run_workers;
+use crate::report::{Distribution, measure_time};
+use crate::target::Target;
+use crate::workload::{Generator, Totals};
+
+const REOPENED_THREAD_COUNT: usize = 200;
+
+pub struct DormantThreads<'a> {
+    pub config: ServerConfig,
+    pub generator: &'a Generator,
+    pub name_prefix: String,
+    pub indexes: Vec<usize>,
+}
+
+impl<'a> DormantThreads<'a> {
+    pub fn measure_cost(&self, target: &Target, worker_count: usize) -> Result<Value> {
+        let nodes_before = target.describe_nodes()?;
+        let (results, creation_ms) = measure_time(|| {
+            run_workers(worker_count, |worker| {
+                self.create_threads(
+                    self.indexes
+                        .iter()
+                        .copied()
+                        .skip(worker)
+                        .step_by(worker_count),
+                )
+            })
+        })?;
+        let mut totals = Totals::default();
+        results
+            .into_iter()
+            .for_each(|result| totals.add_totals(result));
+        let nodes = target.describe_nodes()?;
+        let mut restart_times = Vec::new();
+        if let Some(cluster) = &target.cluster {
+            for index in 0..cluster.get_node_count() {
+                cluster.kill_node(index)?;
+                let restart_node = || {
+                    Ok(cluster
+                        .restart_node(index)
+                        .and_then(|()| cluster.wait_until_healthy())?)
+                };
+                restart_times.push(measure_time(restart_node)?.1);
+            }
+        }
+        Ok(json!({
+            "totals": totals,
+            "thread_count": self.indexes.len(),
+            "created_threads_per_second": (self.indexes.len() as f64 / creation_ms * 1e3).round(),
+            "nodes_before": nodes_before,
+            "nodes": nodes,
+            "nodes_after_restart": target.describe_nodes()?,
+            "restart_to_healthy_ms": Distribution::from_iter(restart_times),
+            "first_sync_ms": self.reopen_threads()?,
+        }))
+    }
+
+    fn create_replica(&self, purpose: &str, index: usize) -> Result<FleetReplica<'a>> {
+        let thread: ThreadName = format!("{}-{index}", self.name_prefix).parse()?;
+        FleetReplica::new(
+            &self.config,
+            thread,
+            self.generator.create_editor(purpose, index),
+        )
+    }
+
+    fn create_writer(&self, index: usize) -> Result<FleetReplica<'a>> {
+        let mut replica = self.create_replica("writer", index)?;
+        replica.save_upload(0)?;
+        Ok(replica)
+    }
+
+    fn create_threads(&self, mut indexes: impl Iterator<Item = usize>) -> Result<Totals> {
+        let mut event_loop = EventLoop::new(&self.config)?;
+        let mut totals = Totals::default();
+        let mut pending_count = 0;
+        loop {
+            for index in indexes
+                .by_ref()
+                .take(MAX_PENDING_SYNC_COUNT - pending_count)
+            {
+                event_loop.add_replica(index, self.create_writer(index)?);
+                event_loop.start_sync(index)?;
+                pending_count += 1;
+            }
+            if pending_count == 0 {
+                return Ok(totals);
+            }
+            event_loop.process_events(IDLE_TIMEOUT, &mut |_, _| {})?;
+            while let Some(index) = event_loop.synced.pop() {
+                totals.add_totals(event_loop.remove_replica(index).totals);
+                pending_count -= 1;
+            }
+        }
+    }
+
+    /// Joins some of the threads with a new replica each, and checks what they download.
+    fn reopen_threads(&self) -> Result<Distribution> {
+        let mut event_loop = EventLoop::new(&self.config)?;
+        let reopen_thread = |&index: &usize| {
+            let reader = self.create_replica("reader", index)?;
+            let expected = self
+                .create_writer(index)?
+                .store
+                .checksum
+                .wrapping_add(reader.store.checksum);
+            event_loop.add_replica(index, reader);
+            let ((), time_ms) =
+                measure_time(|| event_loop.sync_replicas(&[index], &mut |_, _| {}))?;
+            ensure!(
+                event_loop.remove_replica(index).store.checksum == expected,
+                "dormant thread {index} holds wrong runs"
+            );
+            Ok(time_ms)
+        };
+        self.indexes
+            .iter()
+            .step_by(self.indexes.len().div_ceil(REOPENED_THREAD_COUNT))
+            .map(reopen_thread)
+            .collect()
+    }
+}

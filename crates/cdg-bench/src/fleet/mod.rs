@@ -1,0 +1,283 @@
+//! `cdg-bench fleet`: live traffic from many connections, driven by the product's sync client.
+
+mod dormant;
+mod event_loop;
+mod latency;
+mod replica;
+mod store;
+mod traffic;
+
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cdg_protocol::{ThreadName, get_thread_shard};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use self::dormant::DormantThreads;
+use self::replica::UPLOAD_DELTA_COUNT;
+use self::traffic::{ReplicaPlan, Samples, Traffic};
+use crate::report::print_report;
+use crate::system::{get_core_count, get_cpu_time_ms, get_peak_memory_mib};
+use crate::target::{TargetArguments, create_thread_name};
+use crate::workload::{
+    Generator, SizeArguments, ZIPF_EXPONENT, compute_zipf_weights, parse_positive_number,
+};
+
+const MAX_THREAD_UPLOADS_PER_SECOND: f64 = 10_000.0;
+/// With `--beside-thread`, one thread in this many is placed in the watched shard.
+const WATCHED_THREAD_INTERVAL: usize = 50;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum Mode {
+    /// 1.25M deltas/s over 25,000 threads by Zipf's law, capped at 10,000 uploads/s a thread
+    Zipf,
+    /// 50,000 uploads/s to a single thread
+    OneThread,
+    /// Create 4.4M small threads, restart each local node, and reopen some threads
+    Dormant,
+}
+
+#[derive(clap::Args, Serialize, Deserialize)]
+struct Parameters {
+    #[command(flatten)]
+    #[serde(flatten)]
+    size: SizeArguments,
+    /// The traffic at scale 1
+    #[arg(long, value_enum, default_value_t = Mode::Zipf)]
+    mode: Mode,
+    /// Number of threads [default: by mode and scale]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Connected replicas of each thread [default: 2, or 8 for one-thread]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
+    thread_replicas: Option<u16>,
+    /// Offered uploads of 12 deltas, over all parts [default: by mode and scale]
+    #[arg(long, value_parser = parse_positive_number)]
+    uploads_per_second: Option<f64>,
+    /// Duration of the schedule, in seconds
+    #[arg(long, default_value = "10")]
+    duration_s: NonZeroU64,
+    /// Place some threads in this thread's shard, and report their latency separately
+    #[arg(long)]
+    beside_thread: Option<String>,
+    /// The cluster's shard count, for --beside-thread
+    #[arg(long, default_value = "256")]
+    shards: NonZeroU32,
+    /// Number of processes that share the threads
+    #[arg(long, default_value = "1", requires = "part")]
+    parts: NonZeroUsize,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    parameters: Parameters,
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Run only this part, counted from 0, and print its samples for `combine`
+    #[arg(long, requires_all = ["server", "start_at"])]
+    part: Option<usize>,
+    /// Start the schedule at this Unix time, in seconds [default: when every replica is connected]
+    #[arg(long)]
+    start_at: Option<u64>,
+    /// Event loops [default: half of the cores, or all with --server]
+    #[arg(long)]
+    workers: Option<NonZeroUsize>,
+}
+
+impl Parameters {
+    fn get_thread_count(&self) -> usize {
+        let default_count = match self.mode {
+            Mode::Zipf => self.size.scale_count(25_000),
+            Mode::OneThread => 1,
+            Mode::Dormant => self.size.scale_count(4_400_000),
+        };
+        self.threads.map_or(default_count, usize::from)
+    }
+
+    fn plan_replicas(
+        &self,
+        name_prefix: &str,
+        thread_indexes: &[usize],
+    ) -> Result<Vec<ReplicaPlan>> {
+        let (full_rate, max_rate, default_replica_count) = match self.mode {
+            Mode::OneThread => (50_000.0, f64::INFINITY, 8),
+            _ => (
+                1_250_000.0 / f64::from(UPLOAD_DELTA_COUNT),
+                MAX_THREAD_UPLOADS_PER_SECOND,
+                2,
+            ),
+        };
+        let total_rate = self
+            .uploads_per_second
+            .unwrap_or(full_rate * self.size.scale);
+        let rates = compute_thread_rates(self.get_thread_count(), total_rate, max_rate);
+        let replica_count = usize::from(self.thread_replicas.unwrap_or(default_replica_count));
+        let get_shard = |thread: &ThreadName| get_thread_shard(thread, self.shards.get());
+        let watched_shard = self
+            .beside_thread
+            .as_deref()
+            .map(str::parse)
+            .transpose()?
+            .as_ref()
+            .map(get_shard);
+        let mut plans = Vec::new();
+        for &thread_index in thread_indexes {
+            let required_shard =
+                watched_shard.filter(|_| (thread_index + 1) % WATCHED_THREAD_INTERVAL == 0);
+            let mut thread: ThreadName = format!("{name_prefix}-{thread_index}").parse()?;
+            let mut attempt = 0;
+            while required_shard.is_some_and(|shard| shard != get_shard(&thread)) {
+                attempt += 1;
+                thread = format!("{name_prefix}-{thread_index}-{attempt}").parse()?;
+            }
+            plans.extend((0..replica_count).map(|replica_index| ReplicaPlan {
+                thread: thread.clone(),
+                index: thread_index * replica_count + replica_index,
+                uploads_per_second: rates[thread_index] / replica_count as f64,
+                is_in_watched_shard: watched_shard == Some(get_shard(&thread)),
+            }));
+        }
+        Ok(plans)
+    }
+
+    fn summarize_samples(&self, samples: &Samples) -> Value {
+        let get_rate = |count: u64| count / self.duration_s;
+        let mut report = samples.latencies.create_report();
+        report["workload"] = json!(self);
+        report["totals"] = json!(samples.totals);
+        report["connection_count"] = json!(samples.connection_count);
+        report["offered_uploads_per_second"] = json!(get_rate(samples.upload_count));
+        report["acknowledged_uploads_per_second"] = json!(get_rate(samples.timely_upload_count));
+        report["acknowledged_deltas_per_second"] = json!(get_rate(
+            samples.timely_upload_count * u64::from(UPLOAD_DELTA_COUNT)
+        ));
+        report["generator_lag_ms"] = samples.generator_lag.create_report();
+        if self.beside_thread.is_some() {
+            report["same_shard"] = samples.watched_shard_latencies.create_report();
+        }
+        report
+    }
+}
+
+/// Divides `total_rate` by Zipf's law. What exceeds `max_rate` on a thread goes to the later ones.
+fn compute_thread_rates(thread_count: usize, total_rate: f64, max_rate: f64) -> Vec<f64> {
+    let (mut remaining_rate, mut remaining_weight) = (total_rate, 1.0_f64);
+    let take_rate = |weight: f64| {
+        let rate = (remaining_rate * weight / remaining_weight.max(weight)).min(max_rate);
+        remaining_rate -= rate;
+        remaining_weight -= weight;
+        rate
+    };
+    compute_zipf_weights(thread_count, ZIPF_EXPONENT)
+        .into_iter()
+        .map(take_rate)
+        .collect()
+}
+
+/// Runs `run_worker` on `worker_count` operating system threads at once.
+fn run_workers<T: Send>(
+    worker_count: usize,
+    run_worker: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(worker_count)
+        .build()?;
+    pool.broadcast(|context| run_worker(context.index()))
+        .into_iter()
+        .collect()
+}
+
+pub fn run_command(arguments: &Arguments) -> Result<()> {
+    let &Arguments {
+        ref parameters,
+        start_at,
+        ..
+    } = arguments;
+    let (part, part_count) = (arguments.part.unwrap_or(0), parameters.parts.get());
+    let thread_count = parameters.get_thread_count();
+    ensure!(
+        part < part_count,
+        "--part {part} must be less than --parts {part_count}"
+    );
+    ensure!(
+        part_count <= thread_count,
+        "--parts {part_count} exceeds {thread_count} threads"
+    );
+    let indexes = Vec::from_iter((part..thread_count).step_by(part_count));
+    let generator = &Generator::new(parameters.size.into())?;
+    let target = arguments.target.start_target()?;
+    let config = target.config.clone();
+    let default_worker_count =
+        get_core_count().div_ceil(if target.cluster.is_some() { 2 } else { 1 });
+    let worker_count = arguments.workers.map_or(default_worker_count, usize::from);
+    let name_prefix = create_thread_name("fleet", start_at);
+
+    let mut report;
+    if parameters.mode == Mode::Dormant {
+        report = DormantThreads {
+            config,
+            generator,
+            name_prefix,
+            indexes,
+        }
+        .measure_cost(&target, worker_count)?;
+        report["workload"] = json!(parameters);
+    } else {
+        let plans = parameters.plan_replicas(&name_prefix, &indexes)?;
+        let duration = Duration::from_secs(parameters.duration_s.get());
+        let samples = Traffic {
+            config,
+            generator,
+            plans,
+            duration,
+            start_at,
+        }
+        .run_traffic(worker_count)?;
+        report = parameters.summarize_samples(&samples);
+        report["nodes"] = target.describe_nodes()?;
+        if arguments.part.is_some() {
+            report["samples"] = json!(samples);
+        }
+    }
+    report["corpus"] = json!(generator.corpus.source);
+    report["part"] = json!(arguments.part);
+    report["start_at"] = json!(start_at);
+    report["generator_cpu_ms"] = json!(get_cpu_time_ms().round());
+    report["generator_peak_memory_mib"] = json!(get_peak_memory_mib(std::process::id()));
+    print_report("fleet", report)
+}
+
+/// Combines the reports of one fleet's parts, which must each appear once.
+pub fn combine_reports(reports: &[Value]) -> Result<Value> {
+    let parameters = Parameters::deserialize(&reports[0]["workload"])?;
+    let mut samples = Samples::default();
+    for part in 0..parameters.parts.get() {
+        let matching = Vec::from_iter(reports.iter().filter(|report| report["part"] == part));
+        ensure!(
+            matching.len() == 1,
+            "part {part} is in {} reports, expected 1",
+            matching.len()
+        );
+        samples.add_samples(&Samples::deserialize(&matching[0]["samples"])?);
+    }
+    let mut combined = parameters.summarize_samples(&samples);
+    combined["corpus"] = reports[0]["corpus"].clone();
+    Ok(combined)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn capped_rates_keep_their_total() {
+        let rates = compute_thread_rates(1_000, 100_000.0, 10_000.0);
+        assert_eq!(rates[0], 10_000.0);
+        assert!(rates.is_sorted_by(|first, second| first >= second));
+        assert_eq!(rates.iter().sum::<f64>().round(), 100_000.0);
+    }
+}

@@ -1,0 +1,203 @@
+//! A replica store that keeps only unacknowledged uploads, and checks everything that it receives.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, Chunk, Operation, Run, RunHeader};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::DeltaRange;
+use cdg_protocol::client::{Payload, Progress, ReplicaStore, StoreError, SyncState};
+use rustc_hash::FxHashMap;
+
+use crate::digest::compute_hash;
+
+struct Upload {
+    chunk: Chunk,
+    end_sequence: u32,
+    scheduled_us: Option<u64>,
+}
+
+pub struct CheckingStore {
+    actor: ActorId,
+    state: SyncState,
+    lengths: FxHashMap<ActorId, u32>,
+    acknowledged_length: u32,
+    uploads: VecDeque<Upload>,
+    pub frontier: Vec<DeltaId>,
+    /// Covers every stored run, in any order.
+    pub checksum: u64,
+    /// Scheduled times of this replica's newly acknowledged uploads.
+    pub acknowledged_times: Vec<u64>,
+    /// Scheduled times of other replicas' newly received uploads.
+    pub received_times: Vec<u64>,
+}
+
+/// A scheduled upload ends with its only run of splices. That run's timestamp carries the
+/// scheduled time, in microseconds from the start, so a peer needs no shared state to time it.
+pub fn set_scheduled_time(runs: &mut [Run], scheduled_us: u64) {
+    runs.iter_mut()
+        .for_each(|run| run.header.time_ms = scheduled_us);
+}
+
+fn get_scheduled_time(header: &RunHeader) -> Option<u64> {
+    matches!(header.operation, Operation::Splices { .. }).then_some(header.time_ms)
+}
+
+impl CheckingStore {
+    pub fn new(actor: ActorId) -> Self {
+        Self {
+            actor,
+            state: SyncState::default(),
+            lengths: FxHashMap::default(),
+            acknowledged_length: 0,
+            uploads: VecDeque::new(),
+            frontier: Vec::new(),
+            checksum: 0,
+            acknowledged_times: Vec::new(),
+            received_times: Vec::new(),
+        }
+    }
+
+    /// Saves `runs` as one upload, and returns its chunk.
+    pub fn save_upload(&mut self, runs: &[Run]) -> Result<Chunk, StoreError> {
+        for run in runs {
+            self.add_run(run)?;
+        }
+        let chunk = Chunk::encode(runs);
+        self.uploads.push_back(Upload {
+            chunk: chunk.clone(),
+            end_sequence: self.get_length(self.actor),
+            scheduled_us: runs.last().and_then(|run| get_scheduled_time(&run.header)),
+        });
+        Ok(chunk)
+    }
+
+    fn get_length(&self, actor: ActorId) -> u32 {
+        self.lengths.get(&actor).copied().unwrap_or(0)
+    }
+
+    /// Returns false for a known run.
+    fn add_run(&mut self, run: &Run) -> Result<bool, StoreError> {
+        let header = &run.header;
+        let is_known = |id: &DeltaId| id.sequence < self.get_length(id.actor);
+        if is_known(&header.id) {
+            return Ok(false);
+        }
+        if let Some(missing) = header.list_dependencies().find(|id| !is_known(id)) {
+            return Err(StoreError::Corrupt(format!(
+                "run {} arrived before {missing}",
+                header.id
+            )));
+        }
+        self.lengths
+            .insert(header.id.actor, header.get_end_sequence());
+        self.frontier.retain(|tip| !header.parents.contains(tip));
+        self.frontier.push(header.get_last_id());
+        let hash = compute_hash((
+            header.id,
+            &header.parents,
+            header.cause,
+            run.body.get_text(),
+        ));
+        let hash = run.body.list_splices().fold(hash, |hash, splice| {
+            compute_hash((hash, splice.offset, splice.delete_count))
+        });
+        self.checksum = self.checksum.wrapping_add(hash);
+        Ok(true)
+    }
+}
+
+impl ReplicaStore for CheckingStore {
+    fn get_sync_state(&mut self) -> Result<SyncState, StoreError> {
+        Ok(self.state)
+    }
+
+    fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>, StoreError> {
+        let (actor, start) = (self.actor, self.acknowledged_length);
+        Ok(Vec::from_iter(self.uploads.back().map(|upload| {
+            DeltaRange {
+                actor,
+                start,
+                end: upload.end_sequence,
+            }
+        })))
+    }
+
+    fn read_unacknowledged(
+        &mut self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+        max_bytes: usize,
+    ) -> Result<Vec<Chunk>, StoreError> {
+        let sent_length = get_sent_length(self.actor);
+        let start = self
+            .uploads
+            .partition_point(|upload| upload.end_sequence <= sent_length);
+        let mut byte_count = 0;
+        let is_within_limit = |chunk: &Chunk| {
+            let has_room = byte_count < max_bytes;
+            byte_count += chunk.as_bytes().len();
+            has_room
+        };
+        Ok(self
+            .uploads
+            .range(start..)
+            .map(|upload| upload.chunk.clone())
+            .take_while(is_within_limit)
+            .collect())
+    }
+
+    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
+        if !self.state.merge(&progress.state) {
+            return Err(StoreError::Stale);
+        }
+        let mut new_count = 0;
+        for download in progress.downloads {
+            let runs = match download.payload {
+                Payload::Runs(runs) => runs,
+                Payload::Chunk { chunk, .. } => chunk
+                    .decode_runs()
+                    .map_err(|error| StoreError::Corrupt(error.to_string()))?,
+            };
+            for run in &runs {
+                if self.add_run(run)? {
+                    new_count += u64::from(run.header.get_delta_count());
+                    self.received_times.extend(get_scheduled_time(&run.header));
+                }
+            }
+        }
+        for (_, length) in progress
+            .acknowledged
+            .iter()
+            .filter(|(actor, _)| *actor == self.actor)
+        {
+            self.acknowledged_length = self.acknowledged_length.max(*length);
+        }
+        while let Some(upload) = self
+            .uploads
+            .pop_front_if(|upload| upload.end_sequence <= self.acknowledged_length)
+        {
+            self.acknowledged_times.extend(upload.scheduled_us);
+        }
+        Ok(new_count)
+    }
+
+    fn reset_progress(&mut self) -> Result<(), StoreError> {
+        Err(StoreError::Corrupt(
+            "the host lost acknowledged history".to_owned(),
+        ))
+    }
+
+    fn contains_blob(&mut self, _: &BlobId) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
+    fn read_blob(&mut self, _: &BlobId) -> Result<Option<Bytes>, StoreError> {
+        Ok(None)
+    }
+
+    fn save_blobs(&mut self, _: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
+        Err(StoreError::Corrupt(
+            "the host sent a blob that no replica uploaded".to_owned(),
+        ))
+    }
+}

@@ -1,0 +1,59 @@
+//! Loro, with updates (no snapshot) and `import_batch`.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cdg_delta::Run;
+use loro::{ExportMode, LoroDoc};
+
+use super::PeerDocument;
+
+impl PeerDocument for LoroDoc {
+    fn new(peer_id: u64) -> Result<Self> {
+        let document = Self::default();
+        document.set_peer_id(peer_id)?;
+        Ok(document)
+    }
+
+    fn import_updates(&mut self, updates: &[&[u8]]) -> Result<()> {
+        self.import_batch(&Vec::from_iter(
+            updates.iter().map(|update| update.to_vec()),
+        ))?;
+        Ok(())
+    }
+
+    fn apply_runs(&mut self, runs: &[(&str, &Run)]) -> Result<Vec<u8>> {
+        let start = self.oplog_vv();
+        for &(name, run) in runs {
+            let text = self.get_text(name);
+            for splice in run.body.list_splices() {
+                // Loro may order concurrent inserts differently, which can make its text shorter.
+                let offset = (splice.offset as usize).min(text.len_unicode());
+                text.delete(
+                    offset,
+                    (splice.delete_count as usize).min(text.len_unicode() - offset),
+                )?;
+                text.insert(offset, splice.text)?;
+            }
+            self.commit();
+        }
+        Ok(self.export(ExportMode::updates(&start))?)
+    }
+
+    fn export_history(&self) -> Result<Vec<u8>> {
+        Ok(self.export(ExportMode::all_updates())?)
+    }
+}
+
+pub fn merge_updates(input: &[Bytes]) -> Result<Vec<String>> {
+    let document = Box::leak(Box::new(LoroDoc::default()));
+    document.import_updates(&Vec::from_iter(input.iter().map(|bytes| &bytes[..])))?;
+    let value = document.get_deep_value();
+    let texts = value
+        .as_map()
+        .context("a Loro document's value is not a map")?
+        .values();
+    Ok(texts
+        .filter_map(|text| text.as_string())
+        .map(|text| text.to_string())
+        .collect())
+}

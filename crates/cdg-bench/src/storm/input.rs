@@ -1,0 +1,212 @@
+//! The storm's encoded deltas and expected results, which a file carries between runs and machines.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cdg_core::MAIN_BRANCH;
+use cdg_delta::{Chunk, Run};
+use cdg_graph::{ActorId, Frontier};
+use rand::Rng;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{read_archive, write_archive};
+use crate::digest::compute_tree_digest;
+use crate::model::Model;
+use crate::workload::deep_thread::{DeepThread, create_length_reader, merge_actors};
+use crate::workload::{
+    ActorLog, BacklogArguments, Generator, MIN_FORK_DELTA_COUNT, Totals, WorkloadArguments,
+    compute_zipf_weights,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Parameters {
+    #[command(flatten)]
+    #[serde(flatten)]
+    workload: WorkloadArguments,
+    #[command(flatten)]
+    #[serde(flatten)]
+    backlog: BacklogArguments,
+    /// Divide the same total among the replicas by Zipf's law with exponent 1
+    #[arg(long)]
+    unequal: bool,
+    /// Fork every replica from one parent with this many unsynced deltas, which all of them hold
+    #[arg(long, value_parser = clap::value_parser!(u32).range(i64::from(MIN_FORK_DELTA_COUNT)..))]
+    shared_prefix: Option<u32>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub parameters: Parameters,
+    pub corpus: String,
+    pub replica_count: usize,
+    pub history: Totals,
+    /// The shared prefix and every backlog.
+    pub unsynced: Totals,
+    pub model_checked_file_count: usize,
+    /// Of every file's text and provenance at the final version.
+    pub digest: String,
+    pub state_hash: String,
+}
+
+pub struct StormInput {
+    pub description: Description,
+    /// The deep thread, the shared prefix, then each replica's backlog.
+    groups: Vec<Vec<Chunk>>,
+}
+
+impl StormInput {
+    pub fn get_history(&self) -> &[Chunk] {
+        &self.groups[0]
+    }
+
+    /// Returns the chunks that replica `index` holds and the host lacks.
+    pub fn list_unsynced_chunks(&self, index: usize) -> Vec<Chunk> {
+        [self.groups[1].as_slice(), &self.groups[2 + index]].concat()
+    }
+
+    pub fn list_all_unsynced_chunks(&self) -> Vec<Chunk> {
+        self.groups[1..].concat()
+    }
+
+    /// Reads `path` if it exists. Otherwise generates the input and writes it there.
+    pub fn load_or_generate(path: Option<&Path>, parameters: Parameters) -> Result<Self> {
+        if let Some(path) = path.filter(|path| path.exists()) {
+            let input =
+                Self::read_file(path).with_context(|| format!("cannot load {}", path.display()))?;
+            let actual = input.description.parameters;
+            ensure!(
+                actual == parameters,
+                "{} was generated with other options: {}",
+                path.display(),
+                serde_json::to_string(&actual)?
+            );
+            return Ok(input);
+        }
+        let input = Self::generate(parameters)?;
+        path.map(|path| input.write_file(path)).transpose()?;
+        Ok(input)
+    }
+
+    /// Layout: JSON of the description and each group's chunk count, then the chunks.
+    fn write_file(&self, path: &Path) -> Result<()> {
+        let chunk_counts = Vec::from_iter(self.groups.iter().map(Vec::len));
+        let header = serde_json::to_vec(&(&self.description, chunk_counts))?;
+        let chunks = self
+            .groups
+            .iter()
+            .flatten()
+            .map(|chunk| &chunk.as_bytes()[..]);
+        write_archive(path, [header.as_slice()].into_iter().chain(chunks))
+    }
+
+    fn read_file(path: &Path) -> Result<Self> {
+        let mut entries = read_archive(path)?.into_iter();
+        let header = entries.next().context("the file is empty")?;
+        let (description, chunk_counts): (Description, Vec<usize>) =
+            serde_json::from_slice(&header)?;
+        let is_complete = chunk_counts.len() == 2 + description.replica_count
+            && chunk_counts.iter().sum::<usize>() == entries.len();
+        ensure!(is_complete, "the file is truncated");
+        let read_group = |&count: &usize| {
+            entries
+                .by_ref()
+                .take(count)
+                .map(Chunk::from_bytes)
+                .collect()
+        };
+        Ok(Self {
+            description,
+            groups: chunk_counts
+                .iter()
+                .map(read_group)
+                .collect::<Result<_, _>>()?,
+        })
+    }
+
+    fn generate(parameters: Parameters) -> Result<Self> {
+        let generator = Generator::new(parameters.workload)?;
+        let mut thread = DeepThread::generate(&generator)?;
+        let mut run_groups = generate_unsynced_runs(&generator, &mut thread, parameters)?;
+        let DeepThread {
+            runs, mut document, ..
+        } = thread;
+        run_groups.insert(0, runs);
+        let groups: Vec<_> = run_groups
+            .par_iter()
+            .map(|runs| Chunk::encode_all(runs))
+            .collect();
+        let (mut history, mut unsynced) = (Totals::default(), Totals::default());
+        for (index, (runs, chunks)) in run_groups.iter().zip(&groups).enumerate() {
+            let totals = if index == 0 {
+                &mut history
+            } else {
+                &mut unsynced
+            };
+            totals.add_runs(runs);
+            totals.add_chunks(chunks);
+        }
+        for chunk in groups[2..].iter().flatten() {
+            document.add_chunk(chunk.clone())?;
+        }
+        let version = document.get_head(MAIN_BRANCH)?;
+        let description = Description {
+            parameters,
+            corpus: generator.corpus.source.to_owned(),
+            replica_count: groups.len() - 2,
+            history,
+            unsynced,
+            digest: compute_tree_digest(&mut document, &version)?.to_string(),
+            state_hash: document.compute_state_hash(&version)?.to_string(),
+            model_checked_file_count: Model::from_runs(run_groups.iter().flatten())?
+                .verify_document(&mut document, &version)?,
+        };
+        Ok(Self {
+            description,
+            groups,
+        })
+    }
+}
+
+/// Returns the shared prefix, then each replica's fork with its merge into `main`.
+fn generate_unsynced_runs(
+    generator: &Generator,
+    thread: &mut DeepThread,
+    parameters: Parameters,
+) -> Result<Vec<Vec<Run>>> {
+    let mut head = thread.get_head();
+    let mut groups = vec![Vec::new()];
+    if let Some(delta_count) = parameters.shared_prefix {
+        let get_length = create_length_reader(&mut thread.document, head.clone())?;
+        let mut log = generator.generate_actor(thread.tips.len(), head, delta_count, get_length)?;
+        head = log.get_version();
+        groups[0] = log.take_runs();
+        thread.document.add_runs(&groups[0])?;
+    }
+    let replica_count = parameters
+        .backlog
+        .get_replica_count(&parameters.workload.size);
+    let total_count = f64::from(parameters.backlog.deltas) * replica_count as f64;
+    let exponent = if parameters.unequal { 1.0 } else { 0.0 };
+    for (index, weight) in compute_zipf_weights(replica_count, exponent)
+        .into_iter()
+        .enumerate()
+    {
+        let version = match parameters.shared_prefix {
+            Some(_) => head.clone(),
+            None => merge_actors(
+                &thread.tips[..(thread.tips.len() * (index + 1)).div_ceil(replica_count)],
+            ),
+        };
+        let main_tips =
+            Frontier::from_iter(head.iter().copied().filter(|tip| !version.contains(tip)));
+        let mut editor = generator.create_editor("replica", index);
+        let mut log = ActorLog::start_fork(ActorId(editor.random.random()), version.clone());
+        let delta_count = ((total_count * weight).round() as u32).max(MIN_FORK_DELTA_COUNT);
+        let get_length = create_length_reader(&mut thread.document, version)?;
+        generator.fill_log(&mut editor, &mut log, delta_count - 1, get_length)?;
+        log.merge_into_main(ActorId(editor.random.random()), &main_tips);
+        groups.push(log.take_runs());
+    }
+    Ok(groups)
+}

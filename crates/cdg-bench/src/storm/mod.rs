@@ -1,0 +1,210 @@
+//! `cdg-bench storm`: replica processes with offline work rejoin one thread at the same moment.
+//!
+//! Preparation uploads the deep thread from one store, copies that store for each replica and
+//! saves the replica's backlog in the copy. Only the rejoin is timed.
+
+mod input;
+pub mod replica;
+mod roofline;
+mod summary;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use serde_json::json;
+
+use self::input::{Parameters, StormInput};
+use self::replica::Sample;
+pub use self::summary::combine_reports;
+use self::summary::{Samples, summarize_samples};
+use crate::report::{measure_time, print_report, round_figure};
+use crate::scratch::copy_directory;
+use crate::system::get_core_count;
+use crate::target::{
+    STEP_TIMEOUT, Target, TargetArguments, create_thread_name, get_start_delay, save_chunks,
+    save_snapshots,
+};
+use crate::worker::{Worker, create_worker_command};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    parameters: Parameters,
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Read the generated deltas from this file, or write them to it when it does not exist
+    #[arg(long)]
+    input: Option<PathBuf>,
+    /// Stop after writing --input
+    #[arg(long, requires = "input")]
+    generate_only: bool,
+    /// Run only replicas START..END, and print their samples for `combine`
+    #[arg(long, value_parser = parse_range, requires_all = ["server", "start_at"])]
+    range: Option<Range<usize>>,
+    /// Connect at this Unix time, in seconds [default: as soon as every replica is ready]
+    #[arg(long)]
+    start_at: Option<u64>,
+    /// A thread that does not exist yet [default: a name derived from the start time]
+    #[arg(long)]
+    thread: Option<String>,
+    /// Kill the thread's host this long after the start
+    #[arg(long, conflicts_with = "server")]
+    kill_host_after_ms: Option<u64>,
+    /// Compare the state hashes of only this many replicas. Text and provenance are always
+    /// compared on all of them
+    #[arg(long)]
+    state_hashes: Option<usize>,
+}
+
+fn parse_range(text: &str) -> Result<Range<usize>> {
+    let (start, end) = text.split_once("..").context("expected START..END")?;
+    let range = start.parse()?..end.parse()?;
+    ensure!(
+        range.start < range.end,
+        "expected START to be less than END"
+    );
+    Ok(range)
+}
+
+pub fn run_command(arguments: &Arguments) -> Result<()> {
+    let input = StormInput::load_or_generate(arguments.input.as_deref(), arguments.parameters)?;
+    let description = &input.description;
+    if arguments.generate_only {
+        return print_report("storm", json!({ "workload": description }));
+    }
+    let replica_count = description.replica_count;
+    let range = arguments.range.clone().unwrap_or(0..replica_count);
+    ensure!(
+        range.end <= replica_count,
+        "--range {range:?} exceeds {replica_count} replicas"
+    );
+    let thread = arguments
+        .thread
+        .clone()
+        .unwrap_or_else(|| create_thread_name("storm", arguments.start_at));
+    let target = arguments.target.start_target()?;
+    let mut roofline = roofline::measure_roofline(
+        &input.list_all_unsynced_chunks(),
+        range.len(),
+        &target.scratch,
+    )?;
+    let (mut workers, preparation_ms) =
+        measure_time(|| start_replicas(&target, &thread, &input, range.clone()))?;
+
+    start_rejoin(arguments, &target, &thread, &mut workers)?;
+    let mut samples = Samples::new();
+    for (index, worker) in range.zip(&mut workers) {
+        let sample: Sample = worker.read_value(STEP_TIMEOUT)?;
+        ensure!(
+            sample.digest == description.digest,
+            "replica {index} has wrong text or provenance"
+        );
+        samples.insert(index, sample);
+    }
+    let mut report = summarize_samples(description, &samples);
+    report["nodes"] = target.describe_nodes()?;
+    workers.truncate(arguments.state_hashes.unwrap_or(usize::MAX));
+    verify_state_hashes(&mut workers, &description.state_hash)?;
+
+    let cpu_ms: f64 = samples
+        .values()
+        .map(|sample| sample.sync_cpu_ms + sample.merge_cpu_ms)
+        .sum();
+    roofline["replica_cpu_ms"] = json!(round_figure(cpu_ms / get_core_count() as f64));
+    report["roofline"] = roofline;
+    report["equal_state_hash_count"] = json!(workers.len());
+    report["preparation_ms"] = json!(preparation_ms.round());
+    report["kill_host_after_ms"] = json!(arguments.kill_host_after_ms);
+    report["start_at"] = json!(arguments.start_at);
+    if arguments.range.is_some() {
+        report["samples"] = json!(samples);
+    }
+    print_report("storm", report)
+}
+
+/// Returns the replica processes of `range`, each with its store open and disconnected.
+fn start_replicas(
+    target: &Target,
+    thread: &str,
+    input: &StormInput,
+    range: Range<usize>,
+) -> Result<Vec<Worker>> {
+    let template = target.scratch.join("template");
+    let store = save_chunks(&template, thread, input.get_history())?;
+    target.sync_store(&store)?;
+    let history_count = input.description.history.deltas;
+    ensure!(
+        store.get_counts()?.delta_count == history_count,
+        "thread {thread} already holds other deltas"
+    );
+    save_snapshots(store)?;
+
+    let thread_count = (get_core_count() / range.len()).max(1);
+    let prepare_store = |index| {
+        let directory = target.scratch.join(format!("replica-{index}"));
+        copy_directory(&template, &directory)?;
+        save_chunks(&directory, thread, &input.list_unsynced_chunks(index))?;
+        Ok(directory)
+    };
+    let mut workers = Vec::new();
+    for directory in range
+        .into_par_iter()
+        .map(prepare_store)
+        .collect::<Result<Vec<_>>>()?
+    {
+        let mut command = create_worker_command("storm-replica", thread_count)?;
+        command
+            .arg(directory)
+            .arg((history_count + input.description.unsynced.deltas).to_string());
+        target.endpoint.apply_to(&mut command);
+        workers.push(Worker::spawn(&mut command)?);
+    }
+    workers
+        .iter_mut()
+        .try_for_each(|worker| worker.read_value(STEP_TIMEOUT))?;
+    Ok(workers)
+}
+
+/// Sends the common start time, waits for it, and kills the host if that is requested.
+fn start_rejoin(
+    arguments: &Arguments,
+    target: &Target,
+    thread: &str,
+    workers: &mut [Worker],
+) -> Result<()> {
+    let cluster = target.cluster.as_ref();
+    let host = cluster
+        .map(|cluster| cluster.find_host(thread))
+        .transpose()?;
+    let start = SystemTime::now() + get_start_delay(arguments.start_at)?;
+    workers
+        .iter_mut()
+        .try_for_each(|worker| worker.send_value(&start))?;
+    let kill_time = start + Duration::from_millis(arguments.kill_host_after_ms.unwrap_or(0));
+    std::thread::sleep(
+        kill_time
+            .duration_since(SystemTime::now())
+            .unwrap_or_default(),
+    );
+    if let (Some(cluster), Some(host), Some(_)) = (cluster, host, arguments.kill_host_after_ms) {
+        cluster.kill_node(host)?;
+    }
+    Ok(())
+}
+
+fn verify_state_hashes(workers: &mut [Worker], expected: &str) -> Result<()> {
+    workers
+        .iter_mut()
+        .try_for_each(|worker| worker.send_value(&()))?;
+    for worker in workers {
+        let actual: String = worker.read_value(STEP_TIMEOUT)?;
+        ensure!(
+            actual == expected,
+            "a replica has state hash {actual}, expected {expected}"
+        );
+    }
+    Ok(())
+}
