@@ -1,1 +1,40 @@
-//! Working directories, git import and agent hooks.
+//! Keeps a directory of ordinary files equal to a branch of a thread, and links each change on
+//! disk to the message that caused it.
+//!
+//! ```text
+//!  hooks, watcher, commands
+//!           |  scan                 drain, attribute, diff
+//!  disk ----+--------> spool -------------------------------> store <--> host
+//!   ^          (capture)              (record)                  |
+//!   +-----------------------------------------------------------+
+//!                              checkout
+//! ```
+//!
+//! Edits always come from the disk; hooks only name their cause. Recording never waits for the network.
+
+mod agent_trace;
+mod capture;
+mod clock;
+pub mod diff;
+mod disk;
+mod error;
+mod export;
+mod git;
+pub mod hooks;
+mod json;
+mod layout;
+mod record;
+mod setup;
+mod watch;
+mod worktree;
+
+pub use agent_trace::build_agent_trace;
+pub use capture::Warning;
+pub use disk::content::encode_mode;
+pub use error::{Error, Result};
+pub use export::export_commit;
+pub use layout::Layout;
+pub use record::{BlockedFile, CheckoutReport};
+pub use setup::{InitOutcome, clone_thread, fork_worktree, init_worktree};
+pub use watch::{WatchEvent, watch_worktree};
+pub use worktree::{Worktree, is_within_path, start_sync_driver};

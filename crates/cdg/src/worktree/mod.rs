@@ -1,10 +1,117 @@
-//! The worktree commands.
+//! The commands that run in a working directory. They follow git's conventions.
 
+mod arguments;
+mod blame;
+mod comment;
+mod diff;
+mod export;
+mod hook;
+mod log;
+mod merge;
+mod messages;
+mod output;
+mod patch;
+mod setup;
+mod status;
+mod sync;
+
+use std::io::ErrorKind;
+use std::path::Path;
 use std::process::ExitCode;
 
+use cdg_worktree::{Layout, Worktree};
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Start a thread from HEAD of this git checkout
+    Init(setup::InitArguments),
+    /// Download a thread into a directory
+    Clone(setup::CloneArguments),
+    /// Install or run the hooks that capture a coding agent's conversation
+    #[command(subcommand)]
+    Hook(hook::HookCommand),
+    /// Record saves, sync, and write remote changes to disk, until interrupted
+    Watch(sync::WatchArguments),
+    /// Record, upload and download once, and update the files
+    Sync(sync::SyncArguments),
+    /// Show the thread, unsynced deltas, conflicts and capture warnings
+    Status(status::StatusArguments),
+    /// Trace a character, or each line of a file, to the message that caused it
+    Blame(blame::BlameArguments),
+    /// List messages, newest first, with the files that each changed
+    Log(log::LogArguments),
+    /// Show a message with its edits, or a file at a version
+    Show(log::ShowArguments),
+    /// Show the changes between two versions
+    Diff(diff::DiffArguments),
+    /// Restore files to an earlier version, as new edits
+    Restore(diff::RestoreArguments),
+    /// Add a comment to a range of text, or list comments
+    Comment(comment::CommentArguments),
+    /// Record files that ignore rules exclude
+    Add(setup::AddArguments),
+    /// Create a branch in its own directory, for a subagent
+    Fork(setup::ForkArguments),
+    /// Merge a branch into this directory's branch
+    Merge(merge::MergeArguments),
+    /// List conflicts, with the messages behind each side
+    Conflicts(merge::ConflictsArguments),
+    /// Mark the conflicts in files as resolved
+    Resolve(merge::ResolveArguments),
+    /// Export a version as a git commit or an Agent Trace record
+    #[command(subcommand)]
+    Export(export::ExportCommand),
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    dispatch_command(command).or_else(|error| match error.downcast_ref::<std::io::Error>() {
+        // The reader, such as `head`, has all that it wants.
+        Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
+        _ => Err(anyhow::anyhow!(
+            output::escape_controls(&format!("{error:#}")).into_owned()
+        )),
+    })
+}
+
+fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Init(arguments) => setup::run_init(arguments),
+        Command::Clone(arguments) => setup::run_clone(arguments),
+        Command::Hook(command) => hook::run_hook(command),
+        Command::Watch(arguments) => sync::run_watch(arguments),
+        Command::Sync(arguments) => sync::run_sync(arguments),
+        Command::Status(arguments) => status::run_status(arguments),
+        Command::Blame(arguments) => blame::run_blame(arguments),
+        Command::Log(arguments) => log::run_log(arguments),
+        Command::Show(arguments) => log::run_show(arguments),
+        Command::Diff(arguments) => diff::run_diff(arguments),
+        Command::Restore(arguments) => diff::run_restore(arguments),
+        Command::Comment(arguments) => comment::run_comment(arguments),
+        Command::Add(arguments) => setup::run_add(arguments),
+        Command::Fork(arguments) => setup::run_fork(arguments),
+        Command::Merge(arguments) => return merge::run_merge(arguments),
+        Command::Conflicts(arguments) => merge::run_conflicts(arguments),
+        Command::Resolve(arguments) => merge::run_resolve(arguments),
+        Command::Export(command) => export::run_export(command),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn discover_layout() -> cdg_worktree::Result<Layout> {
+    Layout::discover(Path::new("."))
+}
+
+/// Opens the current working directory and records its pending hooks and disk changes.
+fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
+    let mut worktree = Worktree::open(discover_layout()?)?;
+    worktree.record()?;
+    Ok(worktree)
+}
+
+/// For commands that need not see the latest disk change: leaves one in the spool while a running
+/// tool call may still claim it.
+fn open_settled_worktree() -> cdg_worktree::Result<Worktree> {
+    let mut worktree = Worktree::open(discover_layout()?)?;
+    worktree.record_settled_changes()?;
+    Ok(worktree)
 }

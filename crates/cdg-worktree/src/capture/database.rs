@@ -1,0 +1,246 @@
+//! The capture database: the file index, the spool, warnings and small JSON values.
+//!
+//! It is separate from the store so that a hook neither loads the thread nor waits for a
+//! download. The index and the spool change in one transaction, which is fsynced.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::{
+    Connection, OptionalExtension, Params, Row, Transaction, TransactionBehavior, params,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
+use crate::disk::index::DirectoryRecord;
+use crate::disk::scan::Scope;
+use crate::error::Result;
+use crate::hooks::event::HookEvent;
+use crate::json::{decode_json, encode_json};
+
+const MAX_WARNING_COUNT: u32 = 200;
+
+const SCHEMA: &str = "
+    PRAGMA auto_vacuum = FULL;
+    PRAGMA journal_mode = WAL;
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS directories (path TEXT PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS spool (
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+        time_ms INTEGER NOT NULL, observation BLOB NOT NULL, text TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS spooled_files (
+        sequence INTEGER, path TEXT, mode INTEGER NOT NULL, bytes BLOB NOT NULL,
+        PRIMARY KEY (sequence, path));
+    CREATE TABLE IF NOT EXISTS warnings (message TEXT PRIMARY KEY, count INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS properties (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+    PRAGMA user_version = 1;
+    COMMIT;";
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Observation {
+    /// Files changed. If a hook's scan found them, the next entry is that hook.
+    Changes {
+        precedes_hook: bool,
+    },
+    /// Git wrote files from this commit.
+    Import {
+        commit: String,
+    },
+    Hook(HookEvent),
+}
+
+pub struct SpoolEntry {
+    pub sequence: i64,
+    pub time_ms: u64,
+    pub observation: Observation,
+}
+
+pub struct Database {
+    connection: Connection,
+}
+
+impl Database {
+    pub fn open(path: &Path) -> Result<Self> {
+        let connection = Connection::open(path)?;
+        connection.busy_timeout(Duration::from_secs(20))?;
+        let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if version == 0 {
+            connection.execute_batch(SCHEMA)?;
+        }
+        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;")?;
+        Ok(Self { connection })
+    }
+
+    pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        let transaction =
+            Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        let value = write()?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
+        self.connection.prepare_cached(sql)?.execute(parameters)?;
+        Ok(())
+    }
+
+    fn query_rows<T, C: FromIterator<T>>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read_row: impl FnMut(&Row<'_>) -> Result<T>,
+    ) -> Result<C> {
+        self.connection
+            .prepare_cached(sql)?
+            .query_and_then(parameters, read_row)?
+            .collect()
+    }
+
+    fn query_blob(&self, sql: &str, key: &str) -> Result<Option<Vec<u8>>> {
+        let mut statement = self.connection.prepare_cached(sql)?;
+        Ok(statement.query_row([key], |row| row.get(0)).optional()?)
+    }
+
+    pub fn get_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        let bytes = self.query_blob("SELECT value FROM properties WHERE key = ?", key)?;
+        bytes.map(|bytes| decode_json(&bytes, key)).transpose()
+    }
+
+    pub fn set_value(&self, key: &str, value: &impl Serialize) -> Result<()> {
+        let sql = "INSERT INTO properties VALUES (?1, ?2)
+                   ON CONFLICT DO UPDATE SET value = ?2 WHERE value != ?2";
+        self.execute(sql, params![key, encode_json(value)])
+    }
+
+    pub fn read_directory(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        self.query_blob("SELECT record FROM directories WHERE path = ?", path)
+    }
+
+    /// Reads the encoded record of each directory in `scope`.
+    pub fn read_directories(&self, scope: &Scope) -> Result<HashMap<String, Vec<u8>>> {
+        let Scope::Paths(paths) = scope else {
+            let sql = "SELECT path, record FROM directories";
+            return self.query_rows(sql, [], |row| Ok((row.get(0)?, row.get(1)?)));
+        };
+        let mut records = HashMap::new();
+        for path in paths {
+            records.extend(
+                self.read_directory(path)?
+                    .map(|record| (path.clone(), record)),
+            );
+        }
+        Ok(records)
+    }
+
+    pub fn list_directories(&self) -> Result<Vec<String>> {
+        self.query_rows("SELECT path FROM directories", [], |row| Ok(row.get(0)?))
+    }
+
+    pub fn write_directory(&self, path: &str, record: &DirectoryRecord) -> Result<()> {
+        if *record == DirectoryRecord::default() {
+            return self.execute("DELETE FROM directories WHERE path = ?", [path]);
+        }
+        let sql = "INSERT INTO directories VALUES (?1, ?2)
+                   ON CONFLICT DO UPDATE SET record = ?2 WHERE record != ?2";
+        self.execute(sql, params![path, record.encode()])
+    }
+
+    pub fn append_entry(
+        &self,
+        time_ms: u64,
+        observation: &Observation,
+        text: &str,
+        changes: &[FileChange],
+    ) -> Result<()> {
+        let sql = "INSERT INTO spool (time_ms, observation, text) VALUES (?, ?, ?)";
+        self.execute(sql, params![time_ms as i64, encode_json(observation), text])?;
+        let sequence = self.connection.last_insert_rowid();
+        for FileChange { path, content } in changes {
+            let mode = content
+                .as_ref()
+                .map_or(0, |content| encode_mode(content.mode));
+            let bytes = content.as_ref().map_or(&[][..], |content| &content.bytes);
+            let sql = "INSERT INTO spooled_files VALUES (?, ?, ?, ?)";
+            self.execute(sql, params![sequence, path, mode, bytes])?;
+        }
+        Ok(())
+    }
+
+    pub fn list_entries(&self) -> Result<Vec<SpoolEntry>> {
+        let sql = "SELECT sequence, time_ms, observation FROM spool ORDER BY sequence";
+        self.query_rows(sql, [], |row| {
+            Ok(SpoolEntry {
+                sequence: row.get(0)?,
+                time_ms: row.get::<_, i64>(1)? as u64,
+                observation: decode_json(&row.get::<_, Vec<u8>>(2)?, "the spool")?,
+            })
+        })
+    }
+
+    pub fn get_entry_count(&self) -> Result<u32> {
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT count(*) FROM spool")?;
+        Ok(statement.query_row([], |row| row.get(0))?)
+    }
+
+    pub fn list_spooled_paths(&self) -> Result<Vec<String>> {
+        let sql = "SELECT DISTINCT path FROM spooled_files ORDER BY path";
+        self.query_rows(sql, [], |row| Ok(row.get(0)?))
+    }
+
+    pub fn read_text(&self, sequence: i64) -> Result<String> {
+        let sql = "SELECT text FROM spool WHERE sequence = ?";
+        Ok(self
+            .connection
+            .prepare_cached(sql)?
+            .query_row([sequence], |row| row.get(0))?)
+    }
+
+    pub fn list_changed_paths(&self, sequence: i64) -> Result<Vec<String>> {
+        let sql = "SELECT path FROM spooled_files WHERE sequence = ? ORDER BY path";
+        self.query_rows(sql, [sequence], |row| Ok(row.get(0)?))
+    }
+
+    pub fn read_changes(&self, sequence: i64) -> Result<Vec<FileChange>> {
+        let sql = "SELECT path, mode, bytes FROM spooled_files WHERE sequence = ? ORDER BY path";
+        self.query_rows(sql, [sequence], |row| {
+            let bytes = row.get::<_, Vec<u8>>(2)?.into();
+            let content = decode_mode(row.get(1)?).map(|mode| FileContent { mode, bytes });
+            Ok(FileChange {
+                path: row.get(0)?,
+                content,
+            })
+        })
+    }
+
+    /// Removes the entries up to `sequence` and erases their bytes, so that a later redaction
+    /// leaves no copy here.
+    pub fn remove_entries(&self, sequence: i64) -> Result<()> {
+        self.run_transaction(|| {
+            self.execute("DELETE FROM spool WHERE sequence <= ?", [sequence])?;
+            self.execute("DELETE FROM spooled_files WHERE sequence <= ?", [sequence])
+        })?;
+        Ok(self
+            .connection
+            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+    }
+
+    pub fn add_warning(&self, message: &str, count: u32) -> Result<()> {
+        let sql = "INSERT INTO warnings SELECT ?1, ?2 WHERE (SELECT count(*) FROM warnings) < ?3
+                   ON CONFLICT DO UPDATE SET count = count + ?2";
+        self.execute(sql, params![message, count, MAX_WARNING_COUNT])
+    }
+
+    pub fn list_warnings(&self) -> Result<Vec<(String, u32)>> {
+        let sql = "SELECT message, count FROM warnings";
+        self.query_rows(sql, [], |row| Ok((row.get(0)?, row.get(1)?)))
+    }
+
+    pub fn clear_warnings(&self) -> Result<()> {
+        self.execute("DELETE FROM warnings", [])
+    }
+}

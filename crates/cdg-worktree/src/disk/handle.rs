@@ -1,0 +1,192 @@
+//! Directory descriptors, and reads relative to them that never follow a symlink.
+
+use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
+
+use cdg_delta::{FileMode, limits};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
+use rustix::io::Errno;
+
+use super::content::{FileContent, decode_mode};
+
+/// A hash of the metadata that changes when a file is written. The default matches no file.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Fingerprint(pub u64);
+
+pub struct Metadata(Stat);
+
+// The widths of the `Stat` fields differ between platforms.
+#[allow(clippy::unnecessary_cast)]
+impl Metadata {
+    pub fn is_directory(&self) -> bool {
+        FileType::from_raw_mode(self.0.st_mode) == FileType::Directory
+    }
+
+    /// Returns `None` for directories, sockets, pipes and devices.
+    pub fn get_mode(&self) -> Option<FileMode> {
+        decode_mode(self.0.st_mode as u32)
+    }
+
+    pub fn get_permissions(&self) -> u32 {
+        self.0.st_mode as u32 & 0o777
+    }
+
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        let stat = &self.0;
+        let mut hasher = DefaultHasher::new();
+        let times = (
+            stat.st_mtime,
+            stat.st_mtime_nsec,
+            stat.st_ctime,
+            stat.st_ctime_nsec,
+        );
+        (times, stat.st_size, stat.st_ino, stat.st_mode).hash(&mut hasher);
+        Fingerprint(hasher.finish() | 1)
+    }
+
+    /// Returns the fingerprint to store for content that is read after `scan_time_ms`.
+    ///
+    /// A second write within the timestamp resolution would leave the metadata unchanged, so a
+    /// recently written file gets the default fingerprint and is read again by the next scan.
+    pub fn get_stable_fingerprint(&self, scan_time_ms: u64) -> Fingerprint {
+        let nanoseconds = self.0.st_ctime_nsec as i64;
+        let resolution_ms = if nanoseconds == 0 { 2000 } else { 20 };
+        let change_time_ms = self.0.st_ctime as i64 * 1000 + nanoseconds / 1_000_000;
+        if change_time_ms + resolution_ms < scan_time_ms as i64 {
+            self.get_fingerprint()
+        } else {
+            Fingerprint::default()
+        }
+    }
+}
+
+pub struct DirectoryHandle(OwnedFd);
+
+impl AsFd for DirectoryHandle {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl DirectoryHandle {
+    pub fn open_root(path: &Path) -> io::Result<Self> {
+        Ok(Self(File::open(path)?.into()))
+    }
+
+    /// Returns `None` if `name` is absent or is not a real directory.
+    pub fn open_child(&self, name: &str) -> io::Result<Option<Self>> {
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        match rustix::fs::openat(self, name, flags, Mode::empty()) {
+            Ok(descriptor) => Ok(Some(Self(descriptor))),
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Opens the directory at the relative `path`, which may be empty.
+    pub fn open_descendant(&self, path: &str, should_create: bool) -> io::Result<Option<Self>> {
+        let mut directory = Self(self.0.try_clone()?);
+        for name in path.split('/').filter(|name| !name.is_empty()) {
+            let mut child = directory.open_child(name)?;
+            if child.is_none() && should_create {
+                match rustix::fs::mkdirat(&directory, name, Mode::from_raw_mode(0o777)) {
+                    Ok(()) | Err(Errno::EXIST) => child = directory.open_child(name)?,
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            match child {
+                Some(child) => directory = child,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(directory))
+    }
+
+    pub fn get_metadata(&self) -> io::Result<Metadata> {
+        Ok(Metadata(rustix::fs::fstat(self)?))
+    }
+
+    pub fn get_child_metadata(&self, name: &str) -> io::Result<Option<Metadata>> {
+        match rustix::fs::statat(self, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(stat) => Ok(Some(Metadata(stat))),
+            Err(Errno::NOENT) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn list_names(&self) -> io::Result<Vec<Vec<u8>>> {
+        let mut names = Vec::new();
+        for entry in Dir::read_from(self)? {
+            let name = entry?.file_name().to_bytes().to_vec();
+            if name != b"." && name != b".." {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Returns whether a process has the file `name` open for writing. Its later writes would be
+    /// lost if the file were replaced. Linux refuses a read lease on such a file.
+    #[cfg(target_os = "linux")]
+    pub fn is_open_for_writing(&self, name: &str) -> bool {
+        use std::os::fd::AsRawFd;
+
+        const F_SETSIG: libc::c_int = 10;
+        let Ok(file) = self.open_file(name) else {
+            return false;
+        };
+        // NFS and SMB refuse a lease for other reasons too.
+        const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+        if rustix::fs::fstatfs(&file)
+            .is_ok_and(|stat| NETWORK_FILE_SYSTEMS.contains(&(stat.f_type as u32)))
+        {
+            return false;
+        }
+        // SAFETY: the descriptor is open, and both commands take an integer. Closing `file` ends
+        // the lease. If a writer breaks it first, the signal is SIGURG, which is ignored by default.
+        let is_refused = unsafe {
+            libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
+                && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
+        };
+        is_refused && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn is_open_for_writing(&self, _name: &str) -> bool {
+        false
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<File> {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(self, name, flags, Mode::empty())?.into())
+    }
+
+    /// Reads the file or symlink `name`, whose metadata the caller has just obtained.
+    pub fn read_file(&self, name: &str, metadata: &Metadata) -> io::Result<FileContent> {
+        let mode = metadata
+            .get_mode()
+            .ok_or_else(|| io::Error::other("it is not a regular file or a symlink"))?;
+        let check_size = |size: usize| {
+            limits::check_limit("file size in bytes", size, limits::MAX_BLOB_BYTES)
+                .map_err(io::Error::other)
+        };
+        let bytes = if mode == FileMode::Symlink {
+            rustix::fs::readlinkat(self, name, Vec::new())?.into_bytes()
+        } else {
+            check_size(metadata.0.st_size as usize)?;
+            let file = self.open_file(name)?;
+            let mut bytes = Vec::with_capacity(metadata.0.st_size as usize + 1);
+            file.take(limits::MAX_BLOB_BYTES as u64 + 1)
+                .read_to_end(&mut bytes)?;
+            check_size(bytes.len())?;
+            bytes
+        };
+        Ok(FileContent {
+            mode,
+            bytes: bytes.into(),
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! The file index: what each file contained when it was last spooled or checked out.
+//!
+//! Invariant: a file whose content matches its entry is in the spool or the store, so it may be
+//! overwritten. A file of the thread that has no entry is not on this disk (sparse checkout, case
+//! collision), and its absence is never recorded as a removal.
+//!
+//! There is one record for each directory, so a hook decodes and writes only what it needs:
+//!
+//! ```text
+//! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*
+//! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_delta::{BlobId, DecodeError, FileMode};
+
+use super::content::{FileContent, decode_mode, encode_mode};
+use super::handle::Fingerprint;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct IndexEntry {
+    pub fingerprint: Fingerprint,
+    /// The hash of the content as the thread stores it, after line ending conversion.
+    pub blob: BlobId,
+    pub mode: FileMode,
+    /// Recorded even if an ignore rule matches: git tracks the file, or `cdg add` named it.
+    pub is_forced: bool,
+    /// Git converts the file's line endings, so the thread stores LF whatever the disk has.
+    pub converts_crlf: bool,
+}
+
+impl IndexEntry {
+    pub fn new(content: &FileContent) -> Self {
+        Self {
+            fingerprint: Fingerprint::default(),
+            blob: BlobId::compute(&content.bytes),
+            mode: content.mode,
+            is_forced: false,
+            converts_crlf: false,
+        }
+    }
+
+    pub fn has_same_content(&self, other: &IndexEntry) -> bool {
+        (self.blob, self.mode) == (other.blob, other.mode)
+    }
+
+    pub fn matches_disk_content(&self, content: &FileContent) -> bool {
+        let mut content = content.clone();
+        if self.converts_crlf {
+            content.convert_to_lf();
+        }
+        self.has_same_content(&Self::new(&content))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct DirectoryRecord {
+    /// While it matches, the directory has the same names and need not be listed.
+    pub fingerprint: Fingerprint,
+    pub files: BTreeMap<String, IndexEntry>,
+    pub subdirectories: BTreeSet<String>,
+    /// The retained versions of the directory's `.gitignore`; the last is the current one.
+    pub ignore_texts: Vec<String>,
+}
+
+impl DirectoryRecord {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = self.fingerprint.0.to_le_bytes().to_vec();
+        write_varint(&mut output, self.files.len() as u64);
+        for (name, entry) in &self.files {
+            write_bytes(&mut output, name.as_bytes());
+            output.extend(entry.fingerprint.0.to_le_bytes());
+            output.extend(entry.blob.0);
+            write_varint(&mut output, encode_mode(entry.mode).into());
+            output.push(u8::from(entry.is_forced) | u8::from(entry.converts_crlf) << 1);
+        }
+        write_strings(&mut output, self.subdirectories.iter());
+        write_strings(&mut output, self.ignore_texts.iter());
+        output
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let record = Self {
+            fingerprint: read_fingerprint(&mut reader)?,
+            files: read_list(&mut reader, read_file)?,
+            subdirectories: read_list(&mut reader, read_string)?,
+            ignore_texts: read_list(&mut reader, read_string)?,
+        };
+        reader.expect_end()?;
+        Ok(record)
+    }
+}
+
+fn write_strings<'a>(output: &mut Vec<u8>, strings: impl ExactSizeIterator<Item = &'a String>) {
+    write_varint(output, strings.len() as u64);
+    strings.for_each(|string| write_bytes(output, string.as_bytes()));
+}
+
+fn read_list<T, C: FromIterator<T>>(
+    reader: &mut Reader<'_>,
+    read_item: fn(&mut Reader<'_>) -> Result<T, DecodeError>,
+) -> Result<C, DecodeError> {
+    (0..reader.read_count()?)
+        .map(|_| read_item(reader))
+        .collect()
+}
+
+fn read_string(reader: &mut Reader<'_>) -> Result<String, DecodeError> {
+    Ok(reader.read_str()?.to_owned())
+}
+
+fn read_fingerprint(reader: &mut Reader<'_>) -> Result<Fingerprint, DecodeError> {
+    Ok(Fingerprint(u64::from_le_bytes(reader.read_array()?)))
+}
+
+fn read_file(reader: &mut Reader<'_>) -> Result<(String, IndexEntry), DecodeError> {
+    let name = read_string(reader)?;
+    let fingerprint = read_fingerprint(reader)?;
+    let blob = BlobId(reader.read_array()?);
+    let mode = decode_mode(reader.read_u32()?).ok_or(DecodeError::Invalid("file mode"))?;
+    let flags = reader.read_u8()?;
+    let entry = IndexEntry {
+        fingerprint,
+        blob,
+        mode,
+        is_forced: flags & 1 != 0,
+        converts_crlf: flags & 2 != 0,
+    };
+    Ok((name, entry))
+}

@@ -1,0 +1,57 @@
+//! Reading, scanning and writing the files of a working directory.
+//!
+//! Every access is relative to a directory descriptor that was opened one component at a time
+//! with `O_NOFOLLOW`, so no path in a thread can reach a file through a symlink.
+
+pub mod content;
+pub mod handle;
+pub mod ignore_rules;
+pub mod index;
+pub mod scan;
+pub mod write;
+
+use unicode_normalization::UnicodeNormalization;
+
+use crate::layout::STATE_DIRECTORY_NAME;
+
+/// Starts the name of each temporary file that a checkout creates.
+const TEMPORARY_PREFIX: &str = ".cdg-tmp-";
+
+/// Splits a thread path into its directory (empty for the root) and file name.
+pub fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+pub fn join_path(directory: &str, name: &str) -> String {
+    match directory {
+        "" => name.to_owned(),
+        _ => format!("{directory}/{name}"),
+    }
+}
+
+/// Lists the directories that contain `path`, starting with the root.
+pub fn list_ancestors(path: &str) -> impl DoubleEndedIterator<Item = &str> {
+    let prefixes = path.match_indices('/').map(|(index, _)| &path[..index]);
+    std::iter::once("").chain(prefixes)
+}
+
+/// Maps names that a case-insensitive or normalizing file system treats as equal to one string.
+pub fn fold_name(name: &str) -> String {
+    // HFS+ ignores these code points when it compares names.
+    let is_significant = |character: &char| {
+        !matches!(
+            character,
+            '\u{200c}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{206a}'..='\u{206f}' | '\u{feff}'
+        )
+    };
+    name.to_lowercase().nfc().filter(is_significant).collect()
+}
+
+/// Returns whether a path component belongs to git or cdg, and so is never read or written.
+pub fn is_reserved_name(name: &str) -> bool {
+    if name.is_ascii() && !name.starts_with('.') {
+        return false;
+    }
+    let name = fold_name(name);
+    name == ".git" || name == STATE_DIRECTORY_NAME || name.starts_with(TEMPORARY_PREFIX)
+}

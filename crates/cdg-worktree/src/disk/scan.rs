@@ -1,0 +1,401 @@
+//! Compares the disk with the file index.
+//!
+//! An unchanged tree costs one `fstatat` for each file, in parallel over directories. A directory
+//! is listed, and a file read, only when its fingerprint has changed. A file that cannot be read
+//! gives a warning, never a removal.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::content::FileChange;
+use super::handle::{DirectoryHandle, Fingerprint, Metadata};
+use super::ignore_rules::{IgnoreRules, update_ignore_texts};
+use super::index::{DirectoryRecord, IndexEntry};
+use super::{fold_name, is_reserved_name, join_path, list_ancestors};
+use crate::clock::get_time_ms;
+use crate::error::{IoContext, Result};
+use crate::layout::STATE_DIRECTORY_NAME;
+
+#[derive(Clone)]
+pub enum Scope {
+    All,
+    /// Some files and all their ancestor directories.
+    Paths(HashSet<String>),
+}
+
+impl Scope {
+    pub fn from_paths<'a>(paths: impl IntoIterator<Item = &'a String>) -> Self {
+        let expand = |path: &'a String| list_ancestors(path).chain([path.as_str()]);
+        Self::Paths(
+            paths
+                .into_iter()
+                .flat_map(expand)
+                .map(str::to_owned)
+                .collect(),
+        )
+    }
+
+    fn contains(&self, directory: &str, name: &str) -> bool {
+        match self {
+            Self::All => true,
+            Self::Paths(paths) => paths.contains(&join_path(directory, name)),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Scan {
+    /// Sorted by path.
+    pub changes: Vec<FileChange>,
+    /// The records that differ from the stored ones.
+    pub records: HashMap<String, DirectoryRecord>,
+    /// `(path, reason)` for each file that could not be recorded.
+    pub skipped: Vec<(String, String)>,
+    /// Whether a file was created or removed.
+    pub has_tree_changes: bool,
+}
+
+/// Scans `scope`. `records` holds the encoded record of each directory in it.
+pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>) -> Result<Scan> {
+    let scanner = Scanner {
+        scope,
+        records,
+        time_ms: get_time_ms(),
+        scan: Mutex::default(),
+    };
+    let handle = DirectoryHandle::open_root(root).add_context("open", root)?;
+    scanner.scan_directory("", &handle, &IgnoreRules::create_base(root))?;
+    let mut scan = scanner.scan.into_inner();
+    scan.changes
+        .sort_unstable_by(|left, right| left.path.cmp(&right.path));
+    scan.skipped.sort_unstable();
+    Ok(scan)
+}
+
+struct Scanner<'a> {
+    scope: &'a Scope,
+    records: &'a HashMap<String, Vec<u8>>,
+    time_ms: u64,
+    scan: Mutex<Scan>,
+}
+
+impl Scanner<'_> {
+    fn decode_record(&self, path: &str) -> Result<DirectoryRecord> {
+        let record = self
+            .records
+            .get(path)
+            .map(|bytes| DirectoryRecord::decode(bytes));
+        Ok(record.transpose()?.unwrap_or_default())
+    }
+
+    fn scan_directory(
+        &self,
+        path: &str,
+        handle: &DirectoryHandle,
+        parent_rules: &Arc<IgnoreRules>,
+    ) -> Result<()> {
+        let mut record = self.decode_record(path)?;
+        let metadata = handle.get_metadata().add_context("inspect", path)?;
+        let should_list = metadata.get_fingerprint() != record.fingerprint;
+        let has_new_rules = (should_list || !record.ignore_texts.is_empty())
+            && update_ignore_texts(handle, &mut record.ignore_texts);
+        let rules = parent_rules.enter_directory(path, &record.ignore_texts);
+        let mut directory = DirectoryScanner {
+            scanner: self,
+            path,
+            handle,
+            rules: &rules,
+            is_modified: should_list || has_new_rules,
+        };
+        record.files.retain(|name, entry| {
+            let is_in_scope = should_list || self.scope.contains(path, name);
+            !is_in_scope || directory.check_known_file(name, entry)
+        });
+        if should_list || has_new_rules {
+            record.fingerprint = metadata.get_stable_fingerprint(self.time_ms);
+            directory.check_names(&mut record)?;
+        }
+
+        let scan_child = |name: &String| {
+            let child_path = join_path(path, name);
+            match handle.open_child(name) {
+                Ok(Some(child)) => return self.scan_directory(&child_path, &child, &rules),
+                Ok(None) => return self.remove_directory(&child_path),
+                Err(error) => self.skip_path(child_path, error),
+            }
+            Ok(())
+        };
+        match self.scope {
+            Scope::All => record.subdirectories.par_iter().try_for_each(scan_child)?,
+            Scope::Paths(_) => {
+                let names = record.subdirectories.iter();
+                names
+                    .filter(|name| self.scope.contains(path, name))
+                    .try_for_each(scan_child)?;
+            }
+        }
+        if directory.is_modified {
+            self.scan.lock().records.insert(path.to_owned(), record);
+        }
+        Ok(())
+    }
+
+    fn remove_directory(&self, path: &str) -> Result<()> {
+        let record = self.decode_record(path)?;
+        for name in record.files.keys() {
+            self.add_removal(join_path(path, name));
+        }
+        for name in &record.subdirectories {
+            self.remove_directory(&join_path(path, name))?;
+        }
+        let emptied = DirectoryRecord {
+            ignore_texts: record.ignore_texts,
+            ..DirectoryRecord::default()
+        };
+        self.scan.lock().records.insert(path.to_owned(), emptied);
+        Ok(())
+    }
+
+    fn add_removal(&self, path: String) {
+        self.add_change(
+            FileChange {
+                path,
+                content: None,
+            },
+            true,
+        );
+    }
+
+    fn add_change(&self, change: FileChange, is_tree_change: bool) {
+        let mut scan = self.scan.lock();
+        scan.changes.push(change);
+        scan.has_tree_changes |= is_tree_change;
+    }
+
+    fn skip_path(&self, path: String, reason: impl ToString) {
+        self.scan.lock().skipped.push((path, reason.to_string()));
+    }
+}
+
+struct DirectoryScanner<'a> {
+    scanner: &'a Scanner<'a>,
+    path: &'a str,
+    handle: &'a DirectoryHandle,
+    rules: &'a IgnoreRules,
+    is_modified: bool,
+}
+
+impl DirectoryScanner<'_> {
+    /// Returns whether the file still exists.
+    fn check_known_file(&mut self, name: &str, entry: &mut IndexEntry) -> bool {
+        let result = match self.handle.get_child_metadata(name) {
+            Ok(Some(metadata)) if metadata.get_fingerprint() == entry.fingerprint => Ok(()),
+            Ok(Some(metadata)) if !metadata.is_directory() => {
+                self.read_known_file(name, &metadata, entry)
+            }
+            Ok(_) => {
+                self.is_modified = true;
+                self.scanner.add_removal(join_path(self.path, name));
+                return false;
+            }
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            self.scanner.skip_path(join_path(self.path, name), error);
+        }
+        true
+    }
+
+    fn read_known_file(
+        &mut self,
+        name: &str,
+        metadata: &Metadata,
+        entry: &mut IndexEntry,
+    ) -> io::Result<()> {
+        let mut content = self.handle.read_file(name, metadata)?;
+        if entry.converts_crlf {
+            content.convert_to_lf();
+        }
+        let current = IndexEntry::new(&content);
+        if !entry.has_same_content(&current) {
+            let path = join_path(self.path, name);
+            if !entry.is_forced && self.rules.is_ignored(&path, false) {
+                return Err(io::Error::other(
+                    "it is modified, but matches an ignore rule; `cdg add` records it",
+                ));
+            }
+            self.scanner.add_change(
+                FileChange {
+                    path,
+                    content: Some(content),
+                },
+                false,
+            );
+        }
+        (entry.blob, entry.mode) = (current.blob, current.mode);
+        entry.fingerprint = metadata.get_stable_fingerprint(self.scanner.time_ms);
+        self.is_modified = true;
+        Ok(())
+    }
+
+    /// Lists the directory and updates the names in `record`.
+    fn check_names(&self, record: &mut DirectoryRecord) -> Result<()> {
+        let mut names = BTreeSet::new();
+        for name in self.handle.list_names().add_context("list", self.path)? {
+            match String::from_utf8(name) {
+                Ok(name) => drop(names.insert(name)),
+                Err(error) => {
+                    let path = join_path(self.path, &String::from_utf8_lossy(error.as_bytes()));
+                    if !self.rules.is_ignored(&path, false) {
+                        self.scanner.skip_path(path, "its name is not valid UTF-8");
+                        record.fingerprint = Fingerprint::default();
+                    }
+                }
+            }
+        }
+        self.reconcile_names(record, &mut names)?;
+        let is_nested_checkout = !self.path.is_empty()
+            && (names.contains(".git") || names.contains(STATE_DIRECTORY_NAME));
+        if is_nested_checkout {
+            return Ok(());
+        }
+        for name in names {
+            let is_known =
+                record.files.contains_key(&name) || record.subdirectories.contains(&name);
+            if !is_known
+                && !is_reserved_name(&name)
+                && let Err(error) = self.add_name(record, &name)
+            {
+                self.scanner.skip_path(join_path(self.path, &name), error);
+                // The next scan lists the directory again, and so retries the file.
+                record.fingerprint = Fingerprint::default();
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the known names that are not in the listing `names`, or have changed type.
+    fn reconcile_names(
+        &self,
+        record: &mut DirectoryRecord,
+        names: &mut BTreeSet<String>,
+    ) -> Result<()> {
+        for name in record.subdirectories.clone() {
+            let metadata = self.handle.get_child_metadata(&name);
+            if metadata.is_ok_and(|found| !found.is_some_and(|found| found.is_directory())) {
+                record.subdirectories.remove(&name);
+                self.scanner
+                    .remove_directory(&join_path(self.path, &name))?;
+            }
+        }
+        let known_names = record
+            .files
+            .keys()
+            .chain(&record.subdirectories)
+            .cloned()
+            .collect();
+        for (name, alias) in classify_aliases(&known_names, names) {
+            match alias {
+                Alias::Respelled(listed_name) => drop(names.remove(&listed_name)),
+                Alias::Shadowed => {
+                    record.files.remove(&name);
+                    record.subdirectories.remove(&name);
+                }
+                Alias::Renamed if record.subdirectories.remove(&name) => {
+                    self.scanner
+                        .remove_directory(&join_path(self.path, &name))?;
+                }
+                Alias::Renamed => {
+                    record.files.remove(&name);
+                    self.scanner.add_removal(join_path(self.path, &name));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_name(&self, record: &mut DirectoryRecord, name: &str) -> io::Result<()> {
+        let path = join_path(self.path, name);
+        let Some(metadata) = self.handle.get_child_metadata(name)? else {
+            return Ok(());
+        };
+        if self.rules.is_ignored(&path, metadata.is_directory()) {
+            return Ok(());
+        }
+        cdg_delta::validate_path(&path).map_err(io::Error::other)?;
+        if metadata.is_directory() {
+            record.subdirectories.insert(name.to_owned());
+        } else if metadata.get_mode().is_some() {
+            let content = self.handle.read_file(name, &metadata)?;
+            let mut entry = IndexEntry::new(&content);
+            entry.fingerprint = metadata.get_stable_fingerprint(self.scanner.time_ms);
+            record.files.insert(name.to_owned(), entry);
+            self.scanner.add_change(
+                FileChange {
+                    path,
+                    content: Some(content),
+                },
+                true,
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Why a known name still opens a file, although the directory does not list it. This happens on
+/// file systems that ignore case or Unicode normalization.
+#[derive(Debug, PartialEq)]
+enum Alias {
+    /// The file system stores the name in this other Unicode form. It is the same file.
+    Respelled(String),
+    /// It opens another known file, so it is not on this disk at all.
+    Shadowed,
+    /// The file was renamed, for example by changing only its case.
+    Renamed,
+}
+
+fn classify_aliases(known: &BTreeSet<String>, listed: &BTreeSet<String>) -> Vec<(String, Alias)> {
+    use unicode_normalization::UnicodeNormalization;
+
+    let mut listed_by_folded_name: Option<HashMap<String, &String>> = None;
+    let classify = |name: &String| {
+        let index = listed_by_folded_name
+            .get_or_insert_with(|| listed.iter().map(|name| (fold_name(name), name)).collect());
+        let alias = match index.get(&fold_name(name)) {
+            Some(&other) if known.contains(other) => Alias::Shadowed,
+            Some(&other) if other.nfc().eq(name.nfc()) => Alias::Respelled(other.clone()),
+            _ => Alias::Renamed,
+        };
+        (name.clone(), alias)
+    };
+    known.difference(listed).map(classify).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn classifies_names_on_a_case_insensitive_normalizing_file_system() {
+        let known = ["README", "readme", "caf\u{e9}", "old", "same"]
+            .map(String::from)
+            .into();
+        let listed = ["README", "cafe\u{301}", "OLD", "same"]
+            .map(String::from)
+            .into();
+        let expected = [
+            (
+                "caf\u{e9}".to_owned(),
+                Alias::Respelled("cafe\u{301}".to_owned()),
+            ),
+            ("old".to_owned(), Alias::Renamed),
+            ("readme".to_owned(), Alias::Shadowed),
+        ];
+        assert_eq!(classify_aliases(&known, &listed), expected);
+    }
+}

@@ -1,0 +1,87 @@
+//! The error type of this crate.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0:?} is not in a cdg working directory; run `cdg init --thread NAME` or `cdg clone`")]
+    NotInitialized(PathBuf),
+    #[error("{0:?} is not in a git checkout")]
+    NotGitCheckout(PathBuf),
+    #[error("{0:?} is already a cdg working directory")]
+    AlreadyInitialized(PathBuf),
+    #[error("directory {0:?} already exists and is not empty")]
+    DirectoryNotEmpty(PathBuf),
+    #[error("{path:?} is outside the working directory {root:?}")]
+    OutsideRoot { path: PathBuf, root: PathBuf },
+    #[error("{path:?} is not recorded: {reason}")]
+    NotRecorded { path: String, reason: String },
+    #[error("thread {0:?} does not exist or has no deltas")]
+    EmptyThread(String),
+    #[error(
+        "the thread starts from commit {expected}, but HEAD is {actual}; \
+         check out that commit, or clone into an empty directory"
+    )]
+    CommitMismatch { expected: String, actual: String },
+    #[error("another `cdg watch` process is running in {0:?}")]
+    AlreadyWatched(PathBuf),
+    #[error("cannot {operation} {path:?}")]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        source: io::Error,
+    },
+    #[error("`git {subcommand}` failed: {message}")]
+    Git { subcommand: String, message: String },
+    #[error("invalid JSON in {name}")]
+    Json {
+        name: String,
+        source: serde_json::Error,
+    },
+    #[error("cannot update {path:?}: {reason}")]
+    InvalidSettings { path: PathBuf, reason: &'static str },
+    #[error("cannot access the capture database")]
+    Database(#[from] rusqlite::Error),
+    #[error("the file index in the capture database is corrupt")]
+    CorruptIndex(#[from] cdg_delta::DecodeError),
+    #[error(transparent)]
+    ThreadName(#[from] cdg_protocol::ThreadNameError),
+    #[error(transparent)]
+    Replica(#[from] cdg_client::Error),
+    #[error(transparent)]
+    Store(#[from] cdg_client::StoreError),
+    #[error(transparent)]
+    Document(#[from] cdg_core::Error),
+    #[error(transparent)]
+    Sync(#[from] cdg_client::sync::SyncError),
+}
+
+impl Error {
+    /// Formats the error followed by each of its sources.
+    pub fn format_chain(&self) -> String {
+        let first: &dyn std::error::Error = self;
+        let chain = std::iter::successors(Some(first), |error| (*error).source());
+        chain
+            .map(ToString::to_string)
+            .collect::<Vec<_>>()
+            .join(": ")
+    }
+}
+
+/// Adds the failed operation and its path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn add_context(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn add_context(self, operation: &'static str, path: impl AsRef<Path>) -> Result<T> {
+        self.map_err(|source| Error::Io {
+            operation,
+            path: path.as_ref().to_owned(),
+            source: source.into(),
+        })
+    }
+}

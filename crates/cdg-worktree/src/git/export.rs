@@ -1,0 +1,107 @@
+//! Writes a commit with `git fast-import`, which touches neither the index nor the working tree.
+
+use std::io::{self, BufWriter, Write};
+use std::process::{Child, ChildStdin};
+
+use super::{Repository, check_status, create_error};
+use crate::disk::content::{FileContent, encode_mode};
+use crate::error::{IoContext, Result};
+
+// With `--done`, git discards a stream that ends early.
+const ARGUMENTS: [&str; 3] = ["fast-import", "--quiet", "--done"];
+
+pub struct CommitBuilder {
+    process: Child,
+    input: BufWriter<ChildStdin>,
+    /// The first failed write. It means that git has exited, and `finish` reports why.
+    write_result: io::Result<()>,
+}
+
+impl CommitBuilder {
+    /// Starts a commit on `branch` whose tree is initially that of `parent`.
+    pub fn start(
+        repository: &Repository,
+        branch: &str,
+        parent: Option<&str>,
+        message: &str,
+    ) -> Result<Self> {
+        let reference = format!("refs/heads/{branch}");
+        if repository
+            .query(&["check-ref-format", &reference])?
+            .is_none()
+        {
+            let message = format!("{branch:?} is not a valid branch name");
+            return Err(create_error("check-ref-format", message));
+        }
+        let worktrees = repository.query(&["worktree", "list", "--porcelain"])?;
+        let mut lines = worktrees.iter().flat_map(|output| output.lines());
+        if lines.any(|line| line.strip_prefix("branch ") == Some(&reference)) {
+            let message = format!("branch {branch:?} is checked out; use `git commit` instead");
+            return Err(create_error(ARGUMENTS[0], message));
+        }
+        let committer = repository
+            .query(&["var", "GIT_COMMITTER_IDENT"])?
+            .unwrap_or_default();
+        let mut process = repository
+            .create_command(&ARGUMENTS)
+            .spawn()
+            .add_context("run", "git")?;
+        let mut builder = Self {
+            input: BufWriter::new(process.stdin.take().expect("stdin is piped")),
+            process,
+            write_result: Ok(()),
+        };
+        builder.write_line(format!(
+            "commit {reference}\nmark :1\ncommitter {committer}"
+        ));
+        builder.write_data(message.as_bytes());
+        if let Some(parent) = parent {
+            builder.write_line(format!("from {parent}"));
+        }
+        Ok(builder)
+    }
+
+    pub fn add_file(&mut self, path: &str, content: &FileContent) {
+        self.write_line(format!(
+            "M {:o} inline {}",
+            encode_mode(content.mode),
+            quote_path(path)
+        ));
+        self.write_data(&content.bytes);
+    }
+
+    pub fn remove_file(&mut self, path: &str) {
+        self.write_line(format!("D {}", quote_path(path)));
+    }
+
+    /// Updates the branch and returns the new commit.
+    pub fn finish(mut self) -> Result<String> {
+        self.write_line("\nget-mark :1\ndone");
+        let write_result = self.write_result.and_then(|()| self.input.flush());
+        drop(self.input);
+        let output = self.process.wait_with_output().add_context("run", "git")?;
+        let commit = check_status(&ARGUMENTS, output)?;
+        write_result.add_context("write to", "git")?;
+        Ok(String::from_utf8_lossy(&commit).trim().to_owned())
+    }
+
+    fn write_data(&mut self, bytes: &[u8]) {
+        self.write_line(format!("data {}", bytes.len()));
+        self.write_line(bytes);
+    }
+
+    fn write_line(&mut self, line: impl AsRef<[u8]>) {
+        if self.write_result.is_ok() {
+            let result = self.input.write_all(line.as_ref());
+            self.write_result = result.and_then(|()| self.input.write_all(b"\n"));
+        }
+    }
+}
+
+fn quote_path(path: &str) -> String {
+    let escaped = path
+        .replace('\\', "\\\\")
+        .replace('"', "\\\"")
+        .replace('\n', "\\n");
+    format!("\"{escaped}\"")
+}

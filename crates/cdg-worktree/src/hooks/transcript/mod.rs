@@ -1,0 +1,239 @@
+//! Finds the assistant text and the prompt that led to a tool call. Hooks carry neither the former
+//! nor, if they were installed in the middle of a turn, the latter.
+//!
+//! A transcript is read once, incrementally. Only the locations of texts are kept, so a text
+//! reaches the store only when a recorded tool call refers to it.
+
+mod records;
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::event::{Agent, HookEvent};
+use super::{compute_digest, masking};
+use crate::capture::database::Database;
+use crate::error::{IoContext, Result};
+use records::{Record, parse_record};
+
+/// Bounds the assistant text blocks that are linked to one tool call.
+const MAX_REPLY_BLOCK_COUNT: usize = 32;
+
+pub struct TranscriptText {
+    /// Equal for every tool call that follows this text.
+    pub id: String,
+    /// Masked.
+    pub text: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TextLocation {
+    offset: u64,
+    length: usize,
+    /// Of the text; detects a transcript that has been rewritten.
+    digest: String,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct CallContext {
+    pub prompt: Option<TextLocation>,
+    pub reply: Vec<TextLocation>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Cursor {
+    inode: u64,
+    offset: u64,
+    context: CallContext,
+}
+
+pub struct Transcript<'a> {
+    database: &'a Database,
+    agent: Agent,
+    path: PathBuf,
+    file: File,
+}
+
+impl<'a> Transcript<'a> {
+    /// Opens the transcript of the event's conversation, if it exists, and indexes its new lines.
+    pub fn open(database: &'a Database, event: &HookEvent) -> Result<Option<Self>> {
+        let agent = event.conversation.agent;
+        let path = find_subagent_file(event, "jsonl").or_else(|| event.transcript.clone());
+        let Some(path) = path.filter(|path| path.is_file()) else {
+            return Ok(None);
+        };
+        let file = File::open(&path).add_context("open the transcript", &path)?;
+        let transcript = Self {
+            database,
+            agent,
+            path,
+            file,
+        };
+        transcript.index_new_lines()?;
+        Ok(Some(transcript))
+    }
+
+    /// Returns `None` if the transcript does not hold the call yet.
+    pub fn find_context(&self, call_id: &str) -> Result<Option<CallContext>> {
+        self.database
+            .get_value(&self.format_key(&format!("call/{call_id}")))
+    }
+
+    fn format_key(&self, name: &str) -> String {
+        format!(
+            "transcript/{}/{name}",
+            compute_digest(&self.path.to_string_lossy())
+        )
+    }
+
+    /// Returns `None` if `locations` is empty, or the transcript no longer has the text.
+    pub fn read_text(&self, locations: &[TextLocation]) -> Option<TranscriptText> {
+        let read_block = |location: &TextLocation| {
+            let mut line = vec![0; location.length];
+            self.file.read_exact_at(&mut line, location.offset).ok()?;
+            let (Record::Prompt(text) | Record::Output { text, .. }) =
+                parse_record(self.agent, &line)
+            else {
+                return None;
+            };
+            (compute_digest(&text) == location.digest).then_some(text)
+        };
+        let last = locations.last()?;
+        let blocks: Vec<String> = locations.iter().map(read_block).collect::<Option<_>>()?;
+        Some(TranscriptText {
+            id: format!("{}-{}", last.offset, last.digest),
+            text: masking::mask_credentials(&blocks.join("\n")).into_owned(),
+        })
+    }
+
+    fn index_new_lines(&self) -> Result<()> {
+        let key = self.format_key("cursor");
+        let metadata = self.file.metadata().add_context("inspect", &self.path)?;
+        let mut cursor: Cursor = self.database.get_value(&key)?.unwrap_or_default();
+        if cursor.inode != metadata.ino() || cursor.offset > metadata.len() {
+            cursor = Cursor {
+                inode: metadata.ino(),
+                ..Cursor::default()
+            };
+        }
+        if cursor.offset == metadata.len() {
+            return Ok(());
+        }
+        let mut reader = BufReader::with_capacity(1 << 20, &self.file);
+        reader
+            .seek(SeekFrom::Start(cursor.offset))
+            .add_context("read", &self.path)?;
+        let mut updates = IndexUpdates::default();
+        let mut line = Vec::new();
+        while reader
+            .read_until(b'\n', &mut line)
+            .add_context("read", &self.path)?
+            > 0
+        {
+            let record = parse_record(self.agent, &line);
+            if !line.ends_with(b"\n") && matches!(record, Record::Unknown(_)) {
+                // The agent is still writing this line.
+                break;
+            }
+            cursor.advance(record, line.len(), &mut updates);
+            line.clear();
+        }
+        // Parsing stays outside the transaction, which would block hooks.
+        self.database.run_transaction(|| {
+            for (call_id, context) in &updates.calls {
+                self.database
+                    .set_value(&self.format_key(&format!("call/{call_id}")), context)?;
+            }
+            for (description, count) in &updates.unknown_counts {
+                let agent = self.agent.get_name();
+                let message = format!("skipped {description} in a {agent} transcript");
+                self.database.add_warning(&message, *count)?;
+            }
+            self.database.set_value(&key, &cursor)
+        })
+    }
+}
+
+#[derive(Default)]
+struct IndexUpdates {
+    calls: Vec<(String, CallContext)>,
+    unknown_counts: std::collections::BTreeMap<String, u32>,
+}
+
+impl Cursor {
+    fn advance(&mut self, record: Record, length: usize, updates: &mut IndexUpdates) {
+        let offset = self.offset;
+        self.offset += length as u64;
+        let locate = |text: &str| TextLocation {
+            offset,
+            length,
+            digest: compute_digest(text),
+        };
+        let CallContext { prompt, reply } = &mut self.context;
+        match record {
+            Record::Prompt(text) => {
+                *prompt = Some(locate(&text));
+                reply.clear();
+            }
+            Record::Output { text, calls } => {
+                let location = locate(&text);
+                // Codex writes each reply twice: as a response item and as an event.
+                let is_repeated = reply
+                    .last()
+                    .is_some_and(|last| last.digest == location.digest);
+                if !is_repeated && !text.trim().is_empty() {
+                    reply.drain(..(reply.len() + 1).saturating_sub(MAX_REPLY_BLOCK_COUNT));
+                    reply.push(location);
+                }
+                for call_id in calls {
+                    let context = CallContext {
+                        prompt: prompt.clone(),
+                        reply: reply.clone(),
+                    };
+                    updates.calls.push((call_id, context));
+                }
+            }
+            Record::ToolResult => reply.clear(),
+            Record::Skipped => {}
+            Record::Unknown(description) => {
+                *updates.unknown_counts.entry(description).or_default() += 1;
+            }
+        }
+    }
+}
+
+/// Returns the ID of the tool call that started the event's subagent, from Claude Code's sidecar.
+pub fn read_spawning_call(event: &HookEvent) -> Option<String> {
+    let bytes = fs::read(find_subagent_file(event, "meta.json")?).ok()?;
+    let sidecar: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
+    sidecar["toolUseId"].as_str().map(str::to_owned)
+}
+
+/// Finds `SESSION/subagents/**/agent-ID.EXTENSION` beside the main transcript `SESSION.jsonl`.
+fn find_subagent_file(event: &HookEvent, extension: &str) -> Option<PathBuf> {
+    fn search(directory: &Path, name: &str, remaining_depth: u32) -> Option<PathBuf> {
+        let path = directory.join(name);
+        if path.is_file() {
+            return Some(path);
+        }
+        let depth = remaining_depth.checked_sub(1)?;
+        let entries = fs::read_dir(directory).ok()?.flatten();
+        let mut children =
+            entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+        children.find_map(|entry| search(&entry.path(), name, depth))
+    }
+    let subagent = event
+        .conversation
+        .subagent
+        .as_ref()
+        .filter(|id| !id.contains('/'))?;
+    let directory = event
+        .transcript
+        .as_ref()?
+        .with_extension("")
+        .join("subagents");
+    search(&directory, &format!("agent-{subagent}.{extension}"), 2)
+}

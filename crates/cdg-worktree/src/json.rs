@@ -1,0 +1,33 @@
+//! JSON encoding of configuration files and database values.
+
+use std::io::Write;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, IoContext, Result};
+
+pub fn decode_json<'a, T: Deserialize<'a>>(bytes: &'a [u8], name: impl ToString) -> Result<T> {
+    serde_json::from_slice(bytes).map_err(|source| Error::Json {
+        name: name.to_string(),
+        source,
+    })
+}
+
+pub fn encode_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("every map key is a string")
+}
+
+/// Replaces the file at `path` atomically and durably.
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let directory = path.parent().expect("a file path has a parent");
+    let write = || {
+        std::fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        std::fs::File::open(directory)?.sync_all()
+    };
+    write().add_context("write", path)
+}

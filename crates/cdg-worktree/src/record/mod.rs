@@ -1,0 +1,318 @@
+//! The second stage of recording: turns the spool into deltas, and writes other deltas to disk.
+//!
+//! A change takes as parents the version that the file showed, never the branch's head, so a
+//! remote edit that has not reached the disk is concurrent with it and cannot be reverted by it.
+//!
+//! Each step saves [`RecorderState`] with its deltas, and repeating a step writes nothing, so the
+//! process may be killed at any point.
+
+mod attribution;
+mod checkout;
+mod files;
+mod messages;
+mod renames;
+pub mod state;
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
+
+use cdg_client::{Replica, Transaction};
+use cdg_graph::Frontier;
+
+pub use checkout::{BlockedFile, CheckoutReport};
+pub use files::{Cause, FileUpdate, read_content, write_updates};
+
+use crate::capture::Capture;
+use crate::capture::database::{Observation, SpoolEntry};
+use crate::capture::index_editor::IndexEditor;
+use crate::clock::get_time_ms;
+use crate::disk::content::FileChange;
+use crate::error::Result;
+use crate::layout::LockKind;
+use attribution::Attribution;
+use state::RecorderState;
+
+pub const IMPORT_AUTHOR: &str = "git";
+/// Changes with no known cause share one `system` message for each interval of this length.
+const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
+
+/// How long a spool entry may wait for information that would improve its link.
+#[derive(Clone, Copy)]
+pub struct Timeouts {
+    /// For the closing hook of a tool call that was open when a file changed.
+    pub open_call_ms: u64,
+    /// For a tool call to appear in the transcript, which the agent writes asynchronously.
+    pub transcript_ms: u64,
+}
+
+impl Timeouts {
+    pub const NONE: Self = Self {
+        open_call_ms: 0,
+        transcript_ms: 0,
+    };
+    pub const BACKGROUND: Self = Self {
+        open_call_ms: 120_000,
+        transcript_ms: 1_000,
+    };
+}
+
+/// What explains the files of one spool entry.
+enum Origin<'a> {
+    Import { commit: &'a str },
+    Disk(&'a Attribution),
+}
+
+pub struct Recorder<'a> {
+    capture: &'a Capture,
+    replica: &'a mut Replica,
+    author: &'a str,
+    state: RecorderState,
+    _lock: File,
+}
+
+impl<'a> Recorder<'a> {
+    pub fn open(capture: &'a Capture, replica: &'a mut Replica, author: &'a str) -> Result<Self> {
+        let layout = capture.get_layout();
+        let lock = layout.acquire_lock(LockKind::Record)?;
+        let state = RecorderState::load(replica.get_store(), layout)?.unwrap_or_default();
+        replica.refresh()?;
+        let mut recorder = Self {
+            capture,
+            replica,
+            author,
+            state,
+            _lock: lock,
+        };
+        recorder.adopt_checkout_result()?;
+        Ok(recorder)
+    }
+
+    pub fn get_state(&self) -> &RecorderState {
+        &self.state
+    }
+
+    /// Records spool entries in order, up to the first that must wait. Returns the changed paths.
+    pub fn drain_spool(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        let database = self.capture.get_database();
+        let entries = database.list_entries()?;
+        let mut paths = Vec::new();
+        for (index, entry) in entries.iter().enumerate() {
+            if entry.sequence <= self.state.recorded_sequence {
+                continue;
+            }
+            if !self.record_entry(entry, &entries[index + 1..], timeouts)? {
+                break;
+            }
+            paths.extend(database.list_changed_paths(entry.sequence)?);
+        }
+        if entries
+            .first()
+            .is_some_and(|entry| entry.sequence <= self.state.recorded_sequence)
+        {
+            self.replica.get_store().flush()?;
+            database.remove_entries(self.state.recorded_sequence)?;
+        }
+        paths.sort_unstable();
+        paths.dedup();
+        Ok(paths)
+    }
+
+    /// Returns `false` if the entry must wait.
+    fn record_entry(
+        &mut self,
+        entry: &SpoolEntry,
+        later: &[SpoolEntry],
+        timeouts: Timeouts,
+    ) -> Result<bool> {
+        let age_ms = get_time_ms().abs_diff(entry.time_ms);
+        match &entry.observation {
+            Observation::Hook(event) => {
+                if age_ms < timeouts.transcript_ms && self.is_missing_from_transcript(event)? {
+                    return Ok(false);
+                }
+                self.record_event(entry, event, later)?;
+            }
+            Observation::Import { commit } => {
+                self.record_files(entry, &Origin::Import { commit })?
+            }
+            Observation::Changes { precedes_hook } => {
+                let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
+                if age_ms < timeouts.open_call_ms {
+                    let paths = self
+                        .capture
+                        .get_database()
+                        .list_changed_paths(entry.sequence)?;
+                    if paths.iter().any(|path| attribution.awaits_open_call(path)) {
+                        return Ok(false);
+                    }
+                }
+                self.record_files(entry, &Origin::Disk(&attribution))?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn record_files(&mut self, entry: &SpoolEntry, origin: &Origin<'_>) -> Result<()> {
+        let mut changes = self.capture.get_database().read_changes(entry.sequence)?;
+        self.discard_checked_out_files(&mut changes)?;
+        let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
+        for change in changes {
+            let path_base = self.state.path_bases.get(&change.path).cloned();
+            groups.entry(path_base).or_default().push(change);
+        }
+        for (path_base, changes) in groups {
+            self.record_group(path_base, &changes, origin, entry.time_ms)?;
+        }
+        self.update_state(|state| state.recorded_sequence = entry.sequence)
+    }
+
+    /// Records changes to paths that all show `path_base`, or the directory's base if it is `None`.
+    fn record_group(
+        &mut self,
+        path_base: Option<Frontier>,
+        changes: &[FileChange],
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<()> {
+        let base = path_base.clone().unwrap_or_else(|| self.state.base.clone());
+        let document = self.replica.get_document();
+        let has_new_redactions = document.get_redaction_count() != self.state.redaction_count;
+        let mut updates = files::plan_updates(document, &base, changes, has_new_redactions)?;
+        if updates.is_empty() {
+            return Ok(());
+        }
+        if let Origin::Disk(attribution) = origin {
+            attribution.assign_causes(document, &mut updates)?;
+        }
+        let (layout, author) = (self.capture.get_layout(), self.author);
+        let mut state = self.state.clone();
+        let (refusals, version) =
+            self.replica
+                .write_batch_at(Some(&base), time_ms, |transaction, batch| {
+                    if updates.iter().any(|update| update.cause.is_none()) {
+                        let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
+                        let cause = match origin {
+                            Origin::Import { commit } => {
+                                append_import_message(transaction, commit)?
+                            }
+                            Origin::Disk(_) => append_disk_message(
+                                transaction,
+                                author,
+                                &format!("{}:{interval}", layout.get_id()),
+                            )?,
+                        };
+                        for update in &mut updates {
+                            update.cause.get_or_insert_with(|| cause.clone());
+                        }
+                    }
+                    let refusals = write_updates(transaction, &updates)?;
+                    if let Origin::Import { commit } = origin {
+                        transaction.import_tree(commit, Vec::new())?;
+                    }
+                    let version = transaction.get_version();
+                    match path_base {
+                        Some(_) => state.path_bases.extend(
+                            changes
+                                .iter()
+                                .map(|change| (change.path.clone(), version.clone())),
+                        ),
+                        None => state.base = version.clone(),
+                    }
+                    state.add_to_batch(layout, batch);
+                    Ok::<_, crate::Error>(refusals)
+                })?;
+        self.state = state;
+        if updates.iter().any(FileUpdate::frees_path) {
+            self.pin_displaced_files(&base, &version, changes)?;
+        }
+        self.report_refusals(&refusals)
+    }
+
+    /// Removing one file of a path collision moves the other from `PATH~ID` to `PATH` in the
+    /// thread, but not on disk. Both paths keep showing `base` until the next checkout.
+    fn pin_displaced_files(
+        &mut self,
+        base: &Frontier,
+        version: &Frontier,
+        changes: &[FileChange],
+    ) -> Result<()> {
+        let changed_paths: HashSet<&str> = changes.iter().map(|change| &*change.path).collect();
+        for diff in self
+            .replica
+            .get_document()
+            .list_changed_files(base, version)?
+        {
+            if let (Some(old), Some(new)) = (diff.old, diff.new)
+                && !changed_paths.contains(&*old.path)
+            {
+                let paths = [old.path, new.path].map(|path| (path.to_string(), base.clone()));
+                self.state.path_bases.extend(paths);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes refused files from the index, so that no checkout takes them for recorded.
+    fn report_refusals(&self, refusals: &[(String, cdg_core::Error)]) -> Result<()> {
+        if refusals.is_empty() {
+            return Ok(());
+        }
+        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let database = self.capture.get_database();
+        database.run_transaction(|| {
+            let mut index = IndexEditor::new(database);
+            for (path, error) in refusals {
+                index.remove_entry(path)?;
+                database.add_warning(&format!("{path} is not recorded: {error}"), 1)?;
+            }
+            index.save()
+        })
+    }
+
+    /// Saves writes that change no file, at the directory's base, together with the new state.
+    pub fn write_at_base<T>(
+        &mut self,
+        time_ms: u64,
+        build: impl FnOnce(&mut Transaction<'_>, &mut RecorderState) -> Result<T>,
+    ) -> Result<T> {
+        let layout = self.capture.get_layout();
+        let mut state = self.state.clone();
+        let (value, _) = self.replica.write_batch_at(
+            Some(&self.state.base),
+            time_ms,
+            |transaction, batch| {
+                let value = build(transaction, &mut state)?;
+                state.base = transaction.get_version().clone();
+                state.add_to_batch(layout, batch);
+                Ok::<_, crate::Error>(value)
+            },
+        )?;
+        self.state = state;
+        Ok(value)
+    }
+
+    pub fn update_state(&mut self, update: impl FnOnce(&mut RecorderState)) -> Result<()> {
+        update(&mut self.state);
+        self.write_at_base(0, |_, _| Ok(()))
+    }
+}
+
+pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) -> Result<Cause> {
+    Cause::append_system_message(
+        transaction,
+        IMPORT_AUTHOR,
+        &format!("Imported from git commit {commit}."),
+        None,
+    )
+}
+
+fn append_disk_message(
+    transaction: &mut Transaction<'_>,
+    author: &str,
+    key: &str,
+) -> Result<Cause> {
+    let text =
+        format!("Changed on disk in the working directory of {author}, by no recorded tool call.");
+    let external_id = format!("disk:{key}:{}", crate::hooks::compute_digest(author));
+    Cause::append_system_message(transaction, author, &text, Some(&external_id))
+}

@@ -1,0 +1,278 @@
+//! The loop of `cdg watch`: records saves, syncs, and writes remote changes to disk.
+
+mod notifier;
+
+use std::time::{Duration, Instant};
+
+use cdg_client::sync::{ServerConfig, SyncDriver};
+
+use crate::disk::scan::{Scan, Scope};
+use crate::error::{Error, Result};
+use crate::git::Repository;
+use crate::layout::{Layout, LockKind};
+use crate::record::{BlockedFile, Timeouts};
+use crate::worktree::{Worktree, start_sync_driver};
+use notifier::Notifier;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// A scan starts when notifications pause for this long, or are `MAX_DEBOUNCE_DELAY` old.
+const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
+const MAX_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
+/// How long a file must stay absent, empty or new before that is recorded. Editors pass through
+/// such states while they save.
+const SETTLE_DELAY: Duration = Duration::from_secs(1);
+/// How long a scan waits for a git command to finish.
+const GIT_TIMEOUT: Duration = Duration::from_secs(30);
+const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// The pause after a failed step.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub enum WatchEvent<'a> {
+    Started(&'a Layout),
+    Recorded(&'a [String]),
+    Updated(&'a [String]),
+    Blocked(&'a BlockedFile),
+    Connected,
+    /// Local recording continues, and the watcher retries.
+    Failed(&'a str),
+}
+
+/// Runs until the process ends or the directory is removed. It follows `cdg init` to a new thread.
+/// Every step is crash-safe, so it needs no signal handler.
+pub fn watch_worktree(
+    mut layout: Layout,
+    server: Option<&ServerConfig>,
+    report: &mut dyn FnMut(WatchEvent<'_>),
+) -> Result<std::convert::Infallible> {
+    let mut lock = layout.try_acquire_lock(LockKind::Watch)?;
+    if lock.is_none() {
+        // `cdg status` holds the lock for a moment to test it.
+        std::thread::sleep(MAX_DEBOUNCE_DELAY);
+        lock = layout.try_acquire_lock(LockKind::Watch)?;
+    }
+    let _lock = lock.ok_or_else(|| Error::AlreadyWatched(layout.get_root().to_owned()))?;
+    loop {
+        let root = layout.get_root().to_owned();
+        let mut watcher = Watcher::start(layout.clone(), server, report)?;
+        let mut current = Some(layout.clone());
+        while current.as_ref() == Some(&layout) {
+            watcher.run_tick();
+            current = Layout::load(&root)?;
+        }
+        if let Some(driver) = &watcher.driver {
+            // `cdg sync` uploads whatever this leaves behind.
+            driver.sync(RETRY_DELAY).ok();
+        }
+        layout = current.ok_or(Error::NotInitialized(root))?;
+    }
+}
+
+struct Watcher<'a> {
+    worktree: Worktree,
+    repository: Option<Repository>,
+    driver: Option<SyncDriver>,
+    notifier: Option<Notifier>,
+    report: &'a mut dyn FnMut(WatchEvent<'_>),
+    next_rescan_time: Instant,
+    /// When a scan first found the unsettled state that is still not recorded.
+    unsettled_since: Option<Instant>,
+    /// The store's end position when the disk last matched the head.
+    checked_out_position: Option<u64>,
+    blocked_files: Vec<BlockedFile>,
+    is_connected: bool,
+    last_failure: Option<String>,
+}
+
+impl<'a> Watcher<'a> {
+    fn start(
+        layout: Layout,
+        server: Option<&ServerConfig>,
+        report: &'a mut dyn FnMut(WatchEvent<'_>),
+    ) -> Result<Self> {
+        let worktree = Worktree::open(layout.clone())?;
+        let driver = server
+            .map(|server| start_sync_driver(worktree.get_store(), server))
+            .transpose()?;
+        driver.iter().for_each(|driver| driver.set_live(true));
+        let notifier = Notifier::start(layout.get_root());
+        report(WatchEvent::Started(&layout));
+        let notifier = notifier
+            .inspect_err(|error| report_polling(report, error))
+            .ok();
+        Ok(Self {
+            worktree,
+            repository: Repository::open(layout.get_root()),
+            driver,
+            notifier,
+            report,
+            next_rescan_time: Instant::now(),
+            unsettled_since: None,
+            checked_out_position: None,
+            blocked_files: Vec::new(),
+            is_connected: false,
+            last_failure: None,
+        })
+    }
+
+    fn run_tick(&mut self) {
+        let result = self
+            .scan_disk()
+            .and_then(|()| self.drain_spool())
+            .and_then(|()| self.check_out_head());
+        if let Err(error) = result {
+            self.report_failure(error.format_chain());
+            self.next_rescan_time = Instant::now();
+            std::thread::sleep(RETRY_DELAY);
+        }
+        self.report_connection();
+        std::thread::sleep(TICK_INTERVAL);
+    }
+
+    fn scan_disk(&mut self) -> Result<()> {
+        let now = Instant::now();
+        let is_rescan = now >= self.next_rescan_time;
+        let mut scope = is_rescan.then_some(Scope::All);
+        if let Some(mut hints) = self.notifier.as_ref().map(Notifier::lock_hints) {
+            let due = hints.take_if(|hints| {
+                now >= (hints.last_time + DEBOUNCE_DELAY).min(hints.first_time + MAX_DEBOUNCE_DELAY)
+            });
+            scope = scope
+                .or(due.map(|hints| hints.get_scope()))
+                .filter(|_| hints.is_none());
+        }
+        let Some(scope) = scope else {
+            return Ok(());
+        };
+
+        let unsettled_duration = now - self.unsettled_since.unwrap_or(now);
+        let scope = if self.unsettled_since.is_some() {
+            Scope::All
+        } else {
+            scope
+        };
+        let repository = self.repository.as_ref();
+        let is_kept = self.worktree.capture.observe_disk(&scope, |scan| {
+            unsettled_duration >= get_required_delay(scan, repository)
+        })?;
+        self.unsettled_since = (!is_kept).then(|| now - unsettled_duration);
+        let has_new_directories =
+            self.watch_directories(is_rescan && unsettled_duration.is_zero())?;
+        if !is_kept || self.notifier.is_none() {
+            self.next_rescan_time = now + SETTLE_DELAY;
+        } else if has_new_directories {
+            // Their files may have changed between the scan and the start of the watch.
+            self.next_rescan_time = now;
+        } else if is_rescan {
+            self.next_rescan_time = now + RESCAN_INTERVAL;
+        }
+        if is_kept && !self.blocked_files.is_empty() && (is_rescan || self.has_spool_entries()?) {
+            self.checked_out_position = None;
+        }
+        Ok(())
+    }
+
+    fn watch_directories(&mut self, should_renew: bool) -> Result<bool> {
+        let Some(notifier) = &mut self.notifier else {
+            return Ok(false);
+        };
+        let directories = self.worktree.capture.get_database().list_directories()?;
+        notifier
+            .watch_directories(directories, should_renew)
+            .or_else(|error| {
+                report_polling(self.report, &error);
+                self.notifier = None;
+                Ok(false)
+            })
+    }
+
+    fn has_spool_entries(&self) -> Result<bool> {
+        Ok(self.worktree.capture.get_database().get_entry_count()? > 0)
+    }
+
+    fn drain_spool(&mut self) -> Result<()> {
+        if self.has_spool_entries()? {
+            let paths = self
+                .worktree
+                .open_recorder()?
+                .drain_spool(Timeouts::BACKGROUND)?;
+            self.driver.iter().for_each(SyncDriver::notify_saved);
+            if !paths.is_empty() {
+                (self.report)(WatchEvent::Recorded(&paths));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_out_head(&mut self) -> Result<()> {
+        let position = Some(self.worktree.get_store().get_end_position()?);
+        // An unsettled scan may hold the files of an interrupted checkout, which come first.
+        if position == self.checked_out_position
+            || self.unsettled_since.is_some()
+            || !self.worktree.list_spooled_paths()?.is_empty()
+        {
+            return Ok(());
+        }
+        let result = self.worktree.open_recorder()?.check_out_head()?;
+        if !result.updated_paths.is_empty() {
+            (self.report)(WatchEvent::Updated(&result.updated_paths));
+        }
+        for file in result
+            .blocked_files
+            .iter()
+            .filter(|file| !self.blocked_files.contains(file))
+        {
+            (self.report)(WatchEvent::Blocked(file));
+        }
+        let was_postponed = result.has_unrecorded_changes && result.blocked_files.is_empty();
+        self.checked_out_position = position.filter(|_| !was_postponed);
+        if result.has_unrecorded_changes {
+            self.next_rescan_time = self.next_rescan_time.min(Instant::now() + RETRY_DELAY);
+        }
+        self.blocked_files = result.blocked_files;
+        self.worktree.get_document().save_snapshots()?;
+        Ok(())
+    }
+
+    fn report_connection(&mut self) {
+        let Some(status) = self.driver.as_ref().map(SyncDriver::get_status) else {
+            return;
+        };
+        let was_connected = std::mem::replace(&mut self.is_connected, status.is_connected);
+        if status.is_connected && !was_connected {
+            self.last_failure = None;
+            (self.report)(WatchEvent::Connected);
+        } else if let (false, Some(error), None) =
+            (status.is_connected, status.last_error, &self.last_failure)
+        {
+            self.report_failure(format!("not connected: {error}"));
+        }
+    }
+
+    fn report_failure(&mut self, message: String) {
+        if self.last_failure.as_ref() != Some(&message) {
+            (self.report)(WatchEvent::Failed(&message));
+            self.last_failure = Some(message);
+        }
+    }
+}
+
+/// Returns how long the state that `scan` found must have lasted before it is recorded.
+fn get_required_delay(scan: &Scan, repository: Option<&Repository>) -> Duration {
+    let mut contents = scan
+        .changes
+        .iter()
+        .filter_map(|change| change.content.as_ref());
+    if !scan.changes.is_empty() && repository.is_some_and(Repository::is_busy) {
+        GIT_TIMEOUT
+    } else if scan.has_tree_changes || contents.any(|content| content.bytes.is_empty()) {
+        SETTLE_DELAY
+    } else {
+        Duration::ZERO
+    }
+}
+
+fn report_polling(report: &mut dyn FnMut(WatchEvent<'_>), error: &notify::Error) {
+    report(WatchEvent::Failed(&format!(
+        "file notifications are unavailable ({error}); scanning once a second"
+    )));
+}

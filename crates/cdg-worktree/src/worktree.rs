@@ -1,0 +1,292 @@
+//! [`Worktree`]: a working directory together with its replica.
+
+use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::{Document, Replica, Store, Transaction};
+use cdg_core::HistoryFilter;
+use cdg_delta::Operation;
+use cdg_graph::{DeltaId, Frontier};
+
+use crate::capture::{Capture, Warning};
+use crate::clock::get_time_ms;
+use crate::disk::scan::Scope;
+use crate::error::{Error, Result};
+use crate::layout::Layout;
+use crate::record::{
+    BlockedFile, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts, read_content, state,
+    write_updates,
+};
+
+/// A checkout is repeated when a file changes on disk between the scan and the write.
+const MAX_CHECKOUT_ATTEMPT_COUNT: usize = 3;
+
+pub struct Worktree {
+    pub(crate) capture: Capture,
+    pub(crate) replica: Replica,
+    author: String,
+}
+
+/// Returns whether `path` is `prefix` or is inside that directory. The empty prefix is the root.
+pub fn is_within_path(path: &str, prefix: &str) -> bool {
+    let rest = path.strip_prefix(prefix);
+    rest.is_some_and(|rest| prefix.is_empty() || rest.is_empty() || rest.starts_with('/'))
+}
+
+impl Worktree {
+    pub fn open(layout: Layout) -> Result<Self> {
+        let store = Store::open_existing(&layout.get_store_directory())?;
+        Self::from_store(layout, store)
+    }
+
+    pub(crate) fn from_store(layout: Layout, store: Store) -> Result<Self> {
+        let author = cdg_client::get_default_author();
+        let mut replica = Replica::from_store(store, &author)?;
+        replica.switch_branch(layout.get_branch())?;
+        replica.defer_flushes();
+        Ok(Self {
+            capture: Capture::open(layout)?,
+            replica,
+            author,
+        })
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        self.capture.get_layout()
+    }
+
+    pub fn get_store(&self) -> &Store {
+        self.replica.get_store()
+    }
+
+    /// Returns the thread as of the last call that recorded, checked out or read the head.
+    pub fn get_document(&mut self) -> &mut Document {
+        self.replica.get_document()
+    }
+
+    pub fn get_head(&mut self) -> Result<Frontier> {
+        Ok(self.replica.get_head()?)
+    }
+
+    /// Returns the version in which the recorded file at `path` has the content that is on disk.
+    pub fn get_disk_version(&mut self, path: &str) -> Result<Frontier> {
+        let version = self.open_recorder()?.get_state().get_base(path).clone();
+        let mut skipped = self.capture.list_skipped_paths()?.into_iter();
+        if let Some((path, reason)) = skipped.find(|(skipped_path, _)| skipped_path == path) {
+            return Err(Error::NotRecorded { path, reason });
+        }
+        if self.get_document().find_file(&version, path)?.is_none()
+            && self.capture.is_ignored(path)?
+        {
+            let reason = "it matches an ignore rule; `cdg add` records it".to_owned();
+            return Err(Error::NotRecorded {
+                path: path.to_owned(),
+                reason,
+            });
+        }
+        Ok(version)
+    }
+
+    /// Returns the fork marker of this branch, or else the thread's first import.
+    pub fn get_start_version(&mut self) -> Result<Frontier> {
+        let head = self.get_head()?;
+        let (branch, document) = (
+            self.capture.get_layout().get_branch(),
+            self.replica.get_document(),
+        );
+        for delta in document.list_history(&head, HistoryFilter::ForksAndMerges)? {
+            let header = document.get_run_header(delta)?;
+            if header.operation == Operation::Fork && *header.branch == *branch {
+                return Ok(delta.into());
+            }
+        }
+        Ok(self
+            .list_first_imports()?
+            .into_iter()
+            .map(|(delta, _)| delta)
+            .collect())
+    }
+
+    /// Lists each import that has no import among its ancestors, with its commit.
+    pub(crate) fn list_first_imports(&mut self) -> Result<Vec<(DeltaId, String)>> {
+        let head = self.get_head()?;
+        let document = self.get_document();
+        let mut imports = Vec::new();
+        for delta in document.list_history(&head, HistoryFilter::All)? {
+            if let Operation::Import { commit, manifest } =
+                document.get_run_header(delta)?.operation
+                && !manifest.is_empty()
+            {
+                imports.push((delta, commit.to_string()));
+            }
+        }
+        Ok(imports)
+    }
+
+    pub(crate) fn open_recorder(&mut self) -> Result<Recorder<'_>> {
+        Recorder::open(&self.capture, &mut self.replica, &self.author)
+    }
+
+    /// Saves all pending hooks and disk changes as deltas. Returns the changed paths.
+    pub fn record(&mut self) -> Result<Vec<String>> {
+        self.record_with_timeouts(Timeouts::NONE)
+    }
+
+    /// As [`Self::record`], but leaves a change in the spool while a tool call that may have made
+    /// it is still running.
+    pub fn record_settled_changes(&mut self) -> Result<Vec<String>> {
+        self.record_with_timeouts(Timeouts {
+            transcript_ms: 0,
+            ..Timeouts::BACKGROUND
+        })
+    }
+
+    fn record_with_timeouts(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.capture.observe_disk(&Scope::All, |_| true)?;
+        self.open_recorder()?.drain_spool(timeouts)
+    }
+
+    /// Records the disk, and then updates it to the head of the branch.
+    pub fn update_files(&mut self) -> Result<CheckoutReport> {
+        let mut report = CheckoutReport::default();
+        for _ in 0..MAX_CHECKOUT_ATTEMPT_COUNT {
+            self.record()?;
+            let mut updated_paths = report.updated_paths;
+            report = self.open_recorder()?.check_out_head()?;
+            report.updated_paths.append(&mut updated_paths);
+            if !report.has_unrecorded_changes {
+                break;
+            }
+        }
+        report.updated_paths.sort_unstable();
+        report.updated_paths.dedup();
+        Ok(report)
+    }
+
+    /// Saves writes at `version`, or at the head. They reach the disk at [`Self::update_files`].
+    pub fn write_at<T>(
+        &mut self,
+        version: Option<&[DeltaId]>,
+        build: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let (value, _) =
+            self.replica
+                .write_batch_at(version, get_time_ms(), |transaction, _| build(transaction))?;
+        self.get_store().flush()?;
+        Ok(value)
+    }
+
+    /// Makes the files within `prefixes` equal to those of `source`, by new deltas at the head.
+    /// Returns the number of changed files.
+    pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
+        let head = self.get_head()?;
+        let document = self.get_document();
+        let mut updates = Vec::new();
+        for diff in document.list_changed_files(&head, source)? {
+            let mut entries = diff.old.iter().chain(&diff.new);
+            if !entries.any(|entry| {
+                prefixes
+                    .iter()
+                    .any(|prefix| is_within_path(&entry.path, prefix))
+            }) {
+                continue;
+            }
+            let was_blob = diff.old.as_ref().is_some_and(|entry| entry.blob.is_some());
+            let mut read_side =
+                |version: &Frontier, entry: Option<cdg_core::FileEntry>| -> Result<_> {
+                    let Some(entry) = entry else { return Ok(None) };
+                    Ok(read_content(document, version, &entry.path)?
+                        .map(|content| (entry.path.to_string(), content)))
+                };
+            let (old, new) = (read_side(&head, diff.old)?, read_side(source, diff.new)?);
+            if old != new {
+                updates.push(FileUpdate {
+                    old,
+                    new,
+                    was_blob,
+                    cause: None,
+                });
+            }
+        }
+        if updates.is_empty() {
+            return Ok(0);
+        }
+        let ids: Vec<String> = source.iter().map(ToString::to_string).collect();
+        let (author, text) = (
+            self.author.clone(),
+            format!("Restored from version {}.", ids.join(",")),
+        );
+        self.write_at(Some(&head), |transaction| {
+            Cause::append_system_message(transaction, &author, &text, None)?
+                .apply_to(transaction)?;
+            match write_updates(transaction, &updates)?.pop() {
+                Some((_, error)) => Err(error.into()),
+                None => Ok(updates.len()),
+            }
+        })
+    }
+
+    /// Lists the other working directories that use this store, such as forks.
+    pub fn list_linked_worktrees(&self) -> Result<Vec<Layout>> {
+        let get_store_path = |layout: &Layout| layout.get_store_directory().canonicalize().ok();
+        let own = self.get_layout();
+        let mut layouts = Vec::new();
+        for root in state::list_roots(self.get_store())? {
+            let is_linked =
+                |other: &Layout| other != own && get_store_path(other) == get_store_path(own);
+            let layout = Layout::load(&root)?
+                .filter(is_linked)
+                .filter(|other| !layouts.contains(other));
+            layouts.extend(layout);
+        }
+        Ok(layouts)
+    }
+
+    /// Records the file at `path` from now on, even if an ignore rule matches it.
+    pub fn force_file(&mut self, path: &str) -> Result<()> {
+        self.capture.force_file(path)
+    }
+
+    /// Drops the ignore rules that are no longer in any `.gitignore`.
+    pub fn reset_ignore_rules(&mut self) -> Result<()> {
+        self.capture.reset_ignore_rules()
+    }
+
+    pub fn list_warnings(&self) -> Result<Vec<Warning>> {
+        self.capture.list_warnings()
+    }
+
+    pub fn clear_warnings(&self) -> Result<()> {
+        self.capture.clear_warnings()
+    }
+
+    /// Lists the files whose changes wait in the spool for a tool call to end.
+    pub fn list_spooled_paths(&self) -> Result<Vec<String>> {
+        self.capture.get_database().list_spooled_paths()
+    }
+
+    /// Lists the files that have changes in the store that are not on disk.
+    pub fn list_outdated_paths(&mut self) -> Result<Vec<String>> {
+        let head = self.get_head()?;
+        Ok(Vec::from_iter(
+            self.open_recorder()?.list_outdated_paths(&head)?,
+        ))
+    }
+
+    pub fn list_blocked_files(&mut self) -> Result<Vec<BlockedFile>> {
+        self.open_recorder()?.list_blocked_files()
+    }
+
+    /// Persists merged files, so that later commands need not replay their history.
+    pub fn save_snapshots(&mut self) -> Result<()> {
+        Ok(self.replica.save_snapshots()?)
+    }
+}
+
+pub(crate) fn parse_thread_name(name: &str) -> Result<cdg_protocol::ThreadName> {
+    Ok(name.parse()?)
+}
+
+/// Starts a background connection for `store`. It is idle until the caller uses it.
+pub fn start_sync_driver(store: &Store, server: &ServerConfig) -> Result<SyncDriver> {
+    let thread = parse_thread_name(store.get_thread())?;
+    Ok(SyncDriver::start(server.clone(), thread, store.clone())?)
+}

@@ -1,0 +1,128 @@
+//! `cdg comment`: adds and lists comments, which follow their text through later edits.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use cdg_core::Unit;
+use cdg_graph::DeltaId;
+use cdg_worktree::{Worktree, is_within_path};
+use serde::Serialize;
+use serde_json::json;
+
+use super::arguments::{Location, list_lines, locate_offset};
+use super::messages::Authorship;
+use super::output::{FormatArguments, Style};
+
+#[derive(clap::Args)]
+pub struct CommentArguments {
+    /// The start of the commented text. Without --message, the file or directory to list
+    #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
+    location: Option<String>,
+    /// The text of a new comment
+    #[arg(short, long, requires = "location")]
+    message: Option<String>,
+    /// The number of commented characters [default: to the end of the line]
+    #[arg(long, requires = "message")]
+    length: Option<u64>,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+#[derive(Serialize)]
+struct CommentView {
+    comment: DeltaId,
+    path: Arc<str>,
+    line: usize,
+    column: u64,
+    offset: u64,
+    length: u64,
+    text: String,
+    #[serde(flatten)]
+    authorship: Authorship,
+}
+
+pub fn run_comment(arguments: CommentArguments) -> Result<()> {
+    let mut worktree = super::open_recorded_worktree()?;
+    let location = arguments
+        .location
+        .map(|location| Location::parse(&worktree, &location))
+        .transpose()?;
+    let (Some(location), Some(message)) = (&location, &arguments.message) else {
+        return print_comments(&mut worktree, location, arguments.format);
+    };
+    let (version, text) = location.read_text(&mut worktree, None)?;
+    let line = location
+        .find_line(&text)?
+        .context("a new comment needs FILE:LINE or FILE:LINE:COLUMN")?;
+    let index = location.column.map_or(0, |column| column - 1);
+    let offset = line.offset + index as u64;
+    let length = arguments
+        .length
+        .unwrap_or(line.text.chars().skip(index).count() as u64);
+    let comment = worktree.write_at(Some(&version), |transaction| {
+        Ok(transaction.add_comment(&location.path, offset, length, message, Unit::Scalar)?)
+    })?;
+    let result = json!({ "comment": comment });
+    arguments.format.print_result(&result, |printer| {
+        printer.print_line(format!("Added comment {comment}."))
+    })
+}
+
+fn print_comments(
+    worktree: &mut Worktree,
+    location: Option<Location>,
+    format: FormatArguments,
+) -> Result<()> {
+    let (prefix, line_filter) = location
+        .map(|location| (location.path, location.line))
+        .unwrap_or_default();
+    let head = worktree.get_head()?;
+    let mut comments = worktree
+        .get_document()
+        .list_comments(&head, None, Unit::Scalar)?;
+    comments.retain(|comment| is_within_path(&comment.path, &prefix));
+    comments.sort_by_key(|comment| (comment.path.clone(), comment.offset));
+    let mut views = Vec::new();
+    for group in comments.chunk_by(|left, right| left.path == right.path) {
+        // The file may have been removed or become binary; its comments are then at line 1.
+        let text = worktree
+            .get_document()
+            .read_file(&head, &group[0].path)
+            .unwrap_or_default();
+        let lines = Vec::from_iter(list_lines(&text));
+        for comment in group.iter().cloned() {
+            let (line, column) = locate_offset(&lines, comment.offset);
+            views.push(CommentView {
+                comment: comment.comment,
+                path: comment.path,
+                line: line.number,
+                column,
+                offset: comment.offset,
+                length: comment.length,
+                text: comment.text,
+                authorship: Authorship::load(worktree, comment.comment, comment.author)?,
+            });
+        }
+    }
+    views.retain(|view| line_filter.is_none_or(|line| line == view.line));
+    format.print_result(&json!({ "comments": views }), |printer| {
+        for CommentView {
+            comment,
+            path,
+            line,
+            column,
+            text,
+            authorship,
+            ..
+        } in &views
+        {
+            printer.print_styled(
+                Style::Yellow,
+                format!("{path}:{line}:{column}  {authorship}  {comment}"),
+            )?;
+            text.lines()
+                .try_for_each(|line| printer.print_line(format!("    {line}")))?;
+        }
+        Ok(())
+    })
+}

@@ -1,0 +1,123 @@
+//! `cdg export`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cdg_delta::{Operation, Role};
+use cdg_graph::Frontier;
+use cdg_web::Link;
+use cdg_worktree::{Worktree, build_agent_trace, export_commit};
+use serde_json::json;
+
+use super::arguments::{LinkArguments, resolve_revision};
+use super::output::{FormatArguments, truncate_text};
+
+const MAX_SUBJECT_LENGTH: usize = 69;
+
+#[derive(clap::Subcommand)]
+pub enum ExportCommand {
+    /// Commit a version to a git branch, without changing HEAD, the index or any file
+    Git(GitArguments),
+    /// Print an Agent Trace 0.1.0 record, which links each changed line to its conversation
+    AgentTrace(TraceArguments),
+}
+
+#[derive(clap::Args)]
+pub struct GitArguments {
+    /// The version to export
+    #[arg(default_value = "HEAD")]
+    revision: String,
+    /// The git branch to create or extend [default: cdg/THREAD]
+    #[arg(short, long)]
+    branch: Option<String>,
+    /// The commit message [default: the first prompt]
+    #[arg(short, long)]
+    message: Option<String>,
+    /// The top-level directory of the git checkout [default: this working directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    repository: Option<PathBuf>,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+#[derive(clap::Args)]
+pub struct TraceArguments {
+    /// The version to export
+    #[arg(default_value = "HEAD")]
+    revision: String,
+    /// The hash of the git commit that holds this version, for the record's `vcs` field
+    #[arg(long)]
+    commit: Option<String>,
+    #[command(flatten)]
+    links: LinkArguments,
+    /// The output is always JSON
+    #[arg(long = "json")]
+    _json: bool,
+}
+
+pub fn run_export(command: ExportCommand) -> Result<()> {
+    let mut worktree = super::open_recorded_worktree()?;
+    let thread = worktree.get_layout().get_thread().to_owned();
+    match command {
+        ExportCommand::Git(arguments) => {
+            let version = resolve_revision(&mut worktree, &arguments.revision)?;
+            let description = match arguments.message {
+                Some(message) => message,
+                None => find_first_prompt(&mut worktree, &version)?
+                    .unwrap_or(format!("Export thread {thread}")),
+            };
+            let ids: Vec<String> = version.iter().map(ToString::to_string).collect();
+            let message = format!(
+                "{description}\n\nCdg-Thread: {thread}\nCdg-Version: {}\n",
+                ids.join(",")
+            );
+            let branch = arguments.branch.unwrap_or(format!("cdg/{thread}"));
+            let root = arguments
+                .repository
+                .unwrap_or(worktree.get_layout().get_root().to_owned());
+            let commit = export_commit(&mut worktree, &version, &root, &branch, &message)?;
+            let result = json!({ "commit": commit, "branch": branch, "version": version });
+            arguments.format.print_result(&result, |printer| {
+                printer.print_line(format!("Created commit {commit} on branch {branch}."))
+            })
+        }
+        ExportCommand::AgentTrace(arguments) => {
+            let version = resolve_revision(&mut worktree, &arguments.revision)?;
+            let format_url = |message| {
+                let link = Link {
+                    thread: Some(&thread),
+                    version: &version,
+                    message: Some(message),
+                    ..Link::default()
+                };
+                link.format_url(&arguments.links.web_url)
+            };
+            let record = build_agent_trace(
+                worktree.get_document(),
+                &version,
+                arguments.commit.as_deref(),
+                &format_url,
+            )?;
+            FormatArguments { json: true }.print_result(&record, |_| Ok(()))
+        }
+    }
+}
+
+/// Returns the first line of the first prompt, as a commit subject.
+fn find_first_prompt(worktree: &mut Worktree, version: &Frontier) -> Result<Option<String>> {
+    let document = worktree.get_document();
+    for id in document.list_message_ids(version)? {
+        if let Operation::Message {
+            role: Role::User, ..
+        } = document.get_run_header(id)?.operation
+        {
+            let text = document.get_message(id)?.text;
+            return Ok(text
+                .trim()
+                .lines()
+                .next()
+                .map(|line| truncate_text(line, MAX_SUBJECT_LENGTH).into_owned()));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,85 @@
+//! `cdg hook`.
+
+use std::io::Read;
+
+use anyhow::{Context, Result};
+use cdg_worktree::hooks::{Agent, handle_hook, install_hooks, uninstall_hooks};
+use serde_json::json;
+
+use super::output::FormatArguments;
+
+const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
+
+#[derive(clap::Subcommand)]
+pub enum HookCommand {
+    /// Add the hooks to this project's agent settings
+    Install(InstallArguments),
+    /// Remove the hooks from this project's agent settings
+    Uninstall(InstallArguments),
+    /// Capture one Claude Code hook payload from standard input
+    Claude(IgnoredArguments),
+    /// Capture one Codex hook payload from standard input
+    Codex(IgnoredArguments),
+}
+
+#[derive(clap::Args)]
+pub struct InstallArguments {
+    /// The agent [default: both]
+    #[arg(value_parser = AGENTS.map(Agent::get_name))]
+    agent: Option<String>,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+// A usage error exits with status 2, which would make the agent reject the prompt or tool call.
+#[derive(clap::Args)]
+pub struct IgnoredArguments {
+    #[arg(hide = true, allow_hyphen_values = true)]
+    _arguments: Vec<std::ffi::OsString>,
+}
+
+pub fn run_hook(command: HookCommand) -> Result<()> {
+    let agent = match command {
+        HookCommand::Install(arguments) => return update_settings(&arguments, true),
+        HookCommand::Uninstall(arguments) => return update_settings(&arguments, false),
+        HookCommand::Claude(_) => Agent::Claude,
+        HookCommand::Codex(_) => Agent::Codex,
+    };
+    let mut input = Vec::new();
+    // After a failed read, the truncated payload is reported as invalid.
+    std::io::stdin().read_to_end(&mut input).ok();
+    handle_hook(agent, &input);
+    Ok(())
+}
+
+fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result<()> {
+    let layout = super::discover_layout()?;
+    let program = std::env::current_exe().context("cannot find the path of this program")?;
+    let (mut paths, mut lines) = (Vec::new(), Vec::new());
+    for agent in AGENTS {
+        let name = agent.get_name();
+        if arguments
+            .agent
+            .as_ref()
+            .is_some_and(|selected| selected != name)
+        {
+            continue;
+        }
+        let (path, action) = match should_install {
+            true => (
+                install_hooks(layout.get_root(), agent, &program)?,
+                "Installed",
+            ),
+            false => (uninstall_hooks(layout.get_root(), agent)?, "Uninstalled"),
+        };
+        lines.push(format!("{action} the {name} hooks in {}", path.display()));
+        if should_install && agent == Agent::Codex {
+            lines.push("Codex skips them until you trust them with its /hooks command.".to_owned());
+        }
+        paths.push(path.display().to_string());
+    }
+    let result = json!({ "paths": paths });
+    arguments.format.print_result(&result, |printer| {
+        lines.iter().try_for_each(|line| printer.print_line(line))
+    })
+}

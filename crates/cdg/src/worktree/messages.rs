@@ -1,0 +1,147 @@
+//! Shows messages and their authors.
+
+use std::fmt;
+use std::io;
+use std::sync::Arc;
+
+use anyhow::Result;
+use cdg_core::Message;
+use cdg_delta::Role;
+use cdg_graph::DeltaId;
+use cdg_worktree::Worktree;
+use serde::Serialize;
+
+use super::output::{Printer, Style, format_count, format_time, truncate_text};
+
+const MAX_SUMMARY_LENGTH: usize = 100;
+const MAX_PREVIEW_LINE_COUNT: usize = 12;
+pub const MAX_PREVIEW_LINE_LENGTH: usize = 240;
+
+/// The author that a delta claims, and who really uploaded it.
+#[derive(Clone, Serialize)]
+pub struct Authorship {
+    author: Arc<str>,
+    /// The authenticated uploader, if that is someone else.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relayed_by: Option<String>,
+}
+
+impl Authorship {
+    pub fn load(worktree: &Worktree, delta: DeltaId, author: Arc<str>) -> Result<Self> {
+        let uploader = worktree.get_store().get_uploader(delta)?;
+        Ok(Self {
+            relayed_by: uploader.filter(|uploader| **uploader != *author),
+            author,
+        })
+    }
+}
+
+impl fmt::Display for Authorship {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.relayed_by {
+            Some(uploader) => write!(formatter, "{} (relayed by {uploader})", self.author),
+            None => formatter.write_str(&self.author),
+        }
+    }
+}
+
+#[derive(Clone, Serialize)]
+pub struct MessageView {
+    pub message: DeltaId,
+    pub role: Role,
+    pub text: String,
+    pub parent: Option<DeltaId>,
+    #[serde(flatten)]
+    pub authorship: Authorship,
+    time: u64,
+}
+
+impl MessageView {
+    pub fn load(worktree: &mut Worktree, message: DeltaId) -> Result<Self> {
+        let message = worktree.get_document().get_message(message)?;
+        Self::new(worktree, message)
+    }
+
+    /// Loads `message`, and then its parents up to the prompt.
+    pub fn load_chain(worktree: &mut Worktree, message: DeltaId) -> Result<Vec<Self>> {
+        let chain = worktree.get_document().list_message_chain(message)?;
+        chain
+            .into_iter()
+            .map(|message| Self::new(worktree, message))
+            .collect()
+    }
+
+    fn new(worktree: &Worktree, message: Message) -> Result<Self> {
+        let Message {
+            message,
+            role,
+            text,
+            parent,
+            author,
+            time,
+        } = message;
+        let authorship = Authorship::load(worktree, message, author)?;
+        Ok(Self {
+            message,
+            role,
+            text,
+            parent,
+            authorship,
+            time,
+        })
+    }
+
+    /// Formats the ID, role, author and the start of the text on one line.
+    pub fn format_summary(&self) -> String {
+        let start = truncate_text(&self.text, MAX_SUMMARY_LENGTH);
+        let words: Vec<&str> = start.split_whitespace().collect();
+        format!(
+            "{} {} {}: {}",
+            self.message,
+            get_role_name(self.role),
+            self.authorship,
+            words.join(" ")
+        )
+    }
+
+    pub fn print_block(&self, printer: &mut Printer, is_complete: bool) -> io::Result<()> {
+        let Self {
+            message,
+            role,
+            authorship,
+            ..
+        } = self;
+        let role = get_role_name(*role);
+        printer.print_styled(
+            Style::Yellow,
+            format!("{role} {message}  {authorship}  {}", format_time(self.time)),
+        )?;
+        let (line_count, line_length) = match is_complete {
+            true => (usize::MAX, usize::MAX),
+            false => (MAX_PREVIEW_LINE_COUNT, MAX_PREVIEW_LINE_LENGTH),
+        };
+        let mut lines = self.text.lines();
+        for line in lines.by_ref().take(line_count) {
+            printer.print_line(format!("    {}", truncate_text(line, line_length)))?;
+        }
+        match lines.count() {
+            0 => Ok(()),
+            count => printer.print_styled(
+                Style::Dim,
+                format!(
+                    "    ... {}: cdg show {message}",
+                    format_count(count, "more line")
+                ),
+            ),
+        }
+    }
+}
+
+fn get_role_name(role: Role) -> &'static str {
+    match role {
+        Role::User => "user",
+        Role::Assistant => "assistant",
+        Role::Tool => "tool",
+        Role::System => "system",
+    }
+}

@@ -1,0 +1,158 @@
+//! `cdg status`.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::Result;
+use cdg_graph::Frontier;
+use cdg_worktree::{BlockedFile, Warning};
+use serde::Serialize;
+
+use super::merge::list_conflicts;
+use super::output::{FormatArguments, Printer, Style, format_count};
+
+const MAX_SECTION_LENGTH: usize = 20;
+
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    /// Discard the capture warnings after printing them
+    #[arg(long)]
+    clear_warnings: bool,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+#[derive(Serialize)]
+struct Status {
+    thread: String,
+    branch: String,
+    version: Frontier,
+    store: String,
+    /// The last imported git commit.
+    commit: Option<Arc<str>>,
+    delta_count: u64,
+    unacknowledged_count: u64,
+    watching: bool,
+    unmerged_branches: Vec<Arc<str>>,
+    conflicted_paths: Vec<Arc<str>>,
+    pending_paths: Vec<String>,
+    outdated_paths: Vec<String>,
+    blocked_files: Vec<BlockedFile>,
+    warnings: Vec<Warning>,
+}
+
+pub fn run_status(arguments: StatusArguments) -> Result<()> {
+    let mut worktree = super::open_settled_worktree()?;
+    let layout = worktree.get_layout().clone();
+    let (version, conflicts) = list_conflicts(&mut worktree, &[])?;
+    let mut conflicted_paths: Vec<_> = conflicts
+        .into_iter()
+        .map(|conflict| conflict.path)
+        .collect();
+    conflicted_paths.dedup();
+    let document = worktree.get_document();
+    let mut unmerged_branches = Vec::new();
+    for branch in document.list_branches() {
+        let head = document.get_head(&branch)?;
+        if !document.contains_version(&version, &head)? {
+            unmerged_branches.push(branch);
+        }
+    }
+    let commit = document.get_import_commit(&version)?;
+    let counts = worktree.get_store().get_counts()?;
+    let status = Status {
+        thread: layout.get_thread().to_owned(),
+        branch: layout.get_branch().to_owned(),
+        version,
+        store: layout.get_store_directory().display().to_string(),
+        commit,
+        delta_count: counts.delta_count,
+        unacknowledged_count: counts.unacknowledged_count,
+        watching: layout.is_watched()?,
+        unmerged_branches,
+        conflicted_paths,
+        pending_paths: worktree.list_spooled_paths()?,
+        outdated_paths: worktree.list_outdated_paths()?,
+        blocked_files: worktree.list_blocked_files()?,
+        warnings: worktree.list_warnings()?,
+    };
+    if arguments.clear_warnings {
+        worktree.clear_warnings()?;
+    }
+    arguments
+        .format
+        .print_result(&status, |printer| print_status(printer, &status))
+}
+
+fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
+    printer.print_line(format!(
+        "On thread {}, branch {}",
+        status.thread, status.branch
+    ))?;
+    let saved = format_count(status.delta_count, "delta");
+    printer.print_line(match status.unacknowledged_count {
+        0 => format!("{saved} saved, all acknowledged"),
+        count => format!("{saved} saved, {count} not acknowledged (use `cdg sync`)"),
+    })?;
+    printer.print_line(format!(
+        "`cdg watch` is {}",
+        if status.watching {
+            "running"
+        } else {
+            "not running"
+        }
+    ))?;
+    print_section(
+        printer,
+        "Unmerged branches (use `cdg merge BRANCH`)",
+        status.unmerged_branches.iter(),
+    )?;
+    print_section(
+        printer,
+        "Conflicts (use `cdg conflicts`)",
+        status.conflicted_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        "Changes that wait for a running tool call",
+        status.pending_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        "Changes that are not on disk yet (use `cdg sync`)",
+        status.outdated_paths.iter(),
+    )?;
+    let blocked_files = status
+        .blocked_files
+        .iter()
+        .map(|file| format!("{}: {}", file.path, file.reason));
+    print_section(printer, "Files that could not be written", blocked_files)?;
+    let warnings = status.warnings.iter().map(|warning| match warning.count {
+        1 => warning.message.clone(),
+        count => format!("{} ({count} times)", warning.message),
+    });
+    print_section(
+        printer,
+        "Capture warnings (use `cdg status --clear-warnings`)",
+        warnings,
+    )
+}
+
+fn print_section(
+    printer: &mut Printer,
+    title: &str,
+    items: impl ExactSizeIterator<Item: AsRef<str>>,
+) -> io::Result<()> {
+    let count = items.len();
+    if count > 0 {
+        printer.print_line("")?;
+        printer.print_styled(Style::Bold, format!("{title}:"))?;
+    }
+    for item in items.take(MAX_SECTION_LENGTH) {
+        printer.print_line(format!("  {}", item.as_ref()))?;
+    }
+    if count > MAX_SECTION_LENGTH {
+        printer.print_line(format!("  and {} more", count - MAX_SECTION_LENGTH))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! `cdg sync` and `cdg watch`.
+
+use std::io;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cdg_client::Store;
+use cdg_client::sync::{ServerConfig, SyncReport};
+use cdg_worktree::{CheckoutReport, WatchEvent, start_sync_driver, watch_worktree};
+use indicatif::{HumanBytes, ProgressBar};
+use serde_json::json;
+
+use super::output::{FormatArguments, Printer, Style, format_count};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct ServerArguments {
+    /// Comma-separated HOST:PORT of any nodes. The token is read from CDG_TOKEN
+    #[arg(long, env = "CDG_SERVER")]
+    server: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct TransferArguments {
+    #[command(flatten)]
+    server: ServerArguments,
+    /// Fail if the sync has not finished after this many seconds
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+#[derive(clap::Args)]
+pub struct SyncArguments {
+    #[command(flatten)]
+    transfer: TransferArguments,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+#[derive(clap::Args)]
+pub struct WatchArguments {
+    #[command(flatten)]
+    server: ServerArguments,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+impl TransferArguments {
+    /// Syncs `store` once, and shows progress if standard error is a terminal.
+    pub fn sync_store(&self, store: &Store) -> cdg_worktree::Result<SyncReport> {
+        let server = ServerConfig::from_environment(self.server.server.as_deref())?;
+        let driver = start_sync_driver(store, &server)?;
+        let (sender, receiver) = mpsc::channel();
+        driver.start_sync(Duration::from_secs(self.timeout.into()), move |result| {
+            drop(sender.send(result))
+        });
+        let progress = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
+        loop {
+            match receiver.recv_timeout(PROGRESS_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => {}
+                result => return Ok(result.expect("the driver answers every sync")?),
+            }
+            let status = driver.get_status();
+            progress.set_message(match status.last_error.filter(|_| !status.is_connected) {
+                Some(error) => format!(
+                    "Retrying: {}",
+                    super::output::escape_controls(&error.to_string())
+                ),
+                None => format!(
+                    "Uploaded {} ({}), downloaded {} ({})",
+                    format_count(status.uploaded_count, "delta"),
+                    HumanBytes(status.bytes_sent),
+                    format_count(status.downloaded_count, "delta"),
+                    HumanBytes(status.bytes_received),
+                ),
+            });
+            progress.tick();
+        }
+    }
+}
+
+pub fn run_sync(arguments: SyncArguments) -> Result<()> {
+    let mut worktree = super::open_recorded_worktree()?;
+    let result = arguments.transfer.sync_store(worktree.get_store());
+    // A failed sync may have downloaded deltas, and a fork's sync shares this store.
+    let checkout = worktree.update_files()?;
+    let report = result.context("cannot sync; all changes are saved locally")?;
+    let mut previous_threads = Vec::new();
+    for layout in worktree.get_layout().list_previous_threads()? {
+        let (thread, store) = (
+            layout.get_thread(),
+            Store::open_existing(&layout.get_store_directory())?,
+        );
+        if store.get_counts()?.unacknowledged_count > 0 {
+            let error = arguments.transfer.sync_store(&store).err();
+            previous_threads.push((thread.to_owned(), error.map(|error| error.format_chain())));
+        }
+    }
+    let mut result = serde_json::to_value(report)?;
+    result["checkout"] = json!(checkout);
+    result["previous_threads"] = previous_threads
+        .iter()
+        .map(|(thread, error)| json!({ "thread": thread, "error": error }))
+        .collect();
+    arguments.format.print_result(&result, |printer| {
+        let uploaded = format_count(report.uploaded_count, "delta");
+        printer.print_line(format!(
+            "Uploaded {uploaded} and downloaded {}.",
+            report.downloaded_count
+        ))?;
+        print_checkout(printer, &checkout)?;
+        previous_threads
+            .iter()
+            .try_for_each(|(thread, error)| match error {
+                Some(error) => printer.print_styled(
+                    Style::Yellow,
+                    format!("warning: cannot sync the previous thread {thread}: {error}"),
+                ),
+                None => printer.print_line(format!("Also synced the previous thread {thread}.")),
+            })
+    })?;
+    Ok(worktree.save_snapshots()?)
+}
+
+pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Result<()> {
+    printer.print_line(format!(
+        "Updated {}.",
+        format_count(report.updated_paths.len(), "file")
+    ))?;
+    for file in &report.blocked_files {
+        printer.print_styled(
+            Style::Yellow,
+            format!("warning: did not write {}: {}", file.path, file.reason),
+        )?;
+    }
+    Ok(())
+}
+
+pub fn run_watch(arguments: WatchArguments) -> Result<()> {
+    let addresses = arguments
+        .server
+        .server
+        .filter(|addresses| !addresses.is_empty());
+    let server = addresses
+        .map(|addresses| ServerConfig::from_environment(Some(&addresses)))
+        .transpose()?;
+    let format_paths = |paths: &[String]| match paths {
+        [_, _, _, _, ..] => format_count(paths.len(), "file"),
+        _ => paths.join(", "),
+    };
+    let mut report_event = |event: WatchEvent<'_>| {
+        let (value, line) = match event {
+            WatchEvent::Started(layout) => {
+                let (root, thread) = (layout.get_root().display(), layout.get_thread());
+                let note = if server.is_some() {
+                    ""
+                } else {
+                    ", offline because CDG_SERVER is not set"
+                };
+                (
+                    json!({ "event": "started", "thread": thread }),
+                    format!("Watching {root} on thread {thread}{note}"),
+                )
+            }
+            WatchEvent::Recorded(paths) => (
+                json!({ "event": "recorded", "paths": paths }),
+                format!("Recorded {}", format_paths(paths)),
+            ),
+            WatchEvent::Updated(paths) => (
+                json!({ "event": "updated", "paths": paths }),
+                format!("Updated {}", format_paths(paths)),
+            ),
+            WatchEvent::Blocked(file) => (
+                json!({ "event": "blocked", "path": file.path, "reason": file.reason }),
+                format!("warning: did not write {}: {}", file.path, file.reason),
+            ),
+            WatchEvent::Connected => (json!({ "event": "connected" }), "Connected".to_owned()),
+            WatchEvent::Failed(message) => (
+                json!({ "event": "failed", "message": message }),
+                format!("warning: {message}"),
+            ),
+        };
+        // Recording continues if standard output is closed.
+        arguments
+            .format
+            .print_result(&value, |printer| printer.print_line(line))
+            .ok();
+    };
+    match watch_worktree(
+        super::discover_layout()?,
+        server.as_ref(),
+        &mut report_event,
+    )? {}
+}

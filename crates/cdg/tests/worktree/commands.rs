@@ -1,0 +1,191 @@
+//! Reading and exporting history.
+
+use serde_json::json;
+
+use crate::fixture::{Checkout, TAX_SOURCE};
+
+/// Returns a thread in which one prompt led to an edit, a new file and a rename, and that prompt.
+fn create_history() -> (Checkout, String) {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Raise the rate");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent.run_shell(
+        "t2",
+        "mkdir src && mv tax.py src/ && printf note > 'a \"note\".txt'",
+    );
+    let prompt = checkout.run_json("log --grep Raise")["messages"][0]["message"].take();
+    (checkout, prompt.as_str().unwrap().to_owned())
+}
+
+#[test]
+fn log_and_show_lead_from_a_prompt_to_its_edits() {
+    let (checkout, prompt) = create_history();
+    assert_eq!(checkout.run_cdg("log --oneline").lines().count(), 4);
+    assert_eq!(checkout.run_cdg("log --oneline src").lines().count(), 2);
+    assert_eq!(
+        checkout.run_json("log -n 1")["messages"][0]["paths"],
+        json!(["a \"note\".txt", "src/tax.py"])
+    );
+    let output = checkout.run_cdg(&format!("show {prompt}"));
+    assert!(
+        output.contains("-RATE = 7\n+RATE = 9\n") && output.contains("rename to src/tax.py"),
+        "{output}"
+    );
+    assert_eq!(
+        checkout.run_cdg(&format!("show {prompt}:tax.py")),
+        TAX_SOURCE
+    );
+}
+
+#[test]
+fn git_applies_the_diff() {
+    let (checkout, _) = create_history();
+    let copy = checkout.clone_repository("copy", "");
+    checkout.write_file("../change.patch", checkout.run_cdg("diff"));
+    copy.run_git("apply ../change.patch");
+    assert_eq!(
+        copy.read_file("src/tax.py"),
+        checkout.read_file("src/tax.py")
+    );
+    assert_eq!(copy.read_file("a \"note\".txt"), "note");
+}
+
+#[test]
+fn restore_undoes_a_prompt_and_keeps_unrecorded_work_in_history() {
+    let (checkout, prompt) = create_history();
+    checkout.replace_text("src/tax.py", "add_tax", "unrecorded");
+    checkout.run_cdg(&format!("restore --source {prompt} ."));
+    assert_eq!(checkout.run_git("status --porcelain"), "");
+    let restore = checkout.run_json("log -n 1")["messages"][0]["message"].take();
+    assert!(
+        checkout
+            .run_cdg(&format!("show {}:src/tax.py", restore.as_str().unwrap()))
+            .contains("unrecorded")
+    );
+}
+
+#[test]
+fn a_comment_follows_its_text() {
+    let checkout = Checkout::create_thread();
+    checkout.run_cdg("comment tax.py:3:5 --length 7 -m Rename");
+    checkout.replace_text("tax.py", "\n\n", "\n\n\n\n");
+    let comment = checkout.run_json("comment")["comments"][0].take();
+    assert_eq!(
+        json!([
+            comment["line"],
+            comment["column"],
+            comment["length"],
+            comment["text"]
+        ]),
+        json!([5, 5, 7, "Rename"])
+    );
+}
+
+#[test]
+fn export_writes_a_commit_and_an_agent_trace() {
+    let (checkout, prompt) = create_history();
+    let status = checkout.run_git("status --porcelain --branch");
+    let commit = checkout.run_json("export git")["commit"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    assert_eq!(checkout.run_git("status --porcelain --branch"), status);
+    assert_eq!(
+        checkout.run_git("log -1 --format=%H:%s cdg/shop/tax"),
+        format!("{commit}:Raise the rate\n")
+    );
+    checkout.commit_all();
+    assert_eq!(checkout.run_git("diff HEAD cdg/shop/tax"), "");
+    assert!(
+        checkout
+            .run_failing("export git --branch main")
+            .contains("checked out")
+    );
+
+    let trace = checkout.run_json(&format!("export agent-trace --commit {commit}"));
+    assert_eq!(trace["vcs"], json!({ "type": "git", "revision": commit }));
+    assert_eq!(trace["files"][1]["path"], "src/tax.py");
+    let conversation = &trace["files"][1]["conversations"][0];
+    assert_eq!(
+        conversation["ranges"],
+        json!([{ "start_line": 1, "end_line": 1 }])
+    );
+    assert_eq!(conversation["contributor"]["type"], "ai");
+    assert!(
+        conversation["related"][0]["url"]
+            .as_str()
+            .unwrap()
+            .contains(&prompt)
+    );
+}
+
+#[test]
+fn blame_accepts_a_file_a_line_and_paths_relative_to_a_subdirectory() {
+    let (mut checkout, prompt) = create_history();
+    checkout.root.push("src");
+    assert_eq!(checkout.get_blame("tax.py:1")["column"], 8);
+    assert_eq!(
+        checkout.get_blame(&format!("../tax.py:1:8 --revision {prompt}"))["author"],
+        "git"
+    );
+    assert!(
+        checkout
+            .run_cdg("blame tax.py")
+            .starts_with("[1] claude 1) RATE = 9\n[2] git    2) \n")
+    );
+}
+
+#[test]
+fn errors_name_their_cause() {
+    let checkout = Checkout::create_repository();
+    assert!(checkout.run_failing("status").contains("cdg init"));
+    checkout.init_thread();
+    checkout.write_file("image.png", b"\x89PNG");
+    for (command, expected) in [
+        ("blame tax.py:0:1", "count from 1"),
+        ("blame tax.py:5:1", "line 5 is out of range"),
+        ("blame tax.py:1:10", "column 10 is out of range"),
+        ("blame missing.py:1:1", "missing.py"),
+        ("blame image.png:1:1", "binary"),
+        ("blame ../other:1:1", "outside the working directory"),
+        ("diff missing", "unknown revision"),
+        ("restore --source HEAD missing", "matches no file"),
+        ("comment tax.py -m text", "FILE:LINE"),
+        ("sync", "CDG_SERVER"),
+    ] {
+        let output = checkout.run_failing(command);
+        assert!(output.contains(expected), "{command}: {output}");
+    }
+}
+
+#[test]
+fn control_characters_are_printed_as_text() {
+    let checkout = Checkout::create_thread();
+    let text = "\u{1b}[2J\u{7}\u{9b}\u{202e}";
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt(text);
+    agent.run_edit("t1", "tax.py", "7", text);
+    checkout.write_file(text, "a file with that name");
+    checkout.run_cdg(&format!("comment tax.py:1 -m {text}"));
+    for command in [
+        "blame tax.py:1:8",
+        "blame tax.py",
+        "log",
+        "log --oneline",
+        "log --json",
+        "diff --stat",
+        "comment",
+    ] {
+        assert!(
+            !checkout
+                .run_cdg(command)
+                .contains(['\u{1b}', '\u{7}', '\u{9b}', '\u{202e}']),
+            "{command}"
+        );
+    }
+    assert_eq!(
+        checkout.get_blame("tax.py:1:8")["messages"][1]["text"],
+        text
+    );
+}

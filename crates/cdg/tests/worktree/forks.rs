@@ -1,0 +1,187 @@
+//! Forks, merges, conflicts, and writing other replicas' changes to disk.
+
+use std::fs;
+
+use cdg_delta::FileMode;
+use serde_json::{Value, json};
+
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
+
+#[test]
+fn a_fork_merges_back_with_its_messages() {
+    let checkout = Checkout::create_thread();
+    let fork = checkout.create_fork("subagent");
+    let agent = fork.start_agent("claude");
+    agent.submit_prompt("Raise the rate");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    checkout.replace_text("tax.py", "add_tax", "apply_tax");
+    checkout.rename_file("tax.py", "rates.py");
+
+    assert_eq!(
+        checkout.run_json("merge ../subagent")["conflicts"],
+        json!([])
+    );
+    assert_eq!(
+        checkout.read_file("rates.py"),
+        TAX_SOURCE.replace('7', "9").replace("add_", "apply_")
+    );
+    assert_eq!(
+        checkout.list_causes("rates.py:1:8"),
+        ["tool: Edit", "user: Raise the rate"]
+    );
+    assert_eq!(checkout.run_cdg("merge subagent"), "Already up to date.\n");
+    assert!(checkout.run_failing("fork ../subagent").contains("already"));
+    assert!(checkout.run_failing("merge missing").contains("missing"));
+}
+
+#[test]
+fn a_conflict_lists_the_messages_of_both_sides_until_it_is_resolved() {
+    for (resolution, expected) in [
+        ("resolve tax.py", None),
+        ("resolve . --source subagent", Some("RATE = 9\n")),
+    ] {
+        let checkout = Checkout::create_thread();
+        let fork = checkout.create_fork("subagent");
+        for (directory, rate) in [(&checkout, "8"), (&fork, "9")] {
+            let agent = directory
+                .start_agent("claude")
+                .with_field("session_id", rate);
+            agent.submit_prompt(&format!("Use {rate} percent"));
+            agent.run_edit("t1", "tax.py", "7", rate);
+        }
+        let output = checkout.run_failing("merge subagent --dry-run");
+        for expected in [
+            "CONFLICT (overlapping edits): tax.py:1:8",
+            "Use 8 percent",
+            "Use 9 percent",
+        ] {
+            assert!(output.contains(expected), "{output}");
+        }
+        assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE.replace('7', "8"));
+        assert_eq!(
+            checkout.run_json("status")["unmerged_branches"],
+            json!(["subagent"])
+        );
+
+        let merge: Value = checkout
+            .run_failing("merge subagent --json")
+            .parse()
+            .unwrap();
+        assert_eq!(
+            merge["conflicts"],
+            checkout.run_json("conflicts")["conflicts"]
+        );
+        assert_eq!(
+            checkout.run_json("status")["conflicted_paths"],
+            json!(["tax.py"])
+        );
+        let merged_text = checkout.read_file("tax.py");
+        checkout.run_cdg(resolution);
+        assert_eq!(checkout.run_cdg("conflicts"), "");
+        assert!(
+            checkout
+                .read_file("tax.py")
+                .starts_with(expected.unwrap_or(&merged_text))
+        );
+    }
+}
+
+#[test]
+fn removing_one_file_of_a_path_collision_gives_the_path_to_the_other() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .create_fork("subagent")
+        .write_file("new/a.txt", "fork");
+    checkout.write_file("new/a.txt", "main");
+    assert!(
+        checkout
+            .run_failing("merge subagent")
+            .contains("path collision")
+    );
+    let count_files = || fs::read_dir(checkout.root.join("new")).unwrap().count();
+    assert_eq!(count_files(), 2);
+
+    let expected = if checkout.read_file("new/a.txt") == "main" {
+        "fork"
+    } else {
+        "main"
+    };
+    checkout.remove_file("new/a.txt");
+    checkout.run_cdg("resolve .");
+    assert_eq!(
+        (count_files(), checkout.read_file("new/a.txt").as_str()),
+        (1, expected)
+    );
+}
+
+#[test]
+fn remote_files_never_pass_through_symlinks_or_replace_ignored_or_internal_files() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file(".gitignore", "cache\n");
+    checkout.write_file(".env", "local");
+    checkout.write_file("../outside/existing", "outside");
+    std::os::unix::fs::symlink("../outside", checkout.root.join("cache")).unwrap();
+    let mut remote = checkout.open_replica();
+    let mut create_file = |path| {
+        remote.write(|transaction| transaction.create_file(path, "remote", FileMode::Regular))
+    };
+    for path in ["../outside/new", ".git/config", ".GIT/config"] {
+        assert!(create_file(path).is_err());
+    }
+    let paths = [
+        ".cdg/config.json",
+        ".env",
+        "cache/existing",
+        "cache/new/file",
+    ];
+    paths.into_iter().try_for_each(create_file).unwrap();
+
+    checkout.run_cdg("merge main");
+    assert_eq!(
+        checkout.run_json("status")["blocked_files"]
+            .as_array()
+            .unwrap()
+            .len(),
+        paths.len()
+    );
+    assert_eq!(checkout.read_file(".env"), "local");
+    assert_eq!(checkout.read_file("../outside/existing"), "outside");
+    assert!(!checkout.root.join("../outside/new").exists() && !checkout.root.join(".cdg").exists());
+    for path in paths {
+        assert_eq!(checkout.run_cdg(&format!("show HEAD:{path}")), "remote");
+    }
+    checkout.remove_file("cache");
+    checkout.run_cdg("merge main");
+    assert_eq!(checkout.read_file("cache/new/file"), "remote");
+}
+
+#[test]
+fn a_killed_checkout_neither_duplicates_nor_reverts_edits() {
+    let checkout = Checkout::create_thread();
+    let paths: Vec<String> = (0..300).map(|index| format!("files/{index:03}")).collect();
+    paths.iter().for_each(|path| checkout.write_file(path, ""));
+    let fork = checkout.create_fork("subagent");
+    let mut expected = String::new();
+    for round in 0..4 {
+        expected.push_str(&format!("round {round}\n"));
+        paths
+            .iter()
+            .for_each(|path| fork.write_file(path, &expected));
+        let mut command = checkout.create_command(BINARY, "merge subagent");
+        let mut merge = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+        while checkout.read_file(&paths[round * 99]) != expected
+            && merge.try_wait().unwrap().is_none()
+        {}
+        merge.kill().unwrap();
+        merge.wait().unwrap();
+
+        checkout
+            .start_agent("claude")
+            .submit_prompt("Scans before the recovery");
+        checkout.run_cdg("merge subagent");
+        paths
+            .iter()
+            .for_each(|path| assert_eq!(checkout.read_file(path), expected));
+        assert_eq!(checkout.run_cdg("diff subagent"), "");
+    }
+}

@@ -1,0 +1,10 @@
+//! The working directory commands, through the real `cdg` and `git` programs.
+
+mod commands;
+mod editing;
+mod fixture;
+mod forks;
+mod git_imports;
+mod hooks;
+mod secrets;
+mod syncing;

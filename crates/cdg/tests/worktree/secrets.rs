@@ -1,0 +1,138 @@
+//! Ignored files and credentials stay out of the store.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::fixture::Checkout;
+
+const SECRET: &str = "correct-horse-battery";
+
+fn contains_bytes(path: &Path, pattern: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| contains_bytes(&entry.unwrap().path(), pattern)),
+        Err(_) => fs::read(path)
+            .unwrap()
+            .windows(pattern.len())
+            .any(|window| window == pattern),
+    }
+}
+
+#[track_caller]
+fn assert_not_stored(checkout: &Checkout, secret: &str) {
+    assert!(!contains_bytes(
+        &checkout.root.join(".git/cdg"),
+        secret.as_bytes()
+    ));
+    assert!(
+        checkout
+            .open_replica()
+            .read()
+            .unwrap()
+            .locate_text(secret)
+            .unwrap()
+            .is_empty()
+    );
+}
+
+#[test]
+fn ignored_files_stay_out_after_checking_out_a_commit_from_before_the_rule() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file(".gitignore", ".env\nsecrets.yaml\n/keys/\n");
+    checkout.write_file("config/.gitignore", "local.ini\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    for path in [".env", "secrets.yaml", "keys/server", "config/local.ini"] {
+        checkout.write_file(path, SECRET);
+    }
+    checkout.run_git("checkout -q HEAD~");
+    assert_not_stored(&checkout, SECRET);
+    checkout.run_cdg("init --thread shop/second");
+    assert_not_stored(&checkout, SECRET);
+
+    assert!(
+        checkout
+            .run_failing("blame secrets.yaml:1:1")
+            .contains("cdg add")
+    );
+    assert_eq!(
+        checkout.run_json("add keys/server")["paths"],
+        json!(["keys/server"])
+    );
+    checkout.write_file("keys/other", "sibling of a forced file");
+    assert_not_stored(&checkout, "sibling of a forced file");
+    let expected = json!(["config/local.ini", "keys/other", "secrets.yaml"]);
+    assert_eq!(
+        checkout.run_json("add --reset-ignore-rules")["paths"],
+        expected
+    );
+}
+
+#[test]
+fn tool_calls_do_not_leak_the_content_of_ignored_files() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    let write = agent.with_call(
+        "t1",
+        "Write",
+        json!({ "file_path": ".env", "content": SECRET }),
+    );
+    write.run_call(|| checkout.write_file(".env", SECRET));
+    let read = agent.with_call("t2", "Read", json!({ "file_path": ".env" }));
+    read.with_field("tool_response", json!({ "content": SECRET }))
+        .run_call(|| {});
+    agent.run_shell("t3", &format!("echo {SECRET} >> .env"));
+    assert_not_stored(&checkout, SECRET);
+    assert!(checkout.run_cdg("log").contains("Input omitted: .env"));
+}
+
+#[test]
+fn credentials_in_messages_are_masked_before_they_are_saved() {
+    let checkout = Checkout::create_thread();
+    let token = format!("ghp_{}", "a1B2".repeat(9));
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt(&format!("Deploy with {token} today"));
+    agent.run_shell("t1", &format!(": {token}"));
+    agent
+        .with_field("last_assistant_message", token.clone())
+        .send_event("Stop");
+    assert_not_stored(&checkout, &token);
+    assert!(
+        checkout
+            .run_cdg("log")
+            .contains("Deploy with [masked] today")
+    );
+}
+
+#[test]
+fn redacted_text_on_disk_is_not_recorded_again() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("config.py", format!("KEY = '{SECRET}'\nPORT = 1\n"));
+    let mut remote = checkout.open_replica();
+    let redaction = remote.read().unwrap().locate_text(SECRET).unwrap();
+    remote
+        .write(|transaction| transaction.redact(redaction))
+        .unwrap();
+
+    checkout.replace_text("config.py", "1", "2");
+    checkout.run_cdg("merge main");
+    assert_eq!(
+        checkout.read_file("config.py"),
+        format!("KEY = '{}'\nPORT = 2\n", "*".repeat(SECRET.len()))
+    );
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn symlinked_directories_and_nested_repositories_are_not_read() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("data/file", "recorded");
+    checkout.run_cdg("status");
+    checkout.write_file("../outside/file", SECRET);
+    fs::remove_dir_all(checkout.root.join("data")).unwrap();
+    std::os::unix::fs::symlink("../outside", checkout.root.join("data")).unwrap();
+    checkout.run_git("init -q nested");
+    checkout.write_file("nested/file", SECRET);
+    assert_not_stored(&checkout, SECRET);
+}

@@ -1,0 +1,155 @@
+//! Working directories that sync through a host.
+
+use std::fs::File;
+use std::io::Write;
+use std::time::Duration;
+
+use cdg_testkit::Cluster;
+use serde_json::json;
+
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
+
+fn start_host() -> (Cluster, Checkout) {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let mut checkout = Checkout::create_thread();
+    checkout.endpoint = Some(cluster.get_endpoint());
+    (cluster, checkout)
+}
+
+#[test]
+fn a_clone_has_the_same_files_and_blame_and_shows_relayed_authors() {
+    let (_cluster, checkout) = start_host();
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "7", "9");
+    assert!(
+        checkout
+            .run_failing(&format!("clone {THREAD} ../reader"))
+            .contains("does not exist")
+    );
+    assert!(!checkout.get_sibling("reader").root.exists());
+    checkout.run_cdg("sync");
+    assert_eq!(checkout.run_json("status")["unacknowledged_count"], 0);
+
+    let reader = checkout.clone_thread("reader");
+    assert_eq!(reader.read_file("tax.py"), checkout.read_file("tax.py"));
+    assert_eq!(
+        reader.get_blame("tax.py:1:8")["delta"],
+        checkout.get_blame("tax.py:1:8")["delta"]
+    );
+    assert!(
+        reader
+            .run_cdg("blame tax.py:1:8")
+            .contains("claude (relayed by ")
+    );
+    assert_eq!(reader.run_json("sync")["uploaded_count"], 0);
+}
+
+#[test]
+fn two_offline_imports_of_one_commit_give_one_copy() {
+    let (_cluster, first) = start_host();
+    let second = first.clone_repository("second", "-c core.autocrlf=true");
+    second.init_thread();
+    first.replace_text("tax.py", "7", "9");
+    second.replace_text("tax.py", "add_tax", "apply_tax");
+    for checkout in [&first, &second, &first] {
+        checkout.run_cdg("sync");
+    }
+    let expected = TAX_SOURCE.replace('7', "9").replace("add_", "apply_");
+    assert_eq!(first.read_file("tax.py"), expected);
+    assert_eq!(second.read_file("tax.py"), expected.replace('\n', "\r\n"));
+    assert_eq!(first.run_git("status --porcelain"), " M tax.py\n");
+    assert_eq!(first.run_json("conflicts")["conflicts"], json!([]));
+}
+
+#[test]
+fn joining_from_an_autocrlf_checkout_creates_no_deltas() {
+    let (_cluster, checkout) = start_host();
+    checkout.replace_text("tax.py", "7", "9");
+    checkout.run_cdg("sync");
+    let windows = checkout.clone_repository("windows", "-c core.autocrlf=true");
+    windows.run_cdg(&format!("clone {THREAD} ."));
+    assert_eq!(
+        windows.read_file("tax.py"),
+        checkout.read_file("tax.py").replace('\n', "\r\n")
+    );
+    assert_eq!(windows.get_delta_count(), checkout.get_delta_count());
+}
+
+#[test]
+fn a_second_thread_uploads_no_blobs_and_the_first_still_syncs() {
+    let (_cluster, checkout) = start_host();
+    checkout.write_file(
+        "random.bin",
+        Vec::from_iter((0..500_000).map(|_| rand::random::<u8>())),
+    );
+    checkout.commit_all();
+    checkout.run_cdg("init --thread shop/second");
+    assert_eq!(
+        checkout.run_json("sync")["previous_threads"],
+        json!([{ "thread": THREAD, "error": null }])
+    );
+    checkout.run_cdg("init --thread shop/third");
+    assert!(checkout.run_json("sync")["bytes_sent"].as_u64().unwrap() < 5_000);
+    assert!(
+        checkout
+            .clone_thread("reader")
+            .root
+            .join("random.bin")
+            .exists()
+    );
+}
+
+#[test]
+fn watchers_exchange_concurrent_saves_to_one_file_without_losing_any() {
+    let (_cluster, first) = start_host();
+    first.write_file("log.txt", "start\n");
+    first.run_cdg("sync");
+    let second = first.clone_thread("second");
+    let watchers = [first.start_watcher(), second.start_watcher()];
+    first.write_file("new/file.txt", "created\n");
+    second.wait_for_content("new/file.txt", "created\n");
+    second.write_file("new/file.txt", "edited\n");
+    first.wait_for_content("new/file.txt", "edited\n");
+
+    let mut expected = vec!["start".to_owned()];
+    for index in 0..80 {
+        let checkout = if rand::random() { &first } else { &second };
+        let mut file = File::options()
+            .append(true)
+            .open(checkout.root.join("log.txt"))
+            .unwrap();
+        file.write_all(format!("line{index}\n").as_bytes()).unwrap();
+        drop(file);
+        expected.push(format!("line{index}"));
+        std::thread::sleep(Duration::from_millis(rand::random_range(0..60)));
+    }
+    drop(watchers);
+    for checkout in [&first, &second, &first] {
+        checkout.run_cdg("sync");
+    }
+    let text = first.read_file("log.txt");
+    assert_eq!(second.read_file("log.txt"), text);
+    let mut lines = Vec::from_iter(text.lines());
+    lines.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!(lines, expected);
+}
+
+#[test]
+fn sync_without_a_host_fails_and_keeps_the_changes() {
+    let (cluster, checkout) = start_host();
+    cluster.stop_node(0).unwrap();
+    checkout.replace_text("tax.py", "7", "9");
+    assert!(
+        checkout
+            .run_failing("sync --timeout 1")
+            .contains("saved locally")
+    );
+    cluster.restart_node(0).unwrap();
+    checkout.run_cdg("sync");
+    assert_eq!(
+        checkout.clone_thread("reader").read_file("tax.py"),
+        TAX_SOURCE.replace('7', "9")
+    );
+}
