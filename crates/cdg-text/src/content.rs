@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+/// Also bounds every right depth.
+pub const MAX_CONTENT_LENGTH: u32 = 4_000_000_000;
 const NON_ASCII: u8 = 0x80;
 const RANK_INTERVAL: usize = 64;
 
@@ -16,8 +18,11 @@ pub struct Content {
 
 impl Content {
     pub fn get_length(&self) -> u32 {
-        u32::try_from(self.bytes.len())
-            .expect("a file's history inserts fewer than 2^32 characters")
+        assert!(
+            self.bytes.len() <= MAX_CONTENT_LENGTH as usize,
+            "a file's history inserts at most {MAX_CONTENT_LENGTH} characters"
+        );
+        self.bytes.len() as u32
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -10,7 +10,7 @@
 //! recounts the B-tree leaves that those stretches touched.
 
 mod content;
-mod integrate;
+mod merge;
 mod piece;
 mod read;
 mod snapshot;

@@ -1,5 +1,6 @@
 //! Pieces: runs of adjacent characters with one insertion and the same deletions.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use crate::stretches::{BASE_STRETCH, NO_STRETCH};
@@ -38,12 +39,16 @@ impl Stamp {
     #[inline]
     fn exclude_from(self, range: &mut Range<i32>, counts: &[u16]) {
         let included_count = i32::from(counts[self.stretch as usize]) - i32::from(self.index);
-        match self.step {
-            0 if included_count > 0 => range.end = 0,
-            0 => {}
-            1 => range.start = range.start.max(included_count),
-            _ => range.end = range.end.min(1 - included_count),
-        }
+        // The steps of neighboring pieces are unrelated, so branches would be mispredicted.
+        let whole_end = select_unpredictable((self.step == 0) & (included_count > 0), 0, i32::MAX);
+        range.start = range
+            .start
+            .max(select_unpredictable(self.step > 0, included_count, 0));
+        range.end = range.end.min(select_unpredictable(
+            self.step < 0,
+            1 - included_count,
+            whole_end,
+        ));
     }
 }
 
@@ -59,7 +64,7 @@ pub struct Piece {
     insertion_stretch: u32,
     deletion_stretch: u32,
     /// The head of a list in [`DeletionLists`], or 0.
-    later_deletions: u32,
+    pub later_deletions: u32,
     pub length: u16,
     insertion_index: u16,
     deletion_index: u16,
@@ -104,10 +109,24 @@ impl Piece {
         }
     }
 
+    #[inline]
+    pub fn has_deletion(&self) -> bool {
+        self.deletion_stretch != NO_STRETCH
+    }
+
+    /// Adds `shift` to the stretch numbers that are not reserved.
+    #[inline]
+    pub fn renumber_stretches(mut self, shift: u32) -> Self {
+        for stretch in [&mut self.insertion_stretch, &mut self.deletion_stretch] {
+            *stretch += if *stretch > BASE_STRETCH { shift } else { 0 };
+        }
+        self
+    }
+
     /// Returns the `right_depth` of a character whose left neighbor at insertion was the last one.
     #[inline]
     pub fn get_child_depth(&self) -> u32 {
-        self.right_depth.saturating_add(self.length.into())
+        self.right_depth + u32::from(self.length)
     }
 
     /// Returns whether the first character is inserted at the version described by `counts`.
@@ -142,7 +161,7 @@ impl Piece {
     pub fn split_off(&mut self, length: u16) -> Self {
         let suffix = Self {
             content_start: self.content_start + u32::from(length),
-            right_depth: self.right_depth.saturating_add(length.into()),
+            right_depth: self.right_depth + u32::from(length),
             left_depth: 0,
             length: self.length - length,
             insertion_index: self.get_insertion().shift_by(length).index,
@@ -154,13 +173,38 @@ impl Piece {
     }
 }
 
+/// A deletion addressed by right depth, which rises by 1 along a piece and survives its splits.
+#[derive(Clone, Copy)]
+pub struct DeletionRange {
+    /// Shifted back to depth 0.
+    stamp: Stamp,
+    pub end_depth: u32,
+}
+
+impl DeletionRange {
+    /// `stamp` is that of the character at `start_depth`.
+    #[inline]
+    pub fn new(start_depth: u32, length: u32, stamp: Stamp) -> Self {
+        Self {
+            stamp: stamp.shift_by((start_depth as u16).wrapping_neg()),
+            end_depth: start_depth + length,
+        }
+    }
+
+    #[inline]
+    pub fn get_stamp(&self, depth: u32) -> Stamp {
+        self.stamp.shift_by(depth as u16)
+    }
+}
+
 /// The second and later deletions of pieces, which only concurrent deltas cause.
 ///
-/// Each stamp is shifted back to content index 0, so the halves of a split piece share a list.
+/// The lists are immutable, and the parts of a split piece share their tails. A list may therefore
+/// hold deletions that end before its piece.
 #[derive(Default)]
 pub struct DeletionLists {
-    /// A stamp and the next node. Nodes are numbered from 1.
-    nodes: Vec<(Stamp, u32)>,
+    /// A deletion and the next node. Nodes are numbered from 1.
+    nodes: Vec<(DeletionRange, u32)>,
 }
 
 impl DeletionLists {
@@ -168,40 +212,59 @@ impl DeletionLists {
         size_of_val(&self.nodes[..])
     }
 
+    /// Returns the head of a list of `deletion` followed by the list at `head`.
     #[inline]
-    pub fn add_deletion(&mut self, piece: &mut Piece, deletion: Stamp) {
-        if piece.deletion_stretch == NO_STRETCH {
-            piece.deletion_stretch = deletion.stretch;
-            piece.deletion_index = deletion.index;
-            piece.deletion_step = deletion.step;
+    pub fn push_node(&mut self, head: u32, deletion: DeletionRange) -> u32 {
+        self.nodes.push((deletion, head));
+        self.nodes.len() as u32
+    }
+
+    #[inline]
+    pub fn add_deletion(&mut self, piece: &mut Piece, stamp: Stamp) {
+        if piece.has_deletion() {
+            let deletion = DeletionRange::new(piece.right_depth, piece.length.into(), stamp);
+            piece.later_deletions = self.push_node(piece.later_deletions, deletion);
         } else {
-            self.nodes.push((
-                deletion.shift_by((piece.content_start as u16).wrapping_neg()),
-                piece.later_deletions,
-            ));
-            piece.later_deletions = self.nodes.len() as u32;
+            piece.deletion_stretch = stamp.stretch;
+            piece.deletion_index = stamp.index;
+            piece.deletion_step = stamp.step;
         }
     }
 
-    /// Lists the deletions after the first, newest first.
+    /// Lists the nodes from `head` on with their numbers, newest first.
     #[inline]
-    pub fn list_later_deletions(&self, piece: &Piece) -> impl Iterator<Item = Stamp> {
-        let mut node = piece.later_deletions;
+    pub fn list_nodes(&self, mut head: u32) -> impl Iterator<Item = (u32, DeletionRange)> {
         std::iter::from_fn(move || {
-            let deletion;
-            (deletion, node) = self.nodes[node.checked_sub(1)? as usize];
-            Some(deletion.shift_by(piece.content_start as u16))
+            let (deletion, next) = self.nodes[head.checked_sub(1)? as usize];
+            Some((std::mem::replace(&mut head, next), deletion))
         })
     }
 
+    #[inline]
+    fn list_later_deletions(&self, piece: &Piece) -> impl Iterator<Item = Stamp> {
+        self.list_nodes(piece.later_deletions)
+            .filter(|(_, deletion)| deletion.end_depth > piece.right_depth)
+            .map(|(_, deletion)| deletion.get_stamp(piece.right_depth))
+    }
+
     pub fn list_deletions(&self, piece: &Piece) -> impl Iterator<Item = Stamp> {
-        let first =
-            Some(piece.get_first_deletion()).filter(|deletion| deletion.stretch != NO_STRETCH);
+        let first = piece.has_deletion().then(|| piece.get_first_deletion());
         first.into_iter().chain(self.list_later_deletions(piece))
     }
 
+    /// As [`Self::get_visible_range`], without branches for a piece with at most one deletion.
+    #[inline(always)]
+    pub fn get_visible_length(&self, piece: &Piece, counts: &[u16]) -> u16 {
+        let mut range = 0..piece.get_inserted_length(counts).into();
+        piece.get_first_deletion().exclude_from(&mut range, counts);
+        let length = (range.end - range.start).max(0) as u16;
+        if u64::from(piece.later_deletions) * u64::from(length) != 0 {
+            return self.get_visible_range(piece, counts).len() as u16;
+        }
+        length
+    }
+
     /// Returns the visible characters, which are adjacent because each stamp is monotonic.
-    #[inline]
     pub fn get_visible_range(&self, piece: &Piece, counts: &[u16]) -> Range<u16> {
         let mut range = 0..piece.get_inserted_length(counts).into();
         piece.get_first_deletion().exclude_from(&mut range, counts);

@@ -247,11 +247,8 @@ impl Weave {
     ) -> Vec<Option<(u32, bool)>> {
         let locate_anchor = |&(clock, offset): &(Clock, u32)| {
             (offset < self.get_length(graph, clock)).then(|| {
-                let (position, piece_offset) = self.tree.seek_offset(offset + 1);
-                (
-                    position,
-                    self.tree.get_visible_range(position).start + piece_offset,
-                )
+                let (position, range) = self.tree.seek_character(offset + 1);
+                (position, range.start)
             })
         };
         let characters: Vec<_> = anchors.iter().map(locate_anchor).collect();

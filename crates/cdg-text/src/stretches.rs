@@ -146,6 +146,11 @@ impl Stretches {
         self.clock = clock;
     }
 
+    pub fn clear_touches(&mut self) {
+        self.touched_leaves.fill(SmallVec::new());
+        self.last_touched_leaves.fill(u32::MAX);
+    }
+
     #[inline]
     pub fn record_touch(&mut self, stretch: u32, leaf: u32) {
         let last_leaf = std::mem::replace(&mut self.last_touched_leaves[stretch as usize], leaf);

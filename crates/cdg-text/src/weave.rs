@@ -5,11 +5,9 @@ use cdg_delta::{DecodeError, RunBody};
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::content::Content;
-use crate::integrate::apply_run;
-use crate::piece::{MAX_PIECE_LENGTH, Piece, Stamp};
+use crate::merge;
 use crate::snapshot::{self, EncodedPieces};
-use crate::stretches::Stretches;
-use crate::tree::{PieceTree, TreeBuilder};
+use crate::tree::PieceTree;
 
 /// A run of `count` splices on the weave's file.
 #[derive(Clone, Debug)]
@@ -37,19 +35,9 @@ impl Weave {
     /// Returns a weave in which `base_text` precedes every delta.
     pub fn new(base_text: &str) -> Self {
         let mut content = Content::default();
-        let range = content.append_text(base_text);
-        let mut builder = TreeBuilder::new(Stretches::default());
-        for start in range.clone().step_by(MAX_PIECE_LENGTH as usize) {
-            let mut piece = Piece::new(
-                Stamp::BASE,
-                start,
-                (range.end - start).min(MAX_PIECE_LENGTH) as u16,
-            );
-            piece.right_depth = start + 1;
-            builder.push_piece(piece);
-        }
+        let tree = PieceTree::with_base_text(content.append_text(base_text).end);
         Self {
-            tree: builder.finish(),
+            tree,
             content,
             encoded: None,
             invalid_deltas: Vec::new(),
@@ -86,35 +74,17 @@ impl Weave {
     /// Merges `runs`, in any order. Each one's ancestors on this file must be merged or be among
     /// `runs`. Runs that are merged already, or are not in `graph`, are ignored.
     pub fn merge_runs(&mut self, graph: &Graph, runs: &[SpliceRun]) {
-        let order = graph.sort_for_replay(runs.iter().map(|run| run.id));
-        let Some(&(_, first_clock)) = order.first() else {
-            return;
-        };
-        self.select_version(graph, first_clock);
-        self.content
-            .reserve_bytes(runs.iter().map(|run| run.body.get_text().len()).sum());
-        for (index, parent_clock) in order {
-            let run = &runs[index as usize];
-            if self.contains_run(run.id) {
-                continue;
-            }
-            self.tree.select_version(graph, parent_clock);
-            let content = self.content.append_text(run.body.get_text());
-            apply_run(&mut self.tree, run, content, &mut self.invalid_deltas);
-            self.tree
-                .stretches
-                .set_clock(parent_clock.advance_by(run.count));
-            self.run_count += 1;
-        }
+        merge::merge_runs(self, graph, runs);
     }
 
     /// Selects `clock`, and decodes the snapshot if there is one.
+    #[inline]
     pub(crate) fn select_version(&mut self, graph: &Graph, clock: Clock) {
-        self.tree.select_version(graph, clock);
         if let Some(encoded) = self.encoded.take() {
             self.tree =
                 encoded.build_tree(std::mem::take(&mut self.tree.stretches), &mut self.content);
         }
+        self.tree.select_version(graph, clock);
     }
 
     /// Encodes the weave as checksummed blocks, independent of the replica. Blocks that later

@@ -8,9 +8,12 @@
 //! | long lengths | a varint |
 //! | insertion stretches | a varint for each piece with `NEW_INSERTION_STRETCH` |
 //! | deletion stretches | a varint for each piece with `NEW_DELETION_STRETCH` |
-//! | later deletions | for each piece with `HAS_LATER_DELETIONS`, varints `stretch << 3 \| (step + 1) << 1 \| has_next` |
+//! | later deletions | for each piece with `HAS_LATER_DELETIONS`, the varint `2 * count + continues_list`, then `count` pairs of varints: `4 * stretch + step + 1`, and how far the deletion extends past the piece |
 //! | indexes | for each stamp, the signed difference from the block's previous index in that stretch |
 //! | depths | for each piece, `signed(difference from the previous piece's child depth) << 1 \| has_left_depth`, then the left depth |
+//!
+//! With `continues_list`, the piece also has the deletions that extend past the previous piece with
+//! later deletions.
 //!
 //! The text at most versions needs only the columns before the indexes. Block boundaries depend
 //! on the pieces at the boundary, not on positions, so an edit changes only its own block.
@@ -20,7 +23,7 @@ use cdg_delta::binary::{write_compressed, write_signed, write_varint};
 
 use super::finish_block;
 use crate::content::Content;
-use crate::piece::{DeletionLists, Piece, Stamp};
+use crate::piece::{DeletionLists, DeletionRange, Piece, Stamp};
 use crate::stretches::NO_STRETCH;
 use crate::tree::PieceTree;
 
@@ -88,7 +91,9 @@ struct BlockWriter {
     insertion_stretch: u32,
     deletion_stretch: u32,
     child_depth: u32,
-    deletion_buffer: Vec<Stamp>,
+    /// The list head and the child depth of the previous piece with later deletions.
+    previous_list: (u32, u32),
+    deletion_buffer: Vec<DeletionRange>,
 }
 
 impl BlockWriter {
@@ -100,13 +105,6 @@ impl BlockWriter {
         deletions: &DeletionLists,
         predictor: &mut IndexPredictor,
     ) {
-        let mut write_index = |stamp: Stamp| {
-            let previous_index = std::mem::replace(predictor.get_index(stamp.stretch), stamp.index);
-            write_signed(
-                &mut self.indexes,
-                (stamp.index.wrapping_sub(previous_index) as i16).into(),
-            );
-        };
         content.copy_text(piece.content_start, piece.length.into(), &mut self.text);
         self.lengths
             .push(piece.length.try_into().unwrap_or_else(|_| {
@@ -121,9 +119,9 @@ impl BlockWriter {
             flags |= NEW_INSERTION_STRETCH;
             write_varint(&mut self.insertion_stretches, insertion.stretch.into());
         }
-        write_index(insertion);
+        self.write_index(insertion, predictor);
         if deletion.stretch != NO_STRETCH {
-            write_index(deletion);
+            self.write_index(deletion, predictor);
             if deletion.stretch == insertion.stretch {
                 flags |= IS_DELETED_BY_INSERTER;
             } else if std::mem::replace(&mut self.deletion_stretch, deletion.stretch)
@@ -134,19 +132,9 @@ impl BlockWriter {
                 flags |= IS_DELETED_BY_OTHER | NEW_DELETION_STRETCH;
                 write_varint(&mut self.deletion_stretches, deletion.stretch.into());
             }
-            // Oldest first, so that decoding restores the order of the list.
-            self.deletion_buffer
-                .extend(deletions.list_later_deletions(piece));
-            while let Some(deletion) = self.deletion_buffer.pop() {
+            if piece.later_deletions != 0 {
                 flags |= HAS_LATER_DELETIONS;
-                let has_next = !self.deletion_buffer.is_empty();
-                write_varint(
-                    &mut self.later_deletions,
-                    u64::from(deletion.stretch) << 3
-                        | ((deletion.step + 1) as u64) << 1
-                        | u64::from(has_next),
-                );
-                write_index(deletion);
+                self.write_later_deletions(piece, deletions, predictor);
             }
         }
         self.flags.push(flags);
@@ -159,6 +147,56 @@ impl BlockWriter {
         );
         if piece.left_depth != 0 {
             write_varint(&mut self.depths, piece.left_depth.into());
+        }
+    }
+
+    #[inline]
+    fn write_index(&mut self, stamp: Stamp, predictor: &mut IndexPredictor) {
+        let previous_index = std::mem::replace(predictor.get_index(stamp.stretch), stamp.index);
+        write_signed(
+            &mut self.indexes,
+            (stamp.index.wrapping_sub(previous_index) as i16).into(),
+        );
+    }
+
+    fn write_later_deletions(
+        &mut self,
+        piece: &Piece,
+        deletions: &DeletionLists,
+        predictor: &mut IndexPredictor,
+    ) {
+        let previous_list = std::mem::replace(
+            &mut self.previous_list,
+            (piece.later_deletions, piece.get_child_depth()),
+        );
+        let mut continues_list = false;
+        for (node, deletion) in deletions.list_nodes(piece.later_deletions) {
+            continues_list = (node, piece.right_depth) == previous_list;
+            if continues_list {
+                break;
+            }
+            self.deletion_buffer
+                .extend((deletion.end_depth > piece.right_depth).then_some(deletion));
+        }
+        write_varint(
+            &mut self.later_deletions,
+            (self.deletion_buffer.len() as u64) << 1 | u64::from(continues_list),
+        );
+        // Oldest first, so that decoding restores the order of the list.
+        while let Some(deletion) = self.deletion_buffer.pop() {
+            let stamp = deletion.get_stamp(piece.right_depth);
+            write_varint(
+                &mut self.later_deletions,
+                u64::from(stamp.stretch) << 2 | (stamp.step + 1) as u64,
+            );
+            write_varint(
+                &mut self.later_deletions,
+                deletion
+                    .end_depth
+                    .saturating_sub(piece.get_child_depth())
+                    .into(),
+            );
+            self.write_index(stamp, predictor);
         }
     }
 
@@ -197,6 +235,7 @@ impl BlockWriter {
             self.deletion_stretch,
             self.child_depth,
         ) = (NO_STRETCH, NO_STRETCH, 0);
+        self.previous_list = (0, 0);
         finish_block(block)
     }
 }

@@ -11,8 +11,8 @@ use super::block::{
     DELETION_STEP_SHIFT, HAS_LATER_DELETIONS, IS_DELETED_BY_INSERTER, IS_DELETED_BY_OTHER,
     IS_TYPED, IndexPredictor, NEW_DELETION_STRETCH, NEW_INSERTION_STRETCH,
 };
-use crate::content::Content;
-use crate::piece::{DeletionLists, MAX_PIECE_LENGTH, Piece, Stamp};
+use crate::content::{Content, MAX_CONTENT_LENGTH};
+use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece, Stamp};
 use crate::stretches::{NO_STRETCH, Stretches};
 
 const MAX_COLUMN_BYTES: usize = 16 << 20;
@@ -26,16 +26,28 @@ struct Columns<'a> {
     /// These two start with `NO_STRETCH`, the value before the block's first entry.
     insertion_stretches: Vec<u32>,
     deletion_stretches: Vec<u32>,
-    later_deletions: Vec<LaterDeletion>,
+    later_deletions: Cow<'a, [u8]>,
     /// The indexes and the depths, still compressed.
     remainder: Reader<'a>,
 }
 
-#[derive(Clone, Copy)]
-struct LaterDeletion {
-    stretch: u32,
-    step: i8,
-    has_next: bool,
+/// Reads one piece's entry in the later deletions. Returns `continues_list`, and the stretch, the
+/// step and the extension past the piece of each deletion.
+#[inline]
+fn read_later_deletions(
+    reader: &mut Reader<'_>,
+    stretch_count: usize,
+) -> (bool, impl Iterator<Item = (u32, i8, u32)>) {
+    let prefix = reader.take_varint().unwrap_or(0);
+    let deletions = (0..prefix >> 1).map_while(move |_| {
+        let (value, extension) = (reader.take_varint()?, reader.take_varint()?);
+        Some((
+            (value >> 2).min(stretch_count as u64 - 1) as u32,
+            decode_step(value as u8),
+            (extension as u16).into(),
+        ))
+    });
+    (prefix & 1 != 0, deletions)
 }
 
 fn read_column<'a>(reader: &mut Reader<'a>) -> Cow<'a, [u8]> {
@@ -118,11 +130,7 @@ impl BlockReader {
             lengths,
             insertion_stretches: read_varint_column(&mut reader, vec![NO_STRETCH], clamp_stretch),
             deletion_stretches: read_varint_column(&mut reader, vec![NO_STRETCH], clamp_stretch),
-            later_deletions: read_varint_column(&mut reader, Vec::new(), |value| LaterDeletion {
-                stretch: clamp_stretch(value >> 3),
-                step: decode_step(value as u8 >> 1),
-                has_next: value & 1 != 0,
-            }),
+            later_deletions: read_column(&mut reader),
             remainder: reader,
         }
     }
@@ -134,26 +142,17 @@ impl BlockReader {
         content: &mut Content,
         deletions: &mut DeletionLists,
     ) -> &[Piece] {
-        let mut columns = self.read_columns(block, content);
-        self.decode_stamps(&mut columns, deletions);
-        let depths = read_column(&mut columns.remainder);
-        let mut depths = Reader::new(&depths);
-        let mut child_depth = 0u32;
-        for piece in &mut self.pieces {
-            let value = depths.take_signed().unwrap_or(0);
-            piece.right_depth = child_depth.wrapping_sub((value >> 1) as u32).max(1);
-            if value & 1 != 0 {
-                piece.left_depth = depths.take_varint().unwrap_or(0) as u32;
-            }
-            child_depth = piece.get_child_depth();
-        }
-        &self.pieces
+        let columns = self.read_columns(block, content);
+        self.assemble_pieces(columns, deletions)
     }
 
-    /// Fills `self.pieces`, except for the depths.
-    fn decode_stamps(&mut self, columns: &mut Columns<'_>, deletions: &mut DeletionLists) {
-        let indexes = read_column(&mut columns.remainder);
-        let mut indexes = Reader::new(&indexes);
+    fn assemble_pieces(
+        &mut self,
+        mut columns: Columns<'_>,
+        deletions: &mut DeletionLists,
+    ) -> &[Piece] {
+        let [indexes, depths] = [(); 2].map(|()| read_column(&mut columns.remainder));
+        let (mut indexes, mut depths) = (Reader::new(&indexes), Reader::new(&depths));
         self.predictor.start_block();
         let mut read_stamp = |stretch: u32, step: i8| {
             let index = self.predictor.get_index(stretch);
@@ -164,7 +163,8 @@ impl BlockReader {
                 step,
             }
         };
-        let mut later_deletions = columns.later_deletions.iter();
+        let mut later_deletions = Reader::new(&columns.later_deletions);
+        let (mut child_depth, mut list_head) = (0u32, 0);
         let (mut insertion_index, mut deletion_index) = (0, 0);
         let mut content_start = columns.content_start;
         self.pieces.clear();
@@ -187,6 +187,14 @@ impl BlockReader {
                 length,
             );
             content_start += u32::from(length);
+            let depth_code = depths.take_signed().unwrap_or(0);
+            piece.right_depth = child_depth
+                .wrapping_sub((depth_code >> 1) as u32)
+                .clamp(1, MAX_CONTENT_LENGTH);
+            if depth_code & 1 != 0 {
+                piece.left_depth = depths.take_varint().unwrap_or(0) as u32;
+            }
+            child_depth = piece.get_child_depth();
             if flags & (IS_DELETED_BY_INSERTER | IS_DELETED_BY_OTHER) != 0 {
                 let deleter = if flags & IS_DELETED_BY_OTHER != 0 {
                     other
@@ -197,24 +205,38 @@ impl BlockReader {
                     &mut piece,
                     read_stamp(deleter, decode_step(flags >> DELETION_STEP_SHIFT)),
                 );
-                let mut has_next = flags & HAS_LATER_DELETIONS != 0;
-                while has_next && let Some(deletion) = later_deletions.next() {
-                    deletions.add_deletion(&mut piece, read_stamp(deletion.stretch, deletion.step));
-                    has_next = deletion.has_next;
-                }
+            }
+            if flags & HAS_LATER_DELETIONS != 0 {
+                let (continues_list, entries) =
+                    read_later_deletions(&mut later_deletions, self.stretch_count);
+                list_head = entries.fold(
+                    if continues_list { list_head } else { 0 },
+                    |head, (stretch, step, extension)| {
+                        let stamp = read_stamp(stretch, step);
+                        deletions.push_node(
+                            head,
+                            DeletionRange::new(
+                                piece.right_depth,
+                                u32::from(length) + extension,
+                                stamp,
+                            ),
+                        )
+                    },
+                );
+                piece.later_deletions = list_head;
             }
             self.pieces.push(piece);
         }
+        &self.pieces
     }
 
     /// Appends the block's text at the selected version to `output`.
     pub fn copy_visible_text(&mut self, block: &[u8], stretches: &Stretches, output: &mut Vec<u8>) {
         let mut content = Content::default();
-        let mut columns = self.read_columns(block, &mut content);
+        let columns = self.read_columns(block, &mut content);
         if copy_whole_pieces(&columns, &content, stretches, output).is_none() {
             let mut deletions = DeletionLists::default();
-            self.decode_stamps(&mut columns, &mut deletions);
-            for piece in &self.pieces {
+            for piece in self.assemble_pieces(columns, &mut deletions) {
                 let range = deletions.get_visible_range(piece, &stretches.counts);
                 content.copy_text(
                     piece.content_start + u32::from(range.start),
@@ -224,6 +246,38 @@ impl BlockReader {
             }
         }
     }
+}
+
+/// Returns `false`, then for each piece with later deletions whether one of them is included.
+fn evaluate_later_deletions(
+    columns: &Columns<'_>,
+    stretch_count: usize,
+    mut is_included: impl FnMut(u32) -> bool,
+) -> Vec<bool> {
+    let mut lengths = vec![0; columns.lengths.len() + 1];
+    let mut count = 0;
+    for (&flags, &length) in columns.flags.iter().zip(&columns.lengths) {
+        lengths[count] = length;
+        count += usize::from(flags & HAS_LATER_DELETIONS != 0);
+    }
+    let mut reader = Reader::new(&columns.later_deletions);
+    let mut deleted_length = 0;
+    let evaluate_piece = |length: u32| {
+        let (continues_list, entries) = read_later_deletions(&mut reader, stretch_count);
+        let entry_lengths = entries
+            .map(|(stretch, _, extension)| u32::from(is_included(stretch)) * (length + extension));
+        let max_length = entry_lengths.fold(u32::from(continues_list) * deleted_length, u32::max);
+        deleted_length = max_length.saturating_sub(length);
+        max_length > 0
+    };
+    std::iter::once(false)
+        .chain(
+            lengths[..count]
+                .iter()
+                .map(|&length| length.into())
+                .map(evaluate_piece),
+        )
+        .collect()
 }
 
 /// Copies the visible text without decoding indexes. Returns `None`, and copies nothing, if the
@@ -251,12 +305,7 @@ fn copy_whole_pieces(
         .iter()
         .map(|&stretch| is_included(stretch))
         .collect();
-    let mut later_deletions = vec![false; columns.later_deletions.len() + 2];
-    let mut list_index = 1;
-    for deletion in &columns.later_deletions {
-        later_deletions[list_index] |= is_included(deletion.stretch);
-        list_index += usize::from(!deletion.has_next);
-    }
+    let later_deletions = evaluate_later_deletions(columns, stretches.counts.len(), is_included);
     if has_partial_stretch {
         return None;
     }

@@ -22,6 +22,7 @@ use self::block::{COMPRESSION_LEVEL, encode_blocks};
 use self::block_reader::BlockReader;
 use crate::Weave;
 use crate::content::{Content, convert_to_string};
+use crate::piece::DeletionLists;
 use crate::stretches::{RESERVED_STRETCH_COUNT, Stretch, Stretches};
 use crate::tree::{PieceTree, TreeBuilder};
 
@@ -38,10 +39,10 @@ impl EncodedPieces {
 
     pub fn build_tree(&self, stretches: Stretches, content: &mut Content) -> PieceTree {
         let mut reader = BlockReader::new(stretches.counts.len());
-        let mut builder = TreeBuilder::new(stretches);
+        let mut builder = TreeBuilder::new(stretches, DeletionLists::default());
         for block in &self.0 {
             let pieces = reader.decode_pieces(block, content, builder.get_deletions());
-            pieces.iter().for_each(|&piece| builder.push_piece(piece));
+            builder.push_pieces(pieces);
         }
         builder.finish()
     }

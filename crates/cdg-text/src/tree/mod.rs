@@ -4,12 +4,14 @@
 //! character that is not text: tree offsets are one more than text offsets, and every insertion has
 //! a left neighbor. The last piece is an empty sentinel that ends every search.
 
+mod builder;
 mod search;
 mod split;
 mod version;
 
 use std::ops::Range;
 
+pub use self::builder::TreeBuilder;
 use self::search::Summary;
 use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::stretches::Stretches;
@@ -78,6 +80,10 @@ pub struct PieceTree {
     visible_length: u32,
     cursor: Cursor,
     recount_queue: Vec<u32>,
+    /// A new tree is counted at the first version that is selected, and its stretches learn their
+    /// leaves at the second. Most trees are read at only one.
+    is_counted: bool,
+    has_touch_index: bool,
     pub stretches: Stretches,
     pub deletions: DeletionLists,
 }
@@ -144,59 +150,27 @@ impl Branch {
     }
 }
 
-/// Builds a tree from pieces in order.
-pub struct TreeBuilder(PieceTree);
-
-impl TreeBuilder {
-    pub fn new(stretches: Stretches) -> Self {
-        let mut builder = Self(PieceTree {
-            leaves: vec![Leaf::new(ParentLink { branch: 0, slot: 0 }, NO_NODE)],
-            branches: vec![Branch::new(true)],
-            root: 0,
-            visible_length: 0,
-            cursor: Cursor::default(),
-            recount_queue: Vec::new(),
-            stretches,
-            deletions: DeletionLists::default(),
-        });
-        builder.push_piece(Piece::new(Stamp::BASE, 0, 1));
-        builder
-    }
-
-    pub fn get_deletions(&mut self) -> &mut DeletionLists {
-        &mut self.0.deletions
-    }
-
-    #[inline]
-    pub fn push_piece(&mut self, piece: Piece) {
-        let mut last = self.0.leaves.len() - 1;
-        if usize::from(self.0.leaves[last].piece_count) == LEAF_CAPACITY {
-            self.finish_leaf();
-            last = self.0.split_leaf(last as u32, LEAF_CAPACITY) as usize;
-        }
-        let leaf = &mut self.0.leaves[last];
-        leaf.data.pieces[usize::from(leaf.piece_count)] = piece;
-        leaf.piece_count += 1;
-    }
-
-    fn finish_leaf(&mut self) {
-        let last = self.0.leaves.len() as u32 - 1;
-        self.0.record_touches(last);
-        self.0.recount_leaf(last);
-    }
-
-    pub fn finish(mut self) -> PieceTree {
-        self.push_piece(Piece::new(Stamp::BASE, 0, 0));
-        self.finish_leaf();
-        self.0
-    }
-}
-
 impl PieceTree {
     /// Returns the length of the text at the selected version.
     #[inline]
     pub fn get_text_length(&self) -> u32 {
         self.visible_length - 1
+    }
+
+    pub fn get_leaf_count(&self) -> usize {
+        self.leaves.len()
+    }
+
+    /// Returns, by leaf number, the number of pieces before each leaf.
+    pub fn compute_leaf_ordinals(&self) -> Vec<u32> {
+        let mut ordinals = vec![0; self.leaves.len()];
+        let (mut number, mut ordinal) = (0, 0);
+        while let Some(leaf) = self.leaves.get(number) {
+            ordinals[number] = ordinal;
+            ordinal += u32::from(leaf.piece_count);
+            number = leaf.next as usize;
+        }
+        ordinals
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -330,6 +304,18 @@ impl PieceTree {
         }
         (self.cursor.index, self.cursor.piece_start) = (index, piece_start);
         (Position { leaf, index }, (offset - piece_start) as u16)
+    }
+
+    /// As [`Self::seek_offset`], but returns the piece's visible characters from that one on.
+    #[inline]
+    pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
+        let (position, skipped_count) = self.seek_offset(offset);
+        let leaf = &self.leaves[position.leaf as usize].data;
+        let mut range = 0..leaf.visible_lengths[position.index];
+        if range.end != leaf.pieces[position.index].length {
+            range = self.get_visible_range(position);
+        }
+        (position, range.start + skipped_count..range.end)
     }
 
     fn seek_leaf(&mut self, offset: u32) {

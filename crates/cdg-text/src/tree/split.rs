@@ -50,13 +50,22 @@ impl PieceTree {
 
     /// Adds `leaf` to the list of every stretch that has a stamp in it.
     pub(super) fn record_touches(&mut self, leaf: u32) {
+        if !self.has_touch_index {
+            return;
+        }
+        let mut previous_head = 0;
         for piece in self.leaves[leaf as usize].get_pieces() {
             self.stretches
                 .record_touch(piece.get_insertion().stretch, leaf);
             self.stretches
                 .record_touch(piece.get_first_deletion().stretch, leaf);
-            for deletion in self.deletions.list_later_deletions(piece) {
-                self.stretches.record_touch(deletion.stretch, leaf);
+            if piece.later_deletions != 0 {
+                let nodes = self.deletions.list_nodes(piece.later_deletions);
+                for (_, deletion) in nodes.take_while(|(node, _)| *node != previous_head) {
+                    self.stretches
+                        .record_touch(deletion.get_stamp(0).stretch, leaf);
+                }
+                previous_head = piece.later_deletions;
             }
         }
     }

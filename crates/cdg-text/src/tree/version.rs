@@ -18,6 +18,10 @@ pub struct ChangedLeaf {
 impl PieceTree {
     #[inline]
     pub fn select_version(&mut self, graph: &Graph, clock: Clock) {
+        if !self.is_counted {
+            self.stretches.select_version(graph, clock, |_| {});
+            return self.count_all_leaves();
+        }
         self.queue_recounts(graph, clock);
         if !self.recount_queue.is_empty() {
             self.release_cursor();
@@ -79,6 +83,13 @@ impl PieceTree {
 
     #[inline]
     fn queue_recounts(&mut self, graph: &Graph, clock: Clock) {
+        if clock == self.stretches.get_clock() {
+            return;
+        }
+        if !std::mem::replace(&mut self.has_touch_index, true) {
+            self.stretches.clear_touches();
+            (0..self.leaves.len() as u32).for_each(|leaf| self.record_touches(leaf));
+        }
         self.stretches.select_version(graph, clock, |leaves| {
             for &leaf in leaves {
                 if !std::mem::replace(&mut self.leaves[leaf as usize].needs_recount, true) {
@@ -86,6 +97,11 @@ impl PieceTree {
                 }
             }
         });
+    }
+
+    pub(super) fn count_all_leaves(&mut self) {
+        self.is_counted = true;
+        (0..self.leaves.len() as u32).for_each(|leaf| self.recount_leaf(leaf));
     }
 
     pub(super) fn recount_leaf(&mut self, number: u32) {
@@ -99,10 +115,9 @@ impl PieceTree {
             .iter()
             .zip(visible_lengths)
         {
-            let range = self
+            *visible_length = self
                 .deletions
-                .get_visible_range(piece, &self.stretches.counts);
-            *visible_length = range.end - range.start;
+                .get_visible_length(piece, &self.stretches.counts);
         }
         self.publish_leaf_length(number);
     }

@@ -1,11 +1,10 @@
 //! Applies the splices of one run to the tree, whose selected version is the run's parents.
 
-use std::ops::Range;
-
 use cdg_delta::{Edit, EditKind};
 use cdg_graph::DeltaId;
 
 use crate::SpliceRun;
+use crate::content::Content;
 use crate::piece::{MAX_PIECE_LENGTH, Piece, Stamp};
 use crate::stretches::NO_STRETCH;
 use crate::tree::{PieceTree, Position};
@@ -16,13 +15,14 @@ const MAX_LEAF_COUNT_BETWEEN_RUNS: usize = 1;
 /// Bounds the cost of selecting a version in the middle of a run.
 const MAX_LEAF_COUNT_WITHIN_RUN: usize = if cfg!(test) { 3 } else { 4096 };
 
-/// Applies `run`, whose text is at `content`, and appends its out-of-range deltas to `invalid_deltas`.
+/// Applies `run`, whose text goes to `content` and whose out-of-range deltas go to `invalid_deltas`.
 pub fn apply_run(
     tree: &mut PieceTree,
     run: &SpliceRun,
-    mut content: Range<u32>,
+    content: &mut Content,
     invalid_deltas: &mut Vec<DeltaId>,
 ) {
+    let mut content = content.append_text(run.body.get_text());
     let stretch = tree
         .stretches
         .find_last_stretch(run.id.actor)
@@ -161,38 +161,83 @@ impl RunWriter<'_> {
     }
 }
 
-/// Inserts `piece` at the text offset `offset` by the Fugue rule.
+/// Inserts `piece` at the text offset `offset`.
+#[inline(always)]
+fn insert_piece(tree: &mut PieceTree, offset: u32, mut piece: Piece) {
+    let (position, piece_offset) = tree.seek_for_edit(offset);
+    match place_piece(tree, position, piece_offset + 1, &mut piece) {
+        Successor::SamePiece => tree.split_at_cursor(piece_offset + 1),
+        Successor::NextPiece => {}
+        Successor::Concurrent(successor) => return tree.insert_before(successor, piece),
+    }
+    tree.insert_after_cursor(piece);
+}
+
+/// Where the character after a new piece is, relative to the piece of its left neighbor.
+pub enum Successor {
+    SamePiece,
+    NextPiece,
+    Concurrent(Position),
+}
+
+/// Sets the depths of `piece` by the Fugue rule and finds its place. Its left neighbor is the last
+/// of the first `left_length` characters of the piece at `left`.
 ///
 /// The characters inserted directly after one left neighbor all have the same `right_depth`, and
 /// follow it with their subtrees. So the neighbor has a right child at the selected version exactly
 /// if the next inserted character has that depth, and `piece` then becomes that one's left child.
 #[inline(always)]
-fn insert_piece(tree: &mut PieceTree, offset: u32, mut piece: Piece) {
-    let (position, piece_offset) = tree.seek_for_edit(offset);
-    let left = tree.get_piece(position);
-    let left_length = piece_offset + 1;
-    piece.right_depth = left.right_depth.saturating_add(left_length.into());
-    if left_length < left.length {
-        tree.split_at_cursor(left_length);
-        piece.left_depth = 1;
-    } else {
-        let next = tree.get_piece(tree.get_next_position(position));
-        let has_children = next.right_depth == piece.right_depth;
-        if has_children & !next.is_inserted(&tree.stretches.counts) {
-            return insert_among_concurrent(tree, position, piece);
+pub fn place_piece(
+    tree: &mut PieceTree,
+    left: Position,
+    left_length: u16,
+    piece: &mut Piece,
+) -> Successor {
+    let left_piece = tree.get_piece(left);
+    piece.right_depth = left_piece.right_depth + u32::from(left_length);
+    piece.left_depth = 0;
+    if left_length < left_piece.length {
+        if left_length < left_piece.get_inserted_length(&tree.stretches.counts) {
+            piece.left_depth = 1;
+            return Successor::SamePiece;
         }
-        piece.left_depth = if has_children {
-            next.left_depth.wrapping_add(1)
-        } else {
-            0
-        };
+        return place_beside_typing(tree, left, piece);
     }
-    tree.insert_after_cursor(piece);
+    let next = tree.get_piece(tree.get_next_position(left));
+    let has_children = next.right_depth == piece.right_depth;
+    if has_children & !next.is_inserted(&tree.stretches.counts) {
+        return Successor::Concurrent(place_among_concurrent(tree, left, piece).1);
+    }
+    piece.left_depth = if has_children {
+        next.left_depth.wrapping_add(1)
+    } else {
+        0
+    };
+    Successor::NextPiece
 }
 
-/// Inserts `piece` when concurrent insertions follow its left neighbor, the end of the piece at `left`.
+/// Places `piece` when the rest of the piece at `left` is concurrent with it. That rest is the
+/// left neighbor's first child, but has no entry of its own in the tree.
+#[cold]
+fn place_beside_typing(tree: &mut PieceTree, left: Position, piece: &mut Piece) -> Successor {
+    let (predecessor, successor) = place_among_concurrent(tree, left, piece);
+    let [actor, typing_actor] =
+        [&*piece, tree.get_piece(left)].map(|piece| tree.summarize_piece(piece).min_key.actor);
+    if predecessor == left && piece.left_depth == 0 && actor < typing_actor {
+        Successor::SamePiece
+    } else {
+        Successor::Concurrent(successor)
+    }
+}
+
+/// Places `piece` among the concurrent insertions after `left`. Returns the root of the preceding
+/// subtree, or `left`, and the piece that follows `piece`.
 #[inline(never)]
-fn insert_among_concurrent(tree: &mut PieceTree, left: Position, mut piece: Piece) {
+fn place_among_concurrent(
+    tree: &mut PieceTree,
+    left: Position,
+    piece: &mut Piece,
+) -> (Position, Position) {
     let depth = piece.right_depth;
     let end = tree.find_next(left, |summary| {
         summary.has_inserted || summary.min_key.right_depth < depth
@@ -202,8 +247,10 @@ fn insert_among_concurrent(tree: &mut PieceTree, left: Position, mut piece: Piec
     }
     // The siblings' subtrees end at `end`, in ascending order. The last smaller key before `end` is
     // the preceding sibling, or else whatever precedes all siblings.
-    let key = tree.summarize_piece(&piece).min_key;
+    let key = tree.summarize_piece(piece).min_key;
     let predecessor = tree.find_previous(end, |summary| summary.min_key < key);
-    let successor = tree.find_next(predecessor, |summary| summary.min_key.right_depth <= depth);
-    tree.insert_before(successor, piece);
+    (
+        predecessor,
+        tree.find_next(predecessor, |summary| summary.min_key.right_depth <= depth),
+    )
 }

@@ -1,0 +1,184 @@
+//! Decides how each run is merged.
+//!
+//! [`apply`] merges a run in place. That is the fastest way while few branches are concurrent,
+//! but each merged branch spreads the text of the next one over more leaves. So long runs wait in
+//! [`Fork`]s until a later run depends on them, and [`bulk`] merges many forks in one pass.
+
+mod apply;
+mod bulk;
+mod deletion_sweep;
+
+use cdg_graph::{ActorId, Clock, Graph};
+use rustc_hash::FxHashMap;
+
+use crate::{SpliceRun, Weave};
+
+/// Fewer edits are merged at once, because a private tree would cost more than it saves.
+const MIN_FORK_EDIT_COUNT: usize = if cfg!(test) { 3 } else { 12 };
+const MIN_BULK_FORK_COUNT: usize = if cfg!(test) { 2 } else { 4 };
+/// A bulk merge rebuilds the tree, so it needs at least one edit for this many leaves.
+const MAX_BULK_LEAVES_PER_EDIT: usize = if cfg!(test) { 20 } else { 1 };
+
+/// A fork is not continued at a version that differs in more actors from the last checked one.
+const MAX_CONTINUATION_ACTOR_COUNT: usize = 256;
+
+/// A run and the clock of its parents.
+type OrderedRun<'a> = (&'a SpliceRun, Clock);
+
+/// Runs that each apply to the file as the previous one left it.
+#[derive(Default)]
+struct Fork<'a> {
+    runs: Vec<OrderedRun<'a>>,
+    edit_count: usize,
+}
+
+struct Scheduler<'a> {
+    weave: &'a mut Weave,
+    graph: &'a Graph,
+    /// In replay order. The waiting ones are pairwise concurrent, and the merged ones are empty.
+    forks: Vec<Fork<'a>>,
+    /// For each actor with waiting runs: their fork, and their sequence range.
+    waiting: FxHashMap<ActorId, (usize, std::ops::Range<u32>)>,
+    /// A version that includes no waiting run.
+    checked_clock: Clock,
+}
+
+pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
+    let order = graph.sort_for_replay(runs.iter().map(|run| run.id));
+    let mut order: Vec<_> = order
+        .into_iter()
+        .map(|(index, clock)| (&runs[index as usize], clock))
+        .collect();
+    order.retain(|(run, _)| !weave.contains_run(run.id));
+    order.dedup_by_key(|(run, _)| run.id);
+    weave
+        .content
+        .reserve_bytes(order.iter().map(|(run, _)| run.body.get_text().len()).sum());
+    weave.run_count += order.len() as u64;
+
+    let mut scheduler = Scheduler {
+        weave,
+        graph,
+        forks: Vec::new(),
+        waiting: FxHashMap::default(),
+        checked_clock: Clock::default(),
+    };
+    let is_same_segment = |(previous, previous_clock): &OrderedRun<'_>,
+                           (next, next_clock): &OrderedRun<'_>| {
+        previous.id.actor == next.id.actor
+            && previous_clock.advance_by(next.id.sequence - previous.id.sequence) == *next_clock
+    };
+    order
+        .chunk_by(is_same_segment)
+        .for_each(|segment| scheduler.add_segment(segment));
+    let remaining: Vec<_> = (0..scheduler.forks.len())
+        .filter(|&index| !scheduler.forks[index].runs.is_empty())
+        .collect();
+    scheduler.merge_forks(&remaining);
+}
+
+impl<'a> Scheduler<'a> {
+    fn add_segment(&mut self, runs: &[OrderedRun<'a>]) {
+        let ((first, clock), (last, _)) = (runs[0], runs[runs.len() - 1]);
+        let edit_count: usize = runs.iter().map(|(run, _)| run.body.get_edit_count()).sum();
+        let required = self.list_included_forks(clock);
+        let index = match required[..] {
+            [index] if self.is_continuation(index, clock) => index,
+            _ => {
+                self.merge_forks(&required);
+                self.checked_clock = clock;
+                if edit_count < MIN_FORK_EDIT_COUNT {
+                    return self.apply_in_place(runs);
+                }
+                self.forks.push(Fork::default());
+                self.forks.len() - 1
+            }
+        };
+        self.forks[index].runs.extend_from_slice(runs);
+        self.forks[index].edit_count += edit_count;
+        let (_, range) = self
+            .waiting
+            .entry(first.id.actor)
+            .or_insert((index, first.id.sequence..first.id.sequence));
+        range.end = last.id.sequence + last.count;
+    }
+
+    /// Lists the waiting forks that have a delta in the version `clock`.
+    #[inline]
+    fn list_included_forks(&self, clock: Clock) -> Vec<usize> {
+        let mut indexes = Vec::new();
+        if !self.waiting.is_empty() {
+            self.graph
+                .diff_clocks(self.checked_clock, clock, |actor, _, included_count| {
+                    let fork = self
+                        .waiting
+                        .get(&actor)
+                        .filter(|(_, range)| range.start < included_count);
+                    indexes.extend(fork.map(|(index, _)| index));
+                });
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        indexes
+    }
+
+    /// Returns whether the file at `clock` is certainly as the fork `index` leaves it.
+    fn is_continuation(&self, index: usize, clock: Clock) -> bool {
+        let Some((last, parent_clock)) = self.forks[index].runs.last() else {
+            return false;
+        };
+        // Each actor of a fork adds to the cost of `list_included_forks`.
+        let mut actor_count = 0;
+        self.graph
+            .diff_clocks(self.checked_clock, clock, |_, _, _| actor_count += 1);
+        let mut is_unchanged = actor_count <= MAX_CONTINUATION_ACTOR_COUNT;
+        self.graph.diff_clocks(
+            parent_clock.advance_by(last.count),
+            clock,
+            |actor, from_count, to_count| {
+                let end_sequence = match self.waiting.get(&actor) {
+                    Some((_, range)) => range.end,
+                    None => self.weave.tree.stretches.get_end_sequence(actor),
+                };
+                is_unchanged &= end_sequence <= from_count.min(to_count);
+            },
+        );
+        is_unchanged
+    }
+
+    fn merge_forks(&mut self, indexes: &[usize]) {
+        let forks: Vec<_> = indexes
+            .iter()
+            .map(|&index| std::mem::take(&mut self.forks[index]))
+            .collect();
+        for (run, _) in forks.iter().flat_map(|fork| &fork.runs) {
+            self.waiting.remove(&run.id.actor);
+        }
+        let Some(first) = forks.first() else { return };
+        self.weave.select_version(self.graph, first.runs[0].1);
+        let edit_count: usize = forks.iter().map(|fork| fork.edit_count).sum();
+        if forks.len() >= MIN_BULK_FORK_COUNT
+            && self.weave.tree.get_leaf_count() <= edit_count * MAX_BULK_LEAVES_PER_EDIT
+        {
+            bulk::merge_forks(self.weave, self.graph, &forks, edit_count);
+        } else {
+            forks
+                .iter()
+                .for_each(|fork| self.apply_in_place(&fork.runs));
+        }
+    }
+
+    fn apply_in_place(&mut self, runs: &[OrderedRun<'_>]) {
+        for &(run, parent_clock) in runs {
+            self.weave.select_version(self.graph, parent_clock);
+            let Weave {
+                tree,
+                content,
+                invalid_deltas,
+                ..
+            } = self.weave;
+            apply::apply_run(tree, run, content, invalid_deltas);
+            tree.stretches.set_clock(parent_clock.advance_by(run.count));
+        }
+    }
+}
