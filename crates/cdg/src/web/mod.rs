@@ -18,9 +18,9 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct WebArguments {
-    /// The store to serve
+    /// The store to serve [default: that of the current working directory]
     #[arg(long, value_name = "DIRECTORY")]
-    store: PathBuf,
+    store: Option<PathBuf>,
     /// The loopback port to listen on; 0 selects a free one
     #[arg(long, default_value_t = get_default_address().port())]
     port: u16,
@@ -78,8 +78,16 @@ fn get_default_address() -> SocketAddr {
         .expect("the default address is valid")
 }
 
+/// Records pending changes of the current working directory, and returns its store directory.
+fn prepare_worktree_store() -> anyhow::Result<PathBuf> {
+    let layout = cdg_worktree::Layout::discover(&std::env::current_dir()?)?;
+    let directory = layout.get_store_directory();
+    cdg_worktree::Worktree::open(layout)?.record()?;
+    Ok(directory)
+}
+
 pub fn run_command(Command::Web(arguments): Command) -> anyhow::Result<ExitCode> {
-    let directory = arguments.store;
+    let directory = arguments.store.map_or_else(prepare_worktree_store, Ok)?;
     let address = SocketAddr::new(get_default_address().ip(), arguments.port);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
