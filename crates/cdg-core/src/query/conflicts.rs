@@ -45,6 +45,8 @@ pub struct Conflict {
 struct ConflictFinder<'a> {
     index: &'a Index,
     clock: Clock,
+    /// Conflicts whose sides are all in this version are left out.
+    base: Clock,
 }
 
 impl ConflictFinder<'_> {
@@ -86,8 +88,11 @@ impl ConflictFinder<'_> {
             })
     }
 
-    fn is_resolved(self, file: FileId, sides: &[DeltaId]) -> bool {
-        has_common_descendant(&self.index.graph, sides, &self.list_resolutions(file))
+    fn is_omitted(self, file: FileId, sides: &[DeltaId]) -> bool {
+        sides
+            .iter()
+            .all(|&side| self.index.graph.includes(self.base, side))
+            || has_common_descendant(&self.index.graph, sides, &self.list_resolutions(file))
     }
 
     /// Returns the causally maximal writes of `register` if their values differ.
@@ -159,7 +164,7 @@ impl ConflictFinder<'_> {
             .into_iter()
             .flatten()
             .filter_map(move |(kind, sides)| {
-                let sides = sides.filter(|sides| !self.is_resolved(state.entry.file, sides))?;
+                let sides = sides.filter(|sides| !self.is_omitted(state.entry.file, sides))?;
                 Some(self.create_conflict(kind, &state.entry.path, &sides))
             })
     }
@@ -196,21 +201,28 @@ impl ConflictFinder<'_> {
             // A directory's side is its oldest path, so that a later file does not reopen the conflict.
             let writes = directory_writes.get(&**path).into_iter().flatten();
             sides.extend(writes.min_by_key(|&&id| self.index.get_order_key(id)));
-            let is_resolved = files.iter().any(|&file| self.is_resolved(file, &sides));
-            (!is_resolved).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
+            let is_omitted = files.iter().any(|&file| self.is_omitted(file, &sides));
+            (!is_omitted).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
         });
         conflicts.collect()
     }
 }
 
 impl FileReader<'_> {
-    fn list_overlaps(&mut self, limit: usize, unit: Unit) -> Vec<Conflict> {
+    fn list_overlaps(&mut self, base: Clock, limit: usize, unit: Unit) -> Vec<Conflict> {
         let finder = ConflictFinder {
             index: self.index,
             clock: self.clock,
+            base,
         };
         let resolutions = finder.list_resolutions(self.state.entry.file);
-        let overlaps = find_overlaps(self.weave, &self.index.graph, self.clock, &resolutions);
+        let overlaps = find_overlaps(
+            self.weave,
+            &self.index.graph,
+            self.clock,
+            base,
+            &resolutions,
+        );
         let mut offsets = self.build_offset_map(unit);
         let conflicts = overlaps.iter().take(limit).map(|overlap| {
             let (offset, length) =
@@ -252,11 +264,11 @@ impl<S: Source> Document<S> {
             ),
         };
         let colliding_file = path.map(|_| states[0].entry.file);
-        self.collect_conflicts(clock, states, colliding_file, limit, unit)
+        self.collect_conflicts(clock, Clock::default(), states, colliding_file, limit, unit)
     }
 
-    /// Lists up to `limit` conflicts that the merge of `source` into `target` has: path collisions,
-    /// and the conflicts of files that both sides changed. No other file's history is read.
+    /// Lists up to `limit` conflicts that merging `source` adds to `target`. Apart from path
+    /// collisions, only the files that both sides changed are examined.
     pub fn list_merge_conflicts(
         &mut self,
         target: &[DeltaId],
@@ -275,13 +287,14 @@ impl<S: Source> Document<S> {
                 .intersection(&source_files)
                 .map(|&file| self.index.files[file].id),
         );
-        self.collect_conflicts(clock, states, None, limit, unit)
+        self.collect_conflicts(clock, target_clock, states, None, limit, unit)
     }
 
     /// Lists the conflicts of `states`, and the path collisions of `colliding_file` or of all files.
     fn collect_conflicts(
         &mut self,
         clock: Clock,
+        base: Clock,
         mut states: Vec<FileState>,
         colliding_file: Option<FileId>,
         limit: Option<usize>,
@@ -290,6 +303,7 @@ impl<S: Source> Document<S> {
         let finder = ConflictFinder {
             index: &self.index,
             clock,
+            base,
         };
         let mut conflicts = finder.list_path_collisions(&self.tree, colliding_file);
         conflicts.extend(
@@ -314,7 +328,7 @@ impl<S: Source> Document<S> {
             }
             let overlaps =
                 self.map_text_files(batch.to_vec(), clock, Overflow::Save, |reader| {
-                    reader.list_overlaps(limit, unit)
+                    reader.list_overlaps(base, limit, unit)
                 })?;
             conflicts.extend(overlaps.into_iter().flatten());
         }

@@ -15,6 +15,9 @@ use cdg_text::{Deleter, Span, Weave};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+/// Up to this many deletions at one offset cost less to keep than to deduplicate.
+const MAX_UNSORTED_DELETION_COUNT: usize = 64;
+
 /// A closed interval of visible offsets.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Extent {
@@ -40,9 +43,10 @@ struct SharedDeletion {
 /// The edits of one version of a file, by visible offset.
 struct EditMap<'a> {
     graph: &'a Graph,
+    base: Clock,
     resolutions: &'a [DeltaId],
     visible_spans: Vec<(u32, Span)>,
-    /// Each actor's latest deletion at each offset.
+    /// At least each actor's latest deletion at each offset.
     deletions: Vec<(u32, DeltaId)>,
     /// The causally maximal edits that touch each extent seen so far.
     latest_edits: FxHashMap<Extent, Frontier>,
@@ -86,15 +90,17 @@ pub(super) fn has_common_descendant(
     clocks.any(|clock| sides.iter().all(|&side| graph.includes(clock, side)))
 }
 
-/// Lists the uncleared overlaps of the version `clock`, by offset.
+/// Lists the uncleared overlaps of the version `clock` that have a side outside `base`, by offset.
 pub(super) fn find_overlaps(
     weave: &mut Weave,
     graph: &Graph,
     clock: Clock,
+    base: Clock,
     resolutions: &[DeltaId],
 ) -> Vec<Overlap> {
     let mut edits = EditMap {
         graph,
+        base,
         resolutions,
         visible_spans: Vec::new(),
         deletions: Vec::new(),
@@ -117,18 +123,17 @@ pub(super) fn find_overlaps(
             });
         }
         for deleter in fragment.deleters {
-            // A delta between the first and the last deleted only its one character.
-            let ends = [deleter.id, get_deleter_at(deleter, length - 1)];
-            for &id in &ends[usize::from(ends[0] == ends[1])..] {
+            // With a step, each delta deleted one character, so its extent is a point.
+            if deleter.step == 0 {
                 extents
-                    .entry(id)
+                    .entry(deleter.id)
                     .or_insert(Extent {
                         start: offset,
                         end: offset,
                     })
                     .end = offset;
             }
-            gap_deletions.push(ends[0].max(ends[1]));
+            gap_deletions.push(deleter.id.max(get_deleter_at(deleter, length - 1)));
         }
     });
     edits.add_deletions(offset, &mut gap_deletions);
@@ -170,7 +175,9 @@ fn join_overlaps(mut overlaps: Vec<Overlap>) -> Vec<Overlap> {
 
 impl EditMap<'_> {
     fn add_deletions(&mut self, offset: u32, deletions: &mut Vec<DeltaId>) {
-        retain_latest(deletions);
+        if deletions.len() > MAX_UNSORTED_DELETION_COUNT {
+            retain_latest(deletions);
+        }
         self.deletions
             .extend(deletions.drain(..).map(|id| (offset, id)));
     }
@@ -270,8 +277,13 @@ impl EditMap<'_> {
     }
 
     /// Returns whether a resolution, or an edit that touches `extent`, descends from all `sides`.
+    /// An overlap that `base` already had counts as cleared too.
     fn is_cleared(&mut self, extent: Extent, sides: &[DeltaId]) -> bool {
-        if has_common_descendant(self.graph, sides, self.resolutions) {
+        if sides
+            .iter()
+            .all(|&side| self.graph.includes(self.base, side))
+            || has_common_descendant(self.graph, sides, self.resolutions)
+        {
             return true;
         }
         if !self.latest_edits.contains_key(&extent) {

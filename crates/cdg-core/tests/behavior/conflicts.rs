@@ -113,21 +113,25 @@ fn directory_keeps_a_colliding_path() {
 }
 
 #[test]
-fn merge_conflicts_are_listed_without_merging() {
-    let mut fixture = Fixture::with_text("n=1");
+fn merge_lists_only_the_conflicts_that_it_adds() {
+    let mut fixture = Fixture::with_text("n=1; m=1");
+    let base = fixture.get_head();
+    fixture.edit_at(&base, (7, 1, "4"));
+    fixture.edit_at(&base, (7, 1, "5"));
     fixture.create_branch("subagent");
     fixture.edit_head((2, 1, "2"));
     let source = fixture.get_head();
     fixture.writer.set_branch("main");
     fixture.edit_head((2, 1, "3"));
     let target = fixture.get_head();
-    let conflicts = fixture
+    let added_conflicts = fixture
         .document
         .list_merge_conflicts(&target, &source, Some(100), Unit::Scalar)
         .unwrap();
-    assert_eq!((conflicts.len(), list_kinds(&mut fixture)), (1, vec![]));
+    assert_eq!(list_ranges(&mut fixture), [(7, 2)]);
     fixture
         .write(|writes| writes.merge_branch("subagent"))
         .unwrap();
-    assert_eq!(list_conflicts(&mut fixture), conflicts);
+    assert_eq!(list_ranges(&mut fixture), [(2, 2), (8, 2)]);
+    assert_eq!(list_conflicts(&mut fixture)[..1], added_conflicts);
 }
