@@ -26,6 +26,8 @@ pub(crate) const HEARTBEAT_TICKS: u64 = 2;
 pub(crate) const ELECTION_TICKS: u64 = 18;
 /// Interval at which a leader repeats its announcement to every node.
 pub(crate) const ANNOUNCEMENT_TICKS: u64 = 10;
+/// A node whose disk makes no progress for this long accepts no new leadership.
+pub(crate) const MAX_STALLED_TICKS: u64 = 10;
 
 /// Settings of one node. They must not be stored only in its data directory.
 #[derive(Clone, Debug)]

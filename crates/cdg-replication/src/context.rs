@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// Bytes that this node has proposed as a serving leader and not yet applied.
     pub unapplied_bytes: usize,
     pub is_store_stalled: bool,
+    /// Ticks since the disk was last idle or made progress.
+    pub stalled_ticks: u64,
     pub is_shutting_down: bool,
     /// Only the counters are maintained here.
     pub metrics: Metrics,
@@ -55,6 +57,7 @@ impl Context {
             forced_recovery_end_tick: 0,
             unapplied_bytes: 0,
             is_store_stalled: false,
+            stalled_ticks: 0,
             is_shutting_down: false,
             metrics: Metrics::default(),
             record: Vec::new(),

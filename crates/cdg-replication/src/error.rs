@@ -57,7 +57,8 @@ pub enum MembershipError {
     TooFewNodes,
     #[error("a cluster has at most {MAX_MEMBER_COUNT} nodes")]
     TooManyNodes,
-    /// A sole voter skips recovery, so an old copy of its disk would form a second cluster.
-    #[error("a single-node cluster cannot grow; restore its backup into a larger cluster")]
-    SingleNodeCluster,
+    /// Recovery is not safe across such a change. For example, a sole voter queries nobody, so an
+    /// old copy of its disk would form a second cluster.
+    #[error("a cluster of 1 or 2 nodes cannot grow; restore its backup into a larger cluster")]
+    FixedSizeCluster,
 }

@@ -108,7 +108,7 @@ impl Membership {
         }
         if !self.members.contains_key(&node) {
             match self.members.len() {
-                1 => return Err(MembershipError::SingleNodeCluster),
+                ..REPLICATION_FACTOR => return Err(MembershipError::FixedSizeCluster),
                 MAX_MEMBER_COUNT.. => return Err(MembershipError::TooManyNodes),
                 _ => {}
             }

@@ -5,6 +5,7 @@ use std::mem;
 
 use bytes::Bytes;
 
+use crate::config::MAX_STALLED_TICKS;
 use crate::context::Context;
 use crate::format::checkpoint::{CheckpointWriter, read_checkpoint};
 use crate::format::packet::{Message, PacketReader};
@@ -21,8 +22,6 @@ use crate::{
 
 /// Replica moves that one leader node drives at once.
 const MAX_CONCURRENT_MOVES: usize = 16;
-/// A node whose disk makes no progress for this long hands over its leaderships.
-const MAX_STALLED_TICKS: u64 = 20;
 /// How long one `force_recover` call stays in effect.
 const FORCED_RECOVERY_TICKS: u64 = 50;
 /// Entries that a reachable replica needs may exceed the retention budget by this factor.
@@ -71,8 +70,6 @@ pub struct Replication {
     transfer_scheduler: TransferScheduler,
     needs_transfer_scheduling: bool,
     last_checkpoint_id: u64,
-    /// The last tick at which the disk was idle or made progress.
-    last_disk_progress_tick: u64,
 }
 
 impl Replication {
@@ -107,7 +104,6 @@ impl Replication {
             transfer_scheduler: TransferScheduler::new(&context.config),
             needs_transfer_scheduling: false,
             last_checkpoint_id: 0,
-            last_disk_progress_tick: 0,
             context,
         };
         replication.update_groups(|_, _| {});
@@ -119,11 +115,14 @@ impl Replication {
     pub fn handle_tick(&mut self) {
         let context = &mut self.context;
         context.tick += 1;
-        if context.get_unsynced_bytes() == 0 && !context.is_store_stalled {
-            self.last_disk_progress_tick = context.tick;
-        }
-        let is_stalled = context.tick - self.last_disk_progress_tick >= MAX_STALLED_TICKS;
-        context.peers.accepts_leadership = !context.is_shutting_down && !is_stalled;
+        let is_waiting_for_disk = context.get_unsynced_bytes() > 0 || context.is_store_stalled;
+        context.stalled_ticks = if is_waiting_for_disk {
+            context.stalled_ticks + 1
+        } else {
+            0
+        };
+        context.peers.accepts_leadership =
+            !context.is_shutting_down && context.stalled_ticks < MAX_STALLED_TICKS;
         context.peers.handle_tick(&context.membership);
 
         let moving_groups = self
@@ -174,7 +173,7 @@ impl Replication {
     pub fn handle_persisted(&mut self, sequence: u64) {
         self.context.handle_persisted(sequence);
         if !self.context.is_store_stalled {
-            self.last_disk_progress_tick = self.context.tick;
+            self.context.stalled_ticks = 0;
         }
         self.unsynced_groups.retain(|id| {
             let group = &mut self.groups[id as usize];

@@ -9,12 +9,15 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Group;
 use crate::NodeId;
+use crate::config::MAX_STALLED_TICKS;
 use crate::context::Context;
 use crate::membership::Membership;
 use crate::replica_set::{LogPosition, ReplicaSet};
 
 /// A failed handover pauses the group for an election timeout, so attempts are this far apart.
 const HANDOVER_RETRY_TICKS: u64 = 100;
+/// Later than a node stops accepting leadership, so that a stall of all disks causes no handover.
+const HANDOVER_STALLED_TICKS: u64 = 2 * MAX_STALLED_TICKS;
 
 impl Group {
     pub fn can_propose_replicas(&self) -> bool {
@@ -63,7 +66,9 @@ impl Group {
         }
         let target = context.membership.get_target(self.id);
         let is_successor = |node: &NodeId| self.is_successor(context, *node);
-        let successor = if !context.peers.accepts_leadership {
+        let successor = if context.is_shutting_down
+            || context.stalled_ticks >= HANDOVER_STALLED_TICKS
+        {
             let successors = self.replicas.voters.iter().copied().filter(is_successor);
             successors
                 .max_by_key(|&node| (self.get_matched_index(node), target.get(1) == Some(&node)))

@@ -76,6 +76,19 @@ impl Group {
         };
         if elapsed_ticks >= timeout_ticks + delay_ticks + self.get_rank(context, self.raft.id) {
             self.raft.leader_id = INVALID_ID;
+            // A replica that cannot receive votes would only make the others abandon their rounds.
+            if self.receives_from_majority(context) {
+                self.campaign(context);
+            }
+        }
+    }
+
+    /// The library's own quorum check takes up to two election timeouts, during which a leader that
+    /// can only send keeps its followers from campaigning.
+    pub(super) fn resign_without_quorum(&mut self, context: &Context) {
+        if self.raft.state == StateRole::Leader && !self.receives_from_majority(context) {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+            // The pre-vote request tells the followers.
             self.campaign(context);
         }
     }
@@ -90,6 +103,10 @@ impl Group {
     /// Two replicas that pre-vote at once would both succeed and then split the vote, so the one
     /// with the shorter log or the later rank abandons its round.
     pub(super) fn handle_pre_vote_request(&mut self, context: &Context, message: RaftMessage) {
+        if message.from == self.raft.leader_id && message.term > self.raft.term {
+            // Only a leader that has resigned campaigns.
+            self.handle_peer_disconnected(message.from);
+        }
         if self.raft.state == StateRole::PreCandidate && message.term > self.raft.term {
             let position = LogPosition::from(&message);
             let get_order = |node| (self.get_rank(context, node), node);
@@ -111,6 +128,13 @@ impl Group {
                 ..RaftMessage::default()
             });
         }
+    }
+
+    fn receives_from_majority(&self, context: &Context) -> bool {
+        let voters = &self.replicas.voters;
+        let is_responsive =
+            |node: &&NodeId| context.peers.get_silent_ticks(**node) < ELECTION_TICKS;
+        voters.iter().filter(is_responsive).count() >= raft::majority(voters.len())
     }
 
     fn get_rank(&self, context: &Context, node: NodeId) -> u64 {

@@ -205,6 +205,7 @@ impl Group {
             self.leadership = None;
             self.raft.read_states.clear();
         } else if !self.is_leadership_current() {
+            tracing::debug!(group = self.id, position = ?self.get_last_position(), "became the leader");
             self.election_timer.handle_leader_contact();
             self.leadership = Some(Leadership {
                 term: self.raft.term,

@@ -100,6 +100,7 @@ impl Group {
     /// `move_budget` is the number of replica moves that this node may still start.
     pub fn handle_tick(&mut self, context: &mut Context, move_budget: &mut usize) {
         self.tick_recovery(context);
+        self.resign_without_quorum(context);
         if self.raft.state == StateRole::Leader {
             self.raft.tick();
             self.balance_replicas(context, move_budget);
@@ -221,6 +222,19 @@ impl Group {
                 .apply_conf_change(&change)
                 .expect("a single change that keeps a voter is valid");
         }
+        let ReplicaSet {
+            position,
+            voters,
+            learners,
+            ..
+        } = &**replicas;
+        tracing::debug!(
+            group = self.id,
+            ?position,
+            ?voters,
+            ?learners,
+            "adopted a replica set"
+        );
         self.replicas = replicas.clone();
         self.record_change(context, Change::Replicas(replicas));
         if let Some(membership) = &replicas.membership {

@@ -179,6 +179,7 @@ impl Group {
         if self.transfer.take().is_none() && self.raft.raft_log.last_index() == 0 {
             return;
         }
+        tracing::debug!(group = self.id, position = ?self.get_last_position(), "discarding the replica");
         self.restart_log(LogPosition::default());
         self.update_leadership(context);
         self.discard_count += 1;

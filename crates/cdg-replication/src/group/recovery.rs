@@ -215,11 +215,18 @@ impl Group {
             );
             term = ((term >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT;
         }
-        let floor = reports
-            .values()
+        // A proposed voter cannot campaign, so its log must not be the only one at the floor. It
+        // is not needed: three of four voters include two of the previous three.
+        let voter_reports = self
+            .replicas
+            .voters
+            .iter()
+            .filter_map(|node| reports.get(node));
+        let floor = voter_reports
             .map(|report| report.position)
             .max()
             .unwrap_or_default();
+        tracing::debug!(group = self.id, term, ?floor, position = ?self.get_last_position(), "finished recovery");
         self.recovery = Recovery {
             floor: Some(floor),
             reports: None,
@@ -231,5 +238,52 @@ impl Group {
             self.raft.vote = self.raft.id;
         }
         self.start_election_timer(context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use crate::format::record::StoredGroup;
+
+    /// Sessions drop a vote request that was sent to an earlier process, so no sequence of packets
+    /// reaches this rule.
+    #[test]
+    fn vote_in_the_adopted_term_is_spent() {
+        let seeds = (1..=3).map(|node| (node, format!("node{node}"))).collect();
+        let context = &mut Context::new(Config::new(0, 1, seeds), 1);
+        let position = LogPosition::INITIAL;
+        let replicas = Arc::new(ReplicaSet {
+            position,
+            voters: vec![1, 2, 3],
+            ..ReplicaSet::default()
+        });
+        let mut group = Group::open(context, 0, StoredGroup::default());
+        for (peer, term) in [(2, 7), (3, 6)] {
+            let report = Report {
+                replicas: replicas.clone(),
+                term,
+                position,
+                proposed_voters: Vec::new(),
+            };
+            group.handle_report(context, peer, report);
+        }
+        for (term, is_rejected) in [(7, true), (8, false)] {
+            let request = RaftMessage {
+                msg_type: MessageType::MsgRequestVote,
+                from: 3,
+                term,
+                log_term: position.term,
+                index: position.index,
+                ..RaftMessage::default()
+            };
+            group.handle_raft_message(context, request);
+            assert_eq!(
+                group.raft.msgs.pop().unwrap().reject,
+                is_rejected,
+                "term {term}"
+            );
+        }
     }
 }

@@ -1,0 +1,178 @@
+//! Damaged packets, records and checkpoints are refused or accepted, but never cause a panic.
+//! The behaviour of correct nodes is tested in `cdg-sim`.
+
+use bytes::Bytes;
+use cdg_replication::{
+    Config, MembershipChange, NodeId, OpenError, Output, PacketError, Replication,
+    create_initial_checkpoint,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const NODE_COUNT: u64 = 4;
+
+fn create_config(node: NodeId) -> Config {
+    let seeds = (1..=NODE_COUNT)
+        .map(|seed| (seed, seed.to_string()))
+        .collect();
+    Config {
+        shard_count: 2,
+        ..Config::new(7, node, seeds)
+    }
+}
+
+fn get_seed_count() -> u64 {
+    std::env::var("CDG_SEED_COUNT").map_or(300, |count| count.parse().unwrap())
+}
+
+fn mutate_bytes(random: &mut StdRng, input: &[u8]) -> Bytes {
+    let mut bytes = input.to_vec();
+    let index = random.random_range(0..bytes.len());
+    match random.random_range(0..8) {
+        0 => bytes.truncate(index),
+        1 => drop(bytes.splice(index..index, vec![0xff; random.random_range(1..10)])),
+        2 => bytes[index] = random.random(),
+        3..6 => bytes[index] = random.random_range(0..11),
+        _ => bytes[index] = bytes[index].wrapping_add_signed(random.random_range(-3..=3)),
+    }
+    bytes.into()
+}
+
+struct TestNode {
+    replication: Replication,
+    /// The last checkpoint, then the later records.
+    stored: Vec<Bytes>,
+}
+
+impl TestNode {
+    fn create(node: NodeId) -> Self {
+        let checkpoint = create_initial_checkpoint(&create_config(node));
+        let replication =
+            Replication::open(create_config(node), node, Some(checkpoint.clone()), []);
+        Self {
+            replication: replication.unwrap(),
+            stored: vec![checkpoint],
+        }
+    }
+
+    fn drain_packets(&mut self) -> Vec<(NodeId, Bytes)> {
+        let (mut packets, mut needs_checkpoint) = (Vec::new(), false);
+        while let Some(output) = self.replication.poll_output() {
+            match output {
+                Output::Send { peer, packet, .. } => packets.push((peer, packet)),
+                Output::Persist { sequence, record } => {
+                    self.stored.push(record);
+                    self.replication.handle_persisted(sequence);
+                }
+                Output::ReadChunk(request) => {
+                    self.replication
+                        .handle_chunk_read(request, "chunk".into(), None)
+                }
+                Output::CheckpointRequired => needs_checkpoint = true,
+                _ => {}
+            }
+        }
+        if needs_checkpoint {
+            let checkpoint = self.replication.create_checkpoint();
+            self.stored = vec![checkpoint.bytes];
+            self.replication.handle_checkpoint_persisted(checkpoint.id);
+        }
+        packets
+    }
+}
+
+/// Runs elections, writes, reads and replica moves, and damages `damage_probability` of the packets.
+fn run_cluster(random: &mut StdRng, damage_probability: f64) -> Vec<TestNode> {
+    let mut nodes: Vec<TestNode> = (1..=NODE_COUNT).map(TestNode::create).collect();
+    for round in 0..200 {
+        for TestNode { replication, .. } in nodes.iter_mut().filter(|_| round % 4 == 0) {
+            replication.handle_tick();
+            replication
+                .propose(random.random_range(0..2), "payload".into())
+                .ok();
+            replication
+                .request_read(random.random_range(0..2), round)
+                .ok();
+            replication
+                .change_membership(MembershipChange::Drain { node: 1 })
+                .ok();
+        }
+        let packets: Vec<_> = nodes.iter_mut().flat_map(TestNode::drain_packets).collect();
+        for (peer, mut packet) in packets {
+            if random.random_bool(damage_probability) {
+                packet = mutate_bytes(random, &packet);
+            }
+            if let Some(node) = nodes.get_mut(peer as usize - 1) {
+                let result = node.replication.handle_packet(packet);
+                assert!(result.is_ok() || damage_probability > 0.0, "{result:?}");
+            }
+        }
+    }
+    nodes
+}
+
+#[test]
+fn damaged_packets_cause_no_panic() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        run_cluster(&mut StdRng::seed_from_u64(seed), 0.1);
+    }
+}
+
+#[test]
+fn damaged_checkpoints_and_records_cause_no_panic() {
+    let random = &mut StdRng::seed_from_u64(0);
+    for (id, node) in (1..).zip(run_cluster(random, 0.0)) {
+        assert!(node.replication.get_status().is_writable);
+        for _ in 0..10 * get_seed_count() {
+            let mut stored = node.stored.clone();
+            let index = if random.random() {
+                0
+            } else {
+                random.random_range(0..stored.len())
+            };
+            stored[index] = mutate_bytes(random, &stored[index]);
+            let checkpoint = stored.remove(0);
+            if let Ok(mut replication) =
+                Replication::open(create_config(id), 9, Some(checkpoint), stored)
+            {
+                replication.handle_tick();
+                TestNode {
+                    replication,
+                    stored: Vec::new(),
+                }
+                .drain_packets();
+            }
+        }
+    }
+}
+
+#[test]
+fn data_of_another_node_or_cluster_is_refused() {
+    let checkpoint = create_initial_checkpoint(&create_config(1));
+    let (_, packet) = TestNode::create(2).drain_packets().remove(0);
+    for (config, expected_name) in [
+        (create_config(3), "node_id"),
+        (
+            Config {
+                cluster_id: 8,
+                ..create_config(1)
+            },
+            "cluster_id",
+        ),
+        (
+            Config {
+                shard_count: 3,
+                ..create_config(1)
+            },
+            "shard_count",
+        ),
+    ] {
+        let result = Replication::open(config.clone(), 9, Some(checkpoint.clone()), []);
+        assert!(matches!(result, Err(OpenError::Mismatch { name, .. }) if name == expected_name));
+        let result = Replication::open(config, 9, None, [])
+            .unwrap()
+            .handle_packet(packet.clone());
+        assert!(matches!(result, Err(PacketError::Mismatch { name, .. }) if name == expected_name));
+    }
+}

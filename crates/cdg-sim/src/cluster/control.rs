@@ -1,0 +1,187 @@
+//! Operations that start, stop and damage machines and links.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cdg_node::{Node, NodeError, NodeId};
+use cdg_protocol::host::ConnectionId;
+use cdg_storage::SimulatedDisk;
+use rand::Rng;
+
+use super::process::Process;
+use super::scheduler::{Event, Input};
+use super::{Cluster, Conditions, Environment, LinkState, Machine, PacketFaults, SocketEvent};
+
+/// About the number of disk operations of a checkpoint.
+const MAX_INTERRUPTED_OPERATION_COUNT: u64 = 10;
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopMode {
+    /// The kernel closes the connections, and keeps unsynced writes in its cache.
+    Kill,
+    /// Connections go silent, and unsynced writes are dropped or torn.
+    PowerLoss,
+}
+
+impl Cluster {
+    /// Starts `node` unless it is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        let _span = tracing::info_span!("node", id = node, time = ?self.get_time()).entered();
+        let scheduler = &mut self.environment.scheduler;
+        let Some(machine @ Machine { process: None, .. }) = self.machines.get_mut(&node) else {
+            return;
+        };
+        tracing::info!("starting");
+        machine.has_power = true;
+        match Node::open(
+            machine.config.clone(),
+            Arc::new(machine.disk.clone()),
+            scheduler.random.random(),
+        ) {
+            Ok(opened) => machine.process = Some(Process::start(scheduler, node, opened)),
+            Err(error) => self.handle_node_error(node, &error),
+        }
+    }
+
+    /// Stops `node` at a random point of its outstanding disk jobs.
+    pub fn stop_node(&mut self, node: NodeId, mode: StopMode) {
+        tracing::info!(node, ?mode, time = ?self.get_time(), "stopping");
+        let Environment {
+            scheduler, network, ..
+        } = &mut self.environment;
+        let Some(machine) = self.machines.get_mut(&node) else {
+            return;
+        };
+        if let Some(process) = machine.process.take() {
+            self.final_metrics.push(process.node.get_metrics());
+            for connection in process
+                .list_connections()
+                .filter(|_| mode == StopMode::Kill)
+            {
+                network.send_to_client(scheduler, connection, SocketEvent::Closed);
+            }
+            let max_count = scheduler
+                .random
+                .random_range(0..=MAX_INTERRUPTED_OPERATION_COUNT);
+            machine
+                .disk
+                .fail_after(scheduler.random.random_range(0..=max_count));
+            for job in process
+                .jobs
+                .into_values()
+                .filter(|_| !process.conditions.is_disk_stalled)
+            {
+                drop(job.run());
+            }
+            machine.disk.fail_after(u64::MAX);
+        }
+        if mode == StopMode::PowerLoss {
+            machine.has_power = false;
+            machine.disk.crash(scheduler.random.random());
+            return;
+        }
+        for (&peer, machine) in &self.machines {
+            if let (Some(process), LinkState::Open) =
+                (&machine.process, network.get_link(node, peer))
+            {
+                let delay = scheduler.draw_delay(network.max_latency);
+                process.schedule_input(scheduler, delay, Input::PeerDisconnected(node));
+            }
+        }
+    }
+
+    /// Removes the machine permanently.
+    pub fn destroy_machine(&mut self, node: NodeId) {
+        self.stop_node(node, StopMode::PowerLoss);
+        self.machines.remove(&node);
+    }
+
+    pub fn copy_disk(&self, node: NodeId) -> SimulatedDisk {
+        self.machines[&node].disk.create_copy()
+    }
+
+    /// Kills `node` and gives it `disk`.
+    pub fn replace_disk(&mut self, node: NodeId, disk: SimulatedDisk) {
+        self.stop_node(node, StopMode::Kill);
+        self.get_machine(node).disk = disk;
+    }
+
+    /// Returns whether the disk had any data to damage.
+    pub fn flip_bit(&mut self, node: NodeId) -> bool {
+        let seed = self.get_random().random();
+        self.get_machine(node).disk.flip_bit(seed).is_some()
+    }
+
+    /// Calls `inject` on the disk of `node`, which may stop with an error from now on.
+    pub fn inject_disk_error(&mut self, node: NodeId, inject: impl FnOnce(&SimulatedDisk)) {
+        if let Some(machine) = self.machines.get_mut(&node) {
+            machine.may_fail = true;
+            inject(&machine.disk);
+        }
+    }
+
+    pub fn update_conditions(&mut self, node: NodeId, update: impl FnOnce(&mut Conditions)) {
+        self.update_process(node, |process, environment| {
+            update(&mut process.conditions);
+            process.retry_blocked_inputs(environment)
+        });
+    }
+
+    pub fn advance_clock(&mut self, node: NodeId, offset: Duration) {
+        if let Some(process) = &mut self.get_machine(node).process {
+            process.clock += offset;
+        }
+    }
+
+    /// Sets the direction from `sender` to `receiver` only.
+    pub fn set_link(&mut self, sender: NodeId, receiver: NodeId, state: LinkState) {
+        self.environment
+            .network
+            .links
+            .insert((sender, receiver), state);
+    }
+
+    /// Sets both directions between `node` and each of `peers`.
+    pub fn set_links(&mut self, node: NodeId, peers: &[NodeId], state: LinkState) {
+        for &peer in peers {
+            self.set_link(node, peer, state);
+            self.set_link(peer, node, state);
+        }
+    }
+
+    pub fn open_all_links(&mut self) {
+        self.environment.network.links.clear();
+    }
+
+    /// Delivers all captured packets in order, whatever the state of their links is now.
+    pub fn deliver_captured_packets(&mut self) {
+        self.environment
+            .network
+            .deliver_captured_packets(&mut self.environment.scheduler);
+    }
+
+    pub fn get_packet_faults(&mut self) -> &mut PacketFaults {
+        &mut self.environment.network.packet_faults
+    }
+
+    pub(crate) fn cut_connection(&mut self, connection: ConnectionId) {
+        self.environment.network.cut_connection(connection);
+    }
+
+    pub(super) fn handle_node_error(&mut self, node: NodeId, error: &NodeError) {
+        assert!(
+            self.get_machine(node).may_fail,
+            "node {node} failed without a disk fault: {error}"
+        );
+        tracing::info!(%error, "exiting");
+        self.stop_node(node, StopMode::Kill);
+        let scheduler = &mut self.environment.scheduler;
+        let delay = scheduler.draw_delay(MAX_RESTART_DELAY);
+        scheduler.schedule_event(delay, Event::Restart { node });
+    }
+
+    fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.get_mut(&node).expect("the machine exists")
+    }
+}

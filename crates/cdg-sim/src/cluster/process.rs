@@ -1,0 +1,231 @@
+//! One run of a node, from start to stop. It plays the part of the server's driver.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use cdg_node::{Job, JobKind, Node, NodeError, NodeId, NodeOutput};
+use cdg_protocol::Identity;
+use cdg_protocol::host::ConnectionId;
+use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder};
+use cdg_replication::TICK_INTERVAL_MS;
+
+use super::scheduler::{Event, Input, Scheduler};
+use super::{Environment, Notification, SocketEvent};
+
+/// Inputs that arrive within this time can share one call of `Node::advance`.
+const MAX_BATCH_DELAY: Duration = Duration::from_micros(500);
+
+#[derive(Default)]
+struct Socket {
+    input: BytesMut,
+    decoder: ServerDecoder,
+    encoder: ServerEncoder,
+}
+
+/// Faults that last until they are reset, or until the process ends.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conditions {
+    pub is_paused: bool,
+    /// No disk job starts.
+    pub is_disk_stalled: bool,
+    pub extra_disk_latency: Duration,
+    /// The clock advances by `1 + clock_drift_factor` seconds a second.
+    pub clock_drift_factor: u32,
+}
+
+pub(super) struct Process {
+    pub id: u64,
+    pub node: Node,
+    pub clock: Duration,
+    pub conditions: Conditions,
+    /// Jobs that have not run yet.
+    pub jobs: BTreeMap<JobKind, Job>,
+    node_id: NodeId,
+    last_advance_time: Duration,
+    is_advance_scheduled: bool,
+    blocked_inputs: Vec<Input>,
+    sockets: BTreeMap<ConnectionId, Socket>,
+}
+
+impl Process {
+    pub fn start(scheduler: &mut Scheduler, node_id: NodeId, node: Node) -> Self {
+        let process = Self {
+            id: scheduler.allocate_id(),
+            node,
+            clock: Duration::ZERO,
+            conditions: Conditions::default(),
+            jobs: BTreeMap::new(),
+            node_id,
+            last_advance_time: scheduler.now,
+            is_advance_scheduled: false,
+            blocked_inputs: Vec::new(),
+            sockets: BTreeMap::new(),
+        };
+        process.schedule_input(scheduler, Duration::ZERO, Input::Timer);
+        process
+    }
+
+    pub fn schedule_input(&self, scheduler: &mut Scheduler, delay: Duration, input: Input) {
+        scheduler.schedule_event(
+            delay,
+            Event::Input {
+                node: self.node_id,
+                process_id: self.id,
+                input,
+            },
+        );
+    }
+
+    pub fn list_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.sockets.keys().copied()
+    }
+
+    /// Retries the inputs that `conditions` had blocked, before any later input.
+    pub fn retry_blocked_inputs(&mut self, environment: &mut Environment) -> Result<(), NodeError> {
+        let mut inputs = mem::take(&mut self.blocked_inputs).into_iter();
+        inputs.try_for_each(|input| self.handle_input(environment, input))
+    }
+
+    /// Returns an error when the node has stopped itself.
+    pub fn handle_input(
+        &mut self,
+        environment: &mut Environment,
+        input: Input,
+    ) -> Result<(), NodeError> {
+        let Conditions {
+            is_paused,
+            is_disk_stalled,
+            ..
+        } = self.conditions;
+        if is_paused || (is_disk_stalled && matches!(input, Input::RunJob(_))) {
+            self.blocked_inputs.push(input);
+            return Ok(());
+        }
+        match input {
+            Input::Timer => {
+                let interval = Duration::from_millis(TICK_INTERVAL_MS) / self.get_clock_rate();
+                self.schedule_input(&mut environment.scheduler, interval, Input::Timer);
+                return self.advance_node(environment);
+            }
+            Input::Advance => {
+                self.is_advance_scheduled = false;
+                return self.advance_node(environment);
+            }
+            Input::Packet(packet) => self
+                .node
+                .handle_packet(packet)
+                .expect("a peer sent an invalid packet"),
+            Input::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
+            Input::RunJob(kind) => {
+                let result = self
+                    .jobs
+                    .remove(&kind)
+                    .expect("each job is scheduled once")
+                    .run();
+                self.schedule_disk_input(environment, Input::JobFinished(result));
+                return Ok(());
+            }
+            Input::JobFinished(result) => self.node.handle_job_result(result),
+            Input::Request(request_id, request) => self.node.handle_request(request_id, request),
+            Input::Socket(connection, event) => self.handle_socket_event(connection, event),
+        }
+        self.schedule_advance(&mut environment.scheduler);
+        Ok(())
+    }
+
+    fn get_clock_rate(&self) -> u32 {
+        1 + self.conditions.clock_drift_factor
+    }
+
+    fn schedule_advance(&mut self, scheduler: &mut Scheduler) {
+        if !mem::replace(&mut self.is_advance_scheduled, true) {
+            let delay = scheduler.draw_delay(MAX_BATCH_DELAY);
+            self.schedule_input(scheduler, delay, Input::Advance);
+        }
+    }
+
+    /// A job waits twice: before its writes take effect, and before the node learns of them.
+    fn schedule_disk_input(&self, environment: &mut Environment, input: Input) {
+        let max_latency = environment.max_disk_latency + self.conditions.extra_disk_latency;
+        let delay = environment.scheduler.draw_delay(max_latency / 2);
+        self.schedule_input(&mut environment.scheduler, delay, input);
+    }
+
+    fn handle_socket_event(&mut self, connection: ConnectionId, event: SocketEvent) {
+        match event {
+            SocketEvent::Connected => drop(self.sockets.insert(connection, Socket::default())),
+            SocketEvent::Closed => {
+                self.sockets.remove(&connection);
+                self.node.handle_disconnect(connection);
+            }
+            SocketEvent::Data(bytes) => {
+                let Some(Socket { input, decoder, .. }) = self.sockets.get_mut(&connection) else {
+                    return;
+                };
+                input.extend_from_slice(&bytes);
+                while let Some(frame) = decoder
+                    .decode_frame(input)
+                    .expect("a client sent an invalid frame")
+                {
+                    match frame {
+                        ClientFrame::Hello { token } => {
+                            self.node
+                                .handle_connect(connection, Arc::new(Identity::new_admin(token)));
+                        }
+                        frame => self.node.handle_frame(connection, frame),
+                    }
+                }
+            }
+        }
+    }
+
+    fn advance_node(&mut self, environment: &mut Environment) -> Result<(), NodeError> {
+        let Environment {
+            scheduler,
+            network,
+            notifications,
+            ..
+        } = environment;
+        let elapsed = scheduler.now - mem::replace(&mut self.last_advance_time, scheduler.now);
+        self.clock += elapsed * self.get_clock_rate();
+        if self.node.advance(self.clock) {
+            self.schedule_advance(scheduler);
+        }
+        let mut new_jobs = Vec::new();
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                NodeOutput::SendFrame { connection, frame } => {
+                    if let Some(socket) = self.sockets.get_mut(&connection) {
+                        let mut bytes = Vec::new();
+                        socket.encoder.encode_frame(&frame, &mut bytes);
+                        network.send_to_client(scheduler, connection, SocketEvent::Data(bytes));
+                    }
+                }
+                NodeOutput::Close { connection } => {
+                    self.sockets.remove(&connection);
+                    network.send_to_client(scheduler, connection, SocketEvent::Closed);
+                }
+                NodeOutput::SendPacket { peer, packet, .. } => {
+                    network.send_packet(scheduler, self.node_id, peer, &packet);
+                }
+                NodeOutput::RunJob(job) => new_jobs.push(job),
+                NodeOutput::Response { request_id, result } => {
+                    notifications.push_back(Notification::Response { request_id, result });
+                }
+                NodeOutput::Stopped(error) => return Err(error),
+            }
+        }
+        for job in new_jobs {
+            let kind = job.get_kind();
+            assert!(
+                self.jobs.insert(kind, job).is_none(),
+                "two jobs of one kind are outstanding"
+            );
+            self.schedule_disk_input(environment, Input::RunJob(kind));
+        }
+        Ok(())
+    }
+}

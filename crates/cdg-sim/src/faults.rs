@@ -1,0 +1,437 @@
+//! Random faults, within the fault model: at most one old, empty or damaged disk at a time.
+//!
+//! Each seed enables a random subset of the faults, because a rare combination is more likely when
+//! few other faults compete with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cdg_node::{MembershipChange, NodeId};
+use cdg_storage::SimulatedDisk;
+use clap::ValueEnum;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use serde::Serialize;
+
+use crate::Violation;
+use crate::cluster::{Cluster, Conditions, LinkState, PacketFaults, StopMode, format_address};
+use crate::workload::{Replica, StoreCopy, Workload};
+
+const MAX_NODE_ID: NodeId = 7;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    PacketLoss,
+    PacketDuplication,
+    PacketDelay,
+    Partition,
+    OneWayPartition,
+    LinkCut,
+    Pause,
+    ClockJump,
+    ClockDrift,
+    Kill,
+    Shutdown,
+    PowerLoss,
+    PowerLossDuringStart,
+    ClusterPowerLoss,
+    SlowDisk,
+    StalledDisk,
+    FullDisk,
+    FailedSync,
+    BitFlip,
+    WipedDisk,
+    RolledBackDisk,
+    AddNode,
+    DrainNode,
+    RemoveNode,
+    ForceRecover,
+    ClientPartition,
+    ClientConnectionReset,
+    ClientKill,
+    ClientClockJump,
+    ClientFullDisk,
+    ClientStoreCopy,
+    ClientStoreRollback,
+}
+
+impl Fault {
+    fn is_disk_loss(self) -> bool {
+        matches!(self, Self::BitFlip | Self::WipedDisk | Self::RolledBackDisk)
+    }
+}
+
+/// The scheduled end of a fault.
+enum Repair {
+    Start(NodeId),
+    Restart(NodeId),
+    OpenLink(NodeId, NodeId),
+    ResetConditions(NodeId),
+    ResetPacketFaults,
+    FreeDisk(NodeId),
+    ResetClient(usize),
+}
+
+/// The one disk that may lack acknowledged data.
+struct LostDisk {
+    node: NodeId,
+    /// A flipped bit that the node has not read yet does not show in its health.
+    has_latent_damage: bool,
+}
+
+pub(crate) struct FaultInjector {
+    /// How often each fault took effect.
+    pub counts: BTreeMap<Fault, u64>,
+    enabled_faults: Vec<Fault>,
+    repairs: Vec<(Duration, Repair)>,
+    /// When the fault that is being injected ends.
+    end_time: Duration,
+    lost_disk: Option<LostDisk>,
+    disk_copies: BTreeMap<NodeId, SimulatedDisk>,
+    store_copies: BTreeMap<usize, StoreCopy>,
+    last_node_id: NodeId,
+}
+
+impl FaultInjector {
+    pub fn new(cluster: &mut Cluster) -> Self {
+        let node_count = cluster.get_options().node_count;
+        let random = cluster.get_random();
+        let probability = random.random_range(0.15..0.9);
+        // A forced recovery with a lost disk is documented to lose data, as is the loss of the
+        // disk of a single-node cluster.
+        let allows_disk_loss = node_count > 1 && random.random_ratio(5, 6);
+        let mut enabled_faults = Fault::value_variants().to_vec();
+        enabled_faults.retain(|&fault| {
+            let is_excluded = if allows_disk_loss {
+                fault == Fault::ForceRecover
+            } else {
+                fault.is_disk_loss()
+            };
+            !is_excluded && random.random_bool(probability)
+        });
+        Self {
+            counts: BTreeMap::new(),
+            enabled_faults,
+            repairs: Vec::new(),
+            end_time: Duration::ZERO,
+            lost_disk: None,
+            disk_copies: BTreeMap::new(),
+            store_copies: BTreeMap::new(),
+            last_node_id: node_count,
+        }
+    }
+
+    pub fn get_next_repair_time(&self) -> Option<Duration> {
+        self.repairs.iter().map(|(time, _)| *time).min()
+    }
+
+    /// Ends the faults that last until at most `time`.
+    pub fn run_repairs(
+        &mut self,
+        cluster: &mut Cluster,
+        workload: &mut Workload,
+        time: Duration,
+    ) -> Result<(), Violation> {
+        for (_, repair) in self
+            .repairs
+            .extract_if(.., |(end_time, _)| *end_time <= time)
+        {
+            match repair {
+                Repair::Start(node) => cluster.start_node(node),
+                Repair::Restart(node) => {
+                    cluster.stop_node(node, StopMode::Kill);
+                    cluster.start_node(node);
+                }
+                Repair::OpenLink(sender, receiver) => {
+                    cluster.set_link(sender, receiver, LinkState::Open)
+                }
+                Repair::ResetConditions(node) => {
+                    cluster
+                        .update_conditions(node, |conditions| *conditions = Conditions::default());
+                }
+                Repair::ResetPacketFaults => *cluster.get_packet_faults() = PacketFaults::default(),
+                Repair::FreeDisk(node) => {
+                    cluster.inject_disk_error(node, |disk| disk.set_full(false))
+                }
+                Repair::ResetClient(index) => {
+                    workload.update_replica(cluster, index, |replica, cluster| {
+                        replica.is_disk_full = false;
+                        replica.set_offline(cluster, false);
+                    })?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn inject_random_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        workload: &mut Workload,
+    ) -> Result<(), Violation> {
+        let Some(&fault) = self.enabled_faults.choose(cluster.get_random()) else {
+            return Ok(());
+        };
+        self.update_lost_disk(cluster);
+        let node = match &self.lost_disk {
+            Some(lost_disk) if fault.is_disk_loss() => lost_disk.node,
+            _ => choose_node(cluster),
+        };
+        let random = cluster.get_random();
+        let replica_index = random.random_range(0..workload.get_replica_count());
+        let max_duration_ms = [20, 500, 3000, 8000][random.random_range(0..4)];
+        let duration = Duration::from_millis(random.random_range(0..max_duration_ms));
+        self.end_time = cluster.get_time() + duration;
+        tracing::info!(?fault, node, replica_index, time = ?cluster.get_time(), ?duration, "injecting");
+
+        let took_effect = self.inject_network_fault(cluster, fault, node)
+            || self.inject_process_fault(cluster, fault, node)
+            || self.inject_disk_fault(cluster, fault, node)
+            || self.inject_administration(cluster, fault, node)
+            || self.inject_client_fault(cluster, workload, fault, replica_index)?;
+        *self.counts.entry(fault).or_default() += u64::from(took_effect);
+
+        // Copies for later rollbacks.
+        if self.enabled_faults.contains(&Fault::RolledBackDisk) {
+            let node = choose_node(cluster);
+            self.disk_copies.insert(node, cluster.copy_disk(node));
+        }
+        if self.enabled_faults.contains(&Fault::ClientStoreRollback) {
+            self.store_copies
+                .insert(replica_index, workload.copy_store(replica_index));
+        }
+        Ok(())
+    }
+
+    fn schedule_repair(&mut self, repair: Repair) {
+        self.repairs.push((self.end_time, repair));
+    }
+
+    /// Another disk may be lost as soon as the affected node reports a healthy cluster, so this
+    /// also tests that the report is never premature.
+    fn update_lost_disk(&mut self, cluster: &mut Cluster) {
+        self.lost_disk.take_if(|lost_disk| {
+            let node = cluster.get_node(lost_disk.node);
+            !lost_disk.has_latent_damage && node.is_some_and(|node| node.get_status().is_healthy)
+        });
+    }
+
+    // Each `inject_*` function returns whether `fault` is of its kind and took effect.
+
+    fn inject_network_fault(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
+        let probability = cluster.get_random().random_range(0.02..0.5);
+        match fault {
+            Fault::PacketLoss => cluster.get_packet_faults().loss = probability,
+            Fault::PacketDuplication => cluster.get_packet_faults().duplication = probability,
+            Fault::PacketDelay => cluster.get_packet_faults().long_delay = probability,
+            Fault::Partition | Fault::OneWayPartition | Fault::LinkCut => {
+                return self.cut_links(cluster, fault, node);
+            }
+            _ => return false,
+        }
+        self.schedule_repair(Repair::ResetPacketFaults);
+        true
+    }
+
+    fn cut_links(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
+        let mut others = cluster.list_nodes();
+        others.retain(|&other| other != node);
+        others.shuffle(cluster.get_random());
+        let mut sides = [vec![node], others];
+        if fault == Fault::LinkCut {
+            sides[1].truncate(1);
+        } else if sides[1].len() > 2 && cluster.get_random().random() {
+            let other = sides[1].pop();
+            sides[0].extend(other);
+        }
+        sides.shuffle(cluster.get_random());
+        for _ in 0..if fault == Fault::OneWayPartition {
+            1
+        } else {
+            2
+        } {
+            for &sender in &sides[0] {
+                for &receiver in &sides[1] {
+                    cluster.set_link(sender, receiver, LinkState::Cut);
+                    self.schedule_repair(Repair::OpenLink(sender, receiver));
+                }
+            }
+            sides.reverse();
+        }
+        sides.iter().all(|side| !side.is_empty())
+    }
+
+    fn inject_process_fault(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
+        let offset = draw_clock_jump(cluster);
+        let Some(running_node) = cluster.get_node(node) else {
+            return false;
+        };
+        match fault {
+            Fault::Pause => {
+                self.set_conditions(cluster, node, |conditions| conditions.is_paused = true)
+            }
+            Fault::ClockJump => cluster.advance_clock(node, offset),
+            Fault::ClockDrift => self.set_conditions(cluster, node, |conditions| {
+                conditions.clock_drift_factor = 9
+            }),
+            Fault::SlowDisk => self.set_conditions(cluster, node, |conditions| {
+                conditions.extra_disk_latency = Duration::from_secs(2);
+            }),
+            Fault::StalledDisk => self.set_conditions(cluster, node, |conditions| {
+                conditions.is_disk_stalled = true
+            }),
+            Fault::Kill => self.stop_node(cluster, node, StopMode::Kill),
+            Fault::Shutdown => {
+                running_node.begin_shutdown();
+                self.schedule_repair(Repair::Restart(node));
+            }
+            Fault::PowerLoss => self.stop_node(cluster, node, StopMode::PowerLoss),
+            Fault::PowerLossDuringStart => {
+                cluster.stop_node(node, StopMode::Kill);
+                let operation_count = cluster.get_random().random_range(0..12);
+                cluster.inject_disk_error(node, |disk| disk.fail_after(operation_count));
+                cluster.start_node(node);
+                self.stop_node(cluster, node, StopMode::PowerLoss);
+            }
+            Fault::ClusterPowerLoss => {
+                for node in cluster.list_nodes() {
+                    self.end_time +=
+                        Duration::from_millis(cluster.get_random().random_range(0..200));
+                    self.stop_node(cluster, node, StopMode::PowerLoss);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn stop_node(&mut self, cluster: &mut Cluster, node: NodeId, mode: StopMode) {
+        cluster.stop_node(node, mode);
+        self.schedule_repair(Repair::Start(node));
+    }
+
+    fn set_conditions(&mut self, cluster: &mut Cluster, node: NodeId, update: fn(&mut Conditions)) {
+        cluster.update_conditions(node, update);
+        self.schedule_repair(Repair::ResetConditions(node));
+    }
+
+    fn inject_disk_fault(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
+        match fault {
+            Fault::FullDisk => {
+                cluster.inject_disk_error(node, |disk| disk.set_full(true));
+                self.schedule_repair(Repair::FreeDisk(node));
+            }
+            Fault::FailedSync => cluster.inject_disk_error(node, SimulatedDisk::fail_next_sync),
+            Fault::BitFlip => {
+                self.lost_disk = Some(LostDisk {
+                    node,
+                    has_latent_damage: true,
+                });
+                return cluster.flip_bit(node);
+            }
+            Fault::WipedDisk => {
+                // The copy could bring back a flipped bit.
+                self.disk_copies.remove(&node);
+                self.lost_disk = None;
+                self.replace_disk(cluster, node, SimulatedDisk::default());
+            }
+            Fault::RolledBackDisk => match self.disk_copies.remove(&node) {
+                Some(disk) => self.replace_disk(cluster, node, disk),
+                None => return false,
+            },
+            _ => return false,
+        }
+        true
+    }
+
+    fn replace_disk(&mut self, cluster: &mut Cluster, node: NodeId, disk: SimulatedDisk) {
+        self.lost_disk.get_or_insert(LostDisk {
+            node,
+            has_latent_damage: false,
+        });
+        cluster.replace_disk(node, disk);
+        self.schedule_repair(Repair::Start(node));
+    }
+
+    fn inject_administration(
+        &mut self,
+        cluster: &mut Cluster,
+        fault: Fault,
+        mut node: NodeId,
+    ) -> bool {
+        let contact = choose_node(cluster);
+        if fault == Fault::AddNode
+            && self.last_node_id < MAX_NODE_ID
+            && cluster.get_random().random()
+        {
+            self.last_node_id += 1;
+            node = self.last_node_id;
+            cluster.add_machine(node);
+            cluster.start_node(node);
+        }
+        let Some(contact) = cluster.get_node(contact) else {
+            return false;
+        };
+        let change = match fault {
+            Fault::AddNode => MembershipChange::Add {
+                node,
+                address: format_address(node),
+            },
+            Fault::DrainNode => MembershipChange::Drain { node },
+            Fault::RemoveNode => MembershipChange::Remove { node },
+            Fault::ForceRecover => {
+                contact.force_recover();
+                return true;
+            }
+            _ => return false,
+        };
+        contact.change_membership(change).is_ok()
+    }
+
+    fn inject_client_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        workload: &mut Workload,
+        fault: Fault,
+        index: usize,
+    ) -> Result<bool, Violation> {
+        let update: fn(&mut Replica, &mut Cluster) = match fault {
+            Fault::ClientPartition => |replica, cluster| replica.set_offline(cluster, true),
+            Fault::ClientConnectionReset => Replica::reset_connections,
+            Fault::ClientClockJump => {
+                |replica, cluster| replica.clock_offset += draw_clock_jump(cluster)
+            }
+            Fault::ClientFullDisk => |replica, _| replica.is_disk_full = true,
+            _ => {
+                let copy = match fault {
+                    Fault::ClientKill => Some(workload.copy_store(index)),
+                    Fault::ClientStoreCopy => {
+                        Some(workload.copy_store((index + 1) % workload.get_replica_count()))
+                    }
+                    Fault::ClientStoreRollback => self.store_copies.remove(&index),
+                    _ => None,
+                };
+                return Ok(copy
+                    .map(|copy| workload.restart_replica(cluster, index, copy))
+                    .is_some());
+            }
+        };
+        self.schedule_repair(Repair::ResetClient(index));
+        workload
+            .update_replica(cluster, index, update)
+            .map(|()| true)
+    }
+}
+
+fn choose_node(cluster: &mut Cluster) -> NodeId {
+    *cluster
+        .list_nodes()
+        .choose(cluster.get_random())
+        .expect("a cluster has a node")
+}
+
+/// Nodes and clients read only a monotonic clock, which jumps forward after a suspension.
+fn draw_clock_jump(cluster: &mut Cluster) -> Duration {
+    Duration::from_millis(1 << cluster.get_random().random_range(7..27))
+}

@@ -1,0 +1,156 @@
+//! The checks that run after all faults have ended.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cdg_node::ShardId;
+use cdg_protocol::client::MemoryStore;
+use cdg_protocol::get_thread_shard;
+use cdg_protocol::host::read_thread_chunks;
+use cdg_protocol::store::{MemoryShards, WriteBatch};
+
+use super::{StoreCopy, Workload};
+use crate::cluster::Cluster;
+use crate::violation::ensure;
+use crate::{Check, Violation};
+
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// Lets followers learn the final commit index, which takes one heartbeat.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+impl Workload {
+    pub fn run_audit(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        // The existing replicas are suspended, so that they cannot upload what the cluster lost.
+        let new_replicas = (0..self.threads.len()).map(|thread_index| {
+            self.open_replica(
+                cluster,
+                StoreCopy {
+                    thread_index,
+                    store: MemoryStore::default(),
+                },
+            )
+        });
+        let new_replicas = new_replicas.collect();
+        let mut old_replicas = std::mem::replace(&mut self.replicas, new_replicas);
+        for replica in &mut old_replicas {
+            replica.set_offline(cluster, true);
+        }
+        self.sync_all_replicas(cluster)
+            .map_err(|violation| match violation.check {
+                Check::Freshness => Violation::new(Check::Durability, violation.detail),
+                _ => violation,
+            })?;
+
+        for mut replica in old_replicas {
+            replica.set_offline(cluster, false);
+            self.replicas.push(replica);
+        }
+        // The first round uploads everything, and the second downloads it.
+        self.sync_all_replicas(cluster)?;
+        self.sync_all_replicas(cluster)?;
+        for mut replica in self.replicas.drain(..) {
+            let model = &mut self.threads[replica.thread_index];
+            replica.check_state(model)?;
+            model.check_erasure(replica.store.list_chunks())?;
+            replica.reset_connections(cluster);
+        }
+        self.audit_nodes(cluster)
+    }
+
+    fn sync_all_replicas(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        self.wait_for_syncs(cluster)?;
+        for index in 0..self.replicas.len() {
+            let replica = &mut self.replicas[index];
+            replica.successful_sync_count = 0;
+            replica.start_sync(
+                cluster,
+                &self.threads[replica.thread_index],
+                LIVENESS_TIMEOUT,
+            );
+            self.update_replica(cluster, index, |_, _| {})?;
+        }
+        self.wait_for_syncs(cluster)?;
+        for replica in &self.replicas {
+            ensure!(
+                Liveness,
+                replica.successful_sync_count == 1,
+                "a sync failed: {:?}{}",
+                replica.get_last_error(),
+                cluster.format_status()
+            );
+        }
+        Ok(())
+    }
+
+    fn wait_for_syncs(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        let deadline = cluster.get_time() + 2 * LIVENESS_TIMEOUT;
+        while self.replicas.iter().any(|replica| replica.is_syncing()) {
+            ensure!(
+                Liveness,
+                cluster.get_time() < deadline,
+                "a sync ignored its timeout"
+            );
+            self.run_step(cluster, deadline)?;
+        }
+        Ok(())
+    }
+
+    fn audit_nodes(&self, cluster: &mut Cluster) -> Result<(), Violation> {
+        let mut copies = BTreeMap::new();
+        // Reading can uncover a flipped bit, and then the node needs time to repair itself.
+        let is_readable = cluster.wait_until(LIVENESS_TIMEOUT, |cluster| {
+            copies.clear();
+            cluster.run_for(SETTLING_TIME);
+            let Some(status) = cluster.get_healthy_status() else {
+                return false;
+            };
+            status.shards.iter().all(|shard| {
+                shard.voters.iter().all(|&node| {
+                    let entries = cluster.read_shard(node, shard.shard);
+                    entries
+                        .map(|entries| copies.insert((shard.shard, node), entries))
+                        .is_some()
+                })
+            })
+        });
+        ensure!(
+            Liveness,
+            is_readable,
+            "the cluster is not healthy:{}",
+            cluster.format_status()
+        );
+
+        let shard_count = cluster.get_options().shard_count;
+        for (&(shard, node), entries) in &copies {
+            self.probes.check_shard(shard, entries)?;
+            let mut others = copies.range((shard, 0)..(shard, node));
+            let is_equal = others.all(|(_, other)| other == entries);
+            ensure!(
+                ReplicaEquality,
+                is_equal,
+                "shard {shard} differs on node {node}"
+            );
+            let reader = &mut create_reader(shard, entries);
+            for thread in self
+                .threads
+                .iter()
+                .filter(|thread| get_thread_shard(&thread.name, shard_count) == shard)
+            {
+                let chunks = read_thread_chunks(reader, shard, &thread.name);
+                thread.check_erasure(&chunks.expect("the thread log is valid"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn create_reader(shard: ShardId, entries: &BTreeMap<Vec<u8>, Bytes>) -> MemoryShards {
+    let mut batch = WriteBatch::default();
+    for (key, value) in entries {
+        batch.put(key.clone(), value.clone());
+    }
+    let mut reader = MemoryShards::default();
+    reader.apply(shard, &batch);
+    reader
+}

@@ -1,0 +1,169 @@
+//! The clients of a simulated cluster, and the checks of what they observe.
+
+mod audit;
+mod edits;
+mod model;
+mod probes;
+mod replica;
+mod store;
+
+use std::time::Duration;
+
+use cdg_protocol::client::MemoryStore;
+use rand::Rng;
+
+use self::model::ThreadModel;
+use self::probes::Probes;
+pub(crate) use self::replica::Replica;
+use crate::Violation;
+use crate::cluster::{Cluster, Notification};
+
+/// The content of a client's disk at some time.
+#[derive(Clone)]
+pub(crate) struct StoreCopy {
+    thread_index: usize,
+    store: MemoryStore,
+}
+
+pub(crate) struct Workload {
+    threads: Vec<ThreadModel>,
+    replicas: Vec<Replica>,
+    probes: Probes,
+}
+
+impl Workload {
+    pub fn new(cluster: &mut Cluster) -> Self {
+        let thread_count = cluster.get_random().random_range(1..=2);
+        let replica_count = cluster.get_random().random_range(3..=5);
+        let mut workload = Self {
+            threads: Vec::new(),
+            replicas: Vec::new(),
+            probes: Probes::new(cluster.get_options().shard_count),
+        };
+        for index in 0..thread_count {
+            let name = format!(
+                "project{}/thread{index}",
+                cluster.get_random().random::<u8>()
+            );
+            workload.threads.push(ThreadModel::new(
+                name.parse().expect("the thread name is valid"),
+            ));
+        }
+        for index in 0..replica_count {
+            let copy = StoreCopy {
+                thread_index: index % thread_count,
+                store: MemoryStore::default(),
+            };
+            workload.replicas.push(workload.open_replica(cluster, copy));
+        }
+        workload
+    }
+
+    pub fn get_replica_count(&self) -> usize {
+        self.replicas.len()
+    }
+
+    pub fn get_acknowledged_delta_count(&self) -> u64 {
+        let lengths = self
+            .threads
+            .iter()
+            .flat_map(|thread| thread.acknowledged.values());
+        lengths.copied().map(u64::from).sum()
+    }
+
+    pub fn get_confirmed_probe_count(&self) -> u64 {
+        self.probes.get_confirmed_count()
+    }
+
+    pub fn copy_store(&self, index: usize) -> StoreCopy {
+        let replica = &self.replicas[index];
+        StoreCopy {
+            thread_index: replica.thread_index,
+            store: replica.store.clone(),
+        }
+    }
+
+    /// Kills the process of replica `index`, and starts a new one on `copy`.
+    pub fn restart_replica(&mut self, cluster: &mut Cluster, index: usize, copy: StoreCopy) {
+        self.replicas[index].reset_connections(cluster);
+        self.replicas[index] = self.open_replica(cluster, copy);
+    }
+
+    /// Calls `update` on replica `index`, then lets its sync client react.
+    pub fn update_replica(
+        &mut self,
+        cluster: &mut Cluster,
+        index: usize,
+        update: impl FnOnce(&mut Replica, &mut Cluster),
+    ) -> Result<(), Violation> {
+        let _span = tracing::info_span!("replica", index, time = ?cluster.get_time()).entered();
+        let replica = &mut self.replicas[index];
+        update(replica, cluster);
+        replica.advance_client(cluster, &mut self.threads[replica.thread_index])
+    }
+
+    pub fn run_random_action(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        let index = cluster.get_random().random_range(0..self.replicas.len());
+        let replica = &mut self.replicas[index];
+        let model = &mut self.threads[replica.thread_index];
+        match cluster.get_random().random_range(0..100) {
+            0..22 => replica.save_random_write(cluster, model)?,
+            22..32 => {
+                let timeout = Duration::from_millis(cluster.get_random().random_range(10..10_000));
+                replica.start_sync(cluster, model, timeout);
+            }
+            32..36 => replica.set_live(cluster.get_random().random_ratio(2, 3)),
+            36..38 => replica.check_state(model)?,
+            _ => {
+                self.probes.send_probes(cluster);
+                return Ok(());
+            }
+        }
+        self.update_replica(cluster, index, |_, _| {})
+    }
+
+    /// Runs until the next event that a client observes, or until the time `deadline`.
+    pub fn run_step(&mut self, cluster: &mut Cluster, deadline: Duration) -> Result<(), Violation> {
+        let timers = self.replicas.iter().enumerate();
+        let timer = timers
+            .filter_map(|(index, replica)| Some((replica.get_deadline()?, index)))
+            .min();
+        // The minimum delay lets time advance even if a client keeps asking for an expired timer.
+        let timer = timer.map(|(time, index)| {
+            (
+                time.max(cluster.get_time() + Duration::from_micros(100)),
+                index,
+            )
+        });
+        let timer = timer.filter(|&(time, _)| time <= deadline);
+        match (
+            cluster.poll_notification(timer.map_or(deadline, |(time, _)| time)),
+            timer,
+        ) {
+            (Some(Notification::Response { request_id, result }), _) => {
+                self.probes.handle_response(request_id, result)
+            }
+            (Some(Notification::Socket { connection, event }), _) => {
+                let mut replicas = self.replicas.iter().enumerate();
+                let owner = replicas
+                    .find_map(|(index, replica)| Some((index, replica.find_socket(connection)?)));
+                owner.map_or(Ok(()), |(index, socket)| {
+                    self.update_replica(cluster, index, |replica, _| {
+                        replica.handle_socket_event(socket, event)
+                    })
+                })
+            }
+            (None, Some((_, index))) => self.update_replica(cluster, index, |_, _| {}),
+            (None, None) => Ok(()),
+        }
+    }
+
+    fn open_replica(&self, cluster: &mut Cluster, copy: StoreCopy) -> Replica {
+        Replica::open(
+            cluster,
+            copy.thread_index,
+            &self.threads[copy.thread_index],
+            copy.store,
+        )
+    }
+}

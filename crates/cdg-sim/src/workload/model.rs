@@ -1,0 +1,204 @@
+//! What clients have written to and heard about one thread, kept outside the system under test.
+//!
+//! Every inserted character is a distinct Unicode scalar. The visible characters and their origins
+//! therefore follow from the set of deltas alone, without a second merge algorithm.
+
+use std::collections::BTreeMap;
+
+use cdg_core::{Document, MemorySource, StateHash, Unit};
+use cdg_delta::{Chunk, REDACTION_PLACEHOLDER, Run};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::ThreadName;
+use cdg_protocol::client::MemoryStore;
+
+use crate::Violation;
+use crate::violation::ensure;
+
+/// The start of 20,000 consecutive assigned scalars.
+const FIRST_CHARACTER: u32 = 0x4e00;
+
+/// A causally closed set of deltas: the number of deltas of each actor.
+pub(super) type DeltaSet = BTreeMap<ActorId, u32>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Origin {
+    pub delta: DeltaId,
+    pub message: DeltaId,
+}
+
+pub(super) struct ThreadModel {
+    pub name: ThreadName,
+    /// Deltas that the host has acknowledged or sent to any replica.
+    pub acknowledged: DeltaSet,
+    pub insertions: BTreeMap<char, Origin>,
+    pub deletions: Vec<(char, DeltaId)>,
+    /// Pairs of a message and a delta that redacts it.
+    pub redactions: Vec<(DeltaId, DeltaId)>,
+    runs: BTreeMap<DeltaId, Run>,
+    state_hashes: BTreeMap<DeltaSet, StateHash>,
+    character_count: u32,
+}
+
+fn contains_delta(store: &MemoryStore, id: DeltaId) -> bool {
+    id.sequence < store.get_actor_length(id.actor)
+}
+
+impl ThreadModel {
+    pub fn new(name: ThreadName) -> Self {
+        Self {
+            name,
+            acknowledged: DeltaSet::new(),
+            insertions: BTreeMap::new(),
+            deletions: Vec::new(),
+            redactions: Vec::new(),
+            runs: BTreeMap::new(),
+            state_hashes: BTreeMap::new(),
+            character_count: 0,
+        }
+    }
+
+    pub fn create_unique_text(&mut self, length: u32) -> String {
+        let start = FIRST_CHARACTER + self.character_count;
+        self.character_count += length;
+        (start..start + length)
+            .map(|code| char::from_u32(code).expect("too much text"))
+            .collect()
+    }
+
+    pub fn record_run(&mut self, run: &Run) {
+        self.acknowledged.entry(run.header.id.actor).or_default();
+        assert!(
+            self.runs.insert(run.header.id, run.clone()).is_none(),
+            "a delta ID was reused"
+        );
+    }
+
+    pub fn record_acknowledgements(&mut self, store: &MemoryStore) {
+        for (&actor, length) in &mut self.acknowledged {
+            *length = store.get_acknowledged_length(actor).max(*length);
+        }
+    }
+
+    pub fn list_deltas(&self, store: &MemoryStore) -> DeltaSet {
+        let lengths = self
+            .acknowledged
+            .keys()
+            .map(|&actor| (actor, store.get_actor_length(actor)));
+        lengths.filter(|&(_, length)| length > 0).collect()
+    }
+
+    /// Checks the next run of a replica that holds `stored`, and adds the run to `stored`.
+    pub fn check_delivery(&self, stored: &mut DeltaSet, run: &Run) -> Result<(), Violation> {
+        let id = run.header.id;
+        let is_redacted = self.redactions.iter().any(|&(message, _)| message == id);
+        let is_original = |saved: &Run| saved.header == run.header && (is_redacted || saved == run);
+        ensure!(
+            Delivery,
+            self.runs.get(&id).is_some_and(is_original),
+            "run {id} differs from the saved run"
+        );
+        let contains = |id: DeltaId| {
+            stored
+                .get(&id.actor)
+                .is_some_and(|&length| id.sequence < length)
+        };
+        ensure!(Delivery, !contains(id), "run {id} was stored twice");
+        for dependency in run.header.list_dependencies() {
+            ensure!(
+                CausalOrder,
+                contains(dependency),
+                "run {id} was stored before {dependency}"
+            );
+        }
+        stored.insert(id.actor, run.header.get_end_sequence());
+        Ok(())
+    }
+
+    /// Checks the merge of all deltas in `store`, which `document` must hold too.
+    pub fn check_state(
+        &mut self,
+        store: &MemoryStore,
+        document: &mut Document<MemorySource>,
+    ) -> Result<(), Violation> {
+        let version = document.get_graph().get_frontier();
+        let mut expected = self.insertions.clone();
+        expected.retain(|_, origin| contains_delta(store, origin.delta));
+        for (character, _) in self
+            .deletions
+            .iter()
+            .filter(|(_, delta)| contains_delta(store, *delta))
+        {
+            expected.remove(character);
+        }
+        for file in document
+            .list_files(&version)?
+            .iter()
+            .filter(|file| file.blob.is_none())
+        {
+            let text = document.read_file(&version, &file.path)?;
+            let spans = document.blame_file(&version, &file.path, 0, None, Unit::Scalar)?;
+            let mut origins = spans.iter().flat_map(|span| {
+                std::iter::repeat_n(
+                    Origin {
+                        delta: span.delta,
+                        message: span.message,
+                    },
+                    span.length as usize,
+                )
+            });
+            for character in text.chars() {
+                let (origin, expected_origin) = (origins.next(), expected.remove(&character));
+                ensure!(
+                    Provenance,
+                    origin.is_some() && origin == expected_origin,
+                    "{character:?} has the origin {origin:?}, expected {expected_origin:?}"
+                );
+            }
+        }
+        ensure!(
+            Provenance,
+            expected.is_empty(),
+            "the merge dropped {:?}",
+            expected.first_key_value()
+        );
+
+        let hash = document.compute_state_hash(&version)?;
+        let expected_hash = *self
+            .state_hashes
+            .entry(self.list_deltas(store))
+            .or_insert(hash);
+        ensure!(
+            Convergence,
+            hash == expected_hash,
+            "equal deltas gave the hashes {hash} and {expected_hash}"
+        );
+        Ok(())
+    }
+
+    /// Checks that `chunks` hold no text that one of their own redactions covers.
+    pub fn check_erasure(&self, chunks: &[Chunk]) -> Result<(), Violation> {
+        let mut bodies = BTreeMap::new();
+        for chunk in chunks.iter().filter(|_| !self.redactions.is_empty()) {
+            bodies.extend(
+                chunk
+                    .decode_runs()?
+                    .into_iter()
+                    .map(|run| (run.header.id, run.body)),
+            );
+        }
+        for (message, _) in self
+            .redactions
+            .iter()
+            .filter(|(_, redaction)| bodies.contains_key(redaction))
+        {
+            let mut characters = bodies[message].get_text().chars();
+            let is_erased = characters.all(|character| character == REDACTION_PLACEHOLDER);
+            ensure!(
+                Erasure,
+                is_erased,
+                "the text of the redacted message {message} is still stored"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,303 @@
+//! One client process: a store, a document, a writer and a sync client.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Writer};
+use cdg_delta::Chunk;
+use cdg_graph::ActorId;
+use cdg_protocol::client::{
+    ClientConfig, ClientOutput, MemoryStore, ReplicaStore, SocketId, SyncClient, SyncError,
+};
+use cdg_protocol::host::ConnectionId;
+use rand::Rng;
+
+use super::edits::create_random_commit;
+use super::model::{DeltaSet, ThreadModel};
+use super::store::CheckedStore;
+use crate::cluster::{Cluster, SocketEvent, format_address};
+use crate::violation::ensure;
+use crate::{Check, Violation};
+
+/// What a sync promises, as of its start.
+struct SyncPromise {
+    saved: DeltaSet,
+    acknowledged: DeltaSet,
+}
+
+pub(crate) struct Replica {
+    pub is_disk_full: bool,
+    pub clock_offset: Duration,
+    pub(super) thread_index: usize,
+    pub(super) store: MemoryStore,
+    pub(super) successful_sync_count: u64,
+    is_offline: bool,
+    /// A write to the store has been refused, so a sync may fail with a storage error.
+    may_fail: bool,
+    document: Document<MemorySource>,
+    /// The deltas in `document`, and the number of chunks of `store` that they came from.
+    ingested_deltas: DeltaSet,
+    ingested_chunk_count: usize,
+    writer: Writer,
+    client: SyncClient,
+    connections: BTreeMap<SocketId, ConnectionId>,
+    pending_syncs: BTreeMap<u64, SyncPromise>,
+}
+
+impl Replica {
+    pub(super) fn open(
+        cluster: &mut Cluster,
+        thread_index: usize,
+        model: &ThreadModel,
+        store: MemoryStore,
+    ) -> Self {
+        let servers = cluster
+            .list_nodes()
+            .into_iter()
+            .map(format_address)
+            .collect();
+        let random = cluster.get_random();
+        let user = format!("user{}", random.random_range(0..2));
+        Self {
+            is_disk_full: false,
+            clock_offset: Duration::ZERO,
+            thread_index,
+            store,
+            successful_sync_count: 0,
+            is_offline: false,
+            may_fail: false,
+            document: Document::new(
+                MemorySource::default(),
+                Options {
+                    is_parallel: false,
+                    ..Options::default()
+                },
+            ),
+            ingested_deltas: DeltaSet::new(),
+            ingested_chunk_count: 0,
+            writer: Writer::new(ActorId(random.random()), &user, MAIN_BRANCH),
+            client: SyncClient::new(ClientConfig::new(
+                servers,
+                user,
+                model.name.clone(),
+                random.random(),
+            )),
+            connections: BTreeMap::new(),
+            pending_syncs: BTreeMap::new(),
+        }
+    }
+
+    /// While a replica is offline its traffic is dropped silently. Its connections never resume.
+    pub fn set_offline(&mut self, cluster: &mut Cluster, is_offline: bool) {
+        self.is_offline = is_offline;
+        while is_offline && let Some((_, connection)) = self.connections.pop_first() {
+            cluster.cut_connection(connection);
+        }
+    }
+
+    pub fn reset_connections(&mut self, cluster: &mut Cluster) {
+        while let Some((socket, connection)) = self.connections.pop_first() {
+            cluster.send_to_node(connection, SocketEvent::Closed);
+            self.handle_socket_event(socket, SocketEvent::Closed);
+        }
+    }
+
+    pub(super) fn find_socket(&self, connection: ConnectionId) -> Option<SocketId> {
+        self.connections
+            .iter()
+            .find(|(_, other)| **other == connection)
+            .map(|(&socket, _)| socket)
+    }
+
+    pub(super) fn handle_socket_event(&mut self, socket: SocketId, event: SocketEvent) {
+        match event {
+            SocketEvent::Connected => self.client.handle_connected(socket),
+            SocketEvent::Data(bytes) => self.client.handle_bytes(socket, &bytes),
+            SocketEvent::Closed => {
+                self.connections.remove(&socket);
+                self.client.handle_closed(
+                    socket,
+                    SyncError::Unavailable("connection closed".to_owned()),
+                );
+            }
+        }
+    }
+
+    pub(super) fn set_live(&mut self, is_live: bool) {
+        self.client.set_live(is_live);
+    }
+
+    pub(super) fn start_sync(&mut self, cluster: &Cluster, model: &ThreadModel, timeout: Duration) {
+        let request = self
+            .client
+            .start_sync(self.get_clock_ms(cluster), timeout.as_millis() as u64);
+        let promise = SyncPromise {
+            saved: model.list_deltas(&self.store),
+            acknowledged: model.acknowledged.clone(),
+        };
+        self.pending_syncs.insert(request, promise);
+    }
+
+    pub(super) fn is_syncing(&self) -> bool {
+        !self.pending_syncs.is_empty()
+    }
+
+    pub(super) fn get_last_error(&self) -> Option<SyncError> {
+        self.client.get_status().last_error
+    }
+
+    /// The simulation time at which [`Self::advance_client`] must be called.
+    pub(super) fn get_deadline(&self) -> Option<Duration> {
+        Some(
+            Duration::from_millis(self.client.get_deadline_ms()?).saturating_sub(self.clock_offset),
+        )
+    }
+
+    pub(super) fn save_random_write(
+        &mut self,
+        cluster: &mut Cluster,
+        model: &mut ThreadModel,
+    ) -> Result<(), Violation> {
+        if self.is_disk_full {
+            return Ok(());
+        }
+        self.ingest_chunks(model)?;
+        let commit = create_random_commit(
+            cluster.get_random(),
+            model,
+            &mut self.document,
+            &mut self.writer,
+        )?;
+        for (_, content) in commit.blobs {
+            self.store.insert_blob(content);
+        }
+        commit.runs.iter().for_each(|run| model.record_run(run));
+        for chunk in Chunk::encode_all(&commit.runs) {
+            self.store
+                .save_chunk(chunk)
+                .expect("a local write follows its dependencies");
+        }
+        self.client.handle_saved();
+        Ok(())
+    }
+
+    pub(super) fn advance_client(
+        &mut self,
+        cluster: &mut Cluster,
+        model: &mut ThreadModel,
+    ) -> Result<(), Violation> {
+        let now_ms = self.get_clock_ms(cluster);
+        self.may_fail |= self.is_disk_full;
+        let mut store = CheckedStore {
+            store: &mut self.store,
+            is_full: self.is_disk_full,
+            violation: None,
+        };
+        self.client.advance(now_ms, &mut store);
+        store.violation.map_or(Ok(()), Err)?;
+        model.record_acknowledgements(&self.store);
+        self.ingest_chunks(model)?;
+        while let Some(output) = self.client.poll_output() {
+            match output {
+                ClientOutput::Connect { socket, address } => {
+                    if !self.is_offline {
+                        self.connections
+                            .insert(socket, cluster.open_connection(&address));
+                    }
+                }
+                ClientOutput::Send { socket, bytes } => {
+                    if let Some(&connection) = self.connections.get(&socket) {
+                        cluster.send_to_node(connection, SocketEvent::Data(bytes));
+                    }
+                }
+                ClientOutput::Close { socket } => {
+                    if let Some(connection) = self.connections.remove(&socket) {
+                        cluster.send_to_node(connection, SocketEvent::Closed);
+                    }
+                }
+                ClientOutput::SyncFinished { request, result } => {
+                    let promise = self
+                        .pending_syncs
+                        .remove(&request)
+                        .expect("a sync finishes once");
+                    match result {
+                        Ok(_) => self.check_promise(&promise)?,
+                        Err(error) => self.check_error(error)?,
+                    }
+                }
+            }
+        }
+        self.get_last_error()
+            .map_or(Ok(()), |error| self.check_error(error))
+    }
+
+    pub(super) fn check_state(&mut self, model: &mut ThreadModel) -> Result<(), Violation> {
+        self.ingest_chunks(model)?;
+        model.check_state(&self.store, &mut self.document)
+    }
+
+    fn get_clock_ms(&self, cluster: &Cluster) -> u64 {
+        (cluster.get_time() + self.clock_offset).as_millis() as u64
+    }
+
+    /// Checks the new chunks of the store and adds them to the document.
+    fn ingest_chunks(&mut self, model: &ThreadModel) -> Result<(), Violation> {
+        while let Some(chunk) = self
+            .store
+            .list_chunks()
+            .get(self.ingested_chunk_count)
+            .cloned()
+        {
+            self.ingested_chunk_count += 1;
+            for run in chunk.decode_runs()? {
+                model.check_delivery(&mut self.ingested_deltas, &run)?;
+                for blob in run.header.list_blobs() {
+                    let Ok(Some(content)) = self.store.read_blob(blob) else {
+                        let detail = format!("run {} was stored before its blob", run.header.id);
+                        return Err(Violation::new(Check::CausalOrder, detail));
+                    };
+                    let id = self.document.get_source_mut().add_blob(content);
+                    ensure!(
+                        Delivery,
+                        id == *blob,
+                        "blob {blob} differs from the saved blob"
+                    );
+                }
+            }
+            self.document.add_chunk(chunk)?;
+        }
+        Ok(())
+    }
+
+    fn check_promise(&mut self, promise: &SyncPromise) -> Result<(), Violation> {
+        for (&actor, &length) in &promise.saved {
+            let is_acknowledged = self.store.get_acknowledged_length(actor) >= length;
+            ensure!(
+                Delivery,
+                is_acknowledged,
+                "a sync left deltas of {actor:?} unacknowledged"
+            );
+        }
+        for (&actor, &length) in &promise.acknowledged {
+            let is_stored = self.store.get_actor_length(actor) >= length;
+            ensure!(
+                Freshness,
+                is_stored,
+                "a sync missed acknowledged deltas of {actor:?}"
+            );
+        }
+        self.successful_sync_count += 1;
+        Ok(())
+    }
+
+    fn check_error(&self, error: SyncError) -> Result<(), Violation> {
+        match error {
+            SyncError::Unavailable(_) => Ok(()),
+            SyncError::Storage(_) if self.may_fail => Ok(()),
+            error => Err(Violation::new(
+                Check::UnexpectedError,
+                format!("sync failed: {error:?}"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! A client store that can be full, and that checks what the sync client writes to it.
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, Chunk};
+use cdg_graph::ActorId;
+use cdg_protocol::DeltaRange;
+use cdg_protocol::client::{MemoryStore, Progress, ReplicaStore, StoreError, SyncState};
+
+use crate::{Check, Violation};
+
+pub(super) struct CheckedStore<'a> {
+    pub store: &'a mut MemoryStore,
+    pub is_full: bool,
+    /// The sync client would retry after an error, so a failed check is reported here.
+    pub violation: Option<Violation>,
+}
+
+impl CheckedStore<'_> {
+    fn check_space(&self) -> Result<(), StoreError> {
+        if self.is_full {
+            Err(StoreError::Storage("simulated full disk".to_owned()))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl ReplicaStore for CheckedStore<'_> {
+    fn get_sync_state(&mut self) -> Result<SyncState, StoreError> {
+        self.store.get_sync_state()
+    }
+
+    fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>, StoreError> {
+        self.store.list_unacknowledged()
+    }
+
+    fn read_unacknowledged(
+        &mut self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+        max_bytes: usize,
+    ) -> Result<Vec<Chunk>, StoreError> {
+        self.store.read_unacknowledged(get_sent_length, max_bytes)
+    }
+
+    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
+        self.check_space()?;
+        let result = self.store.commit_progress(progress);
+        result.inspect_err(|error| self.violation = Some(Violation::new(Check::CausalOrder, error)))
+    }
+
+    /// The simulated cluster is never restored from a backup, so no cursor may become invalid.
+    fn reset_progress(&mut self) -> Result<(), StoreError> {
+        let detail = "the host's log does not contain a cursor that the host has issued";
+        self.violation = Some(Violation::new(Check::Durability, detail));
+        self.store.reset_progress()
+    }
+
+    fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {
+        self.store.contains_blob(id)
+    }
+
+    fn read_blob(&mut self, id: &BlobId) -> Result<Option<Bytes>, StoreError> {
+        self.store.read_blob(id)
+    }
+
+    fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
+        self.check_space()?;
+        self.store.save_blobs(blobs)
+    }
+}

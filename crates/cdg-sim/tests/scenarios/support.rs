@@ -1,0 +1,178 @@
+//! Blocking operations and assertions on shard 0.
+
+use std::time::Duration;
+
+use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardRequest, ShardResponse};
+use cdg_protocol::store::WriteBatch;
+use cdg_sim::cluster::{Cluster, ClusterOptions, Notification, StopMode, format_address};
+use cdg_storage::SimulatedDisk;
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// Long enough for several elections.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn start_cluster(options: ClusterOptions) -> Cluster {
+    let mut cluster = Cluster::new(options);
+    wait_until_healthy(&mut cluster);
+    cluster
+}
+
+/// Returns a healthy cluster of three nodes, and the leader followed by the two followers.
+pub fn start_group() -> (Cluster, [NodeId; 3]) {
+    let mut cluster = Cluster::new(ClusterOptions::default());
+    let voters = wait_until_healthy(&mut cluster).shards[0].voters.clone();
+    assert_eq!(list_leaders(&mut cluster), voters[..1]);
+    (cluster, voters.try_into().unwrap())
+}
+
+#[track_caller]
+pub fn wait_until_healthy(cluster: &mut Cluster) -> ClusterStatus {
+    let is_healthy = cluster.wait_until(4 * TIMEOUT, |cluster| {
+        cluster.get_healthy_status().is_some()
+    });
+    assert!(
+        is_healthy,
+        "the cluster is not healthy:{}",
+        cluster.format_status()
+    );
+    cluster.get_healthy_status().unwrap()
+}
+
+pub fn get_status(cluster: &mut Cluster, node: NodeId) -> ClusterStatus {
+    cluster.get_node(node).unwrap().get_status()
+}
+
+pub fn get_metrics(cluster: &mut Cluster, node: NodeId) -> cdg_replication::Metrics {
+    cluster.get_node(node).unwrap().get_metrics().replication
+}
+
+/// Lists the nodes that consider themselves the serving leader.
+pub fn list_leaders(cluster: &mut Cluster) -> Vec<NodeId> {
+    let mut nodes = cluster.list_nodes();
+    nodes.retain(|&id| {
+        cluster
+            .get_node(id)
+            .is_some_and(|node| node.get_leader(0) == Some(id))
+    });
+    nodes
+}
+
+#[track_caller]
+pub fn wait_for_leader(cluster: &mut Cluster, candidates: &[NodeId]) -> NodeId {
+    let find_leader = |cluster: &mut Cluster| {
+        list_leaders(cluster)
+            .into_iter()
+            .find(|node| candidates.contains(node))
+    };
+    assert!(
+        cluster.wait_until(TIMEOUT, |cluster| find_leader(cluster).is_some()),
+        "no leader was elected"
+    );
+    find_leader(cluster).unwrap()
+}
+
+#[track_caller]
+pub fn assert_no_leader(cluster: &mut Cluster) {
+    let has_leader = cluster.wait_until(TIMEOUT, |cluster| !list_leaders(cluster).is_empty());
+    assert!(
+        !has_leader,
+        "a leader was elected:{}",
+        cluster.format_status()
+    );
+}
+
+pub fn restart_node(cluster: &mut Cluster, node: NodeId) {
+    cluster.stop_node(node, StopMode::Kill);
+    cluster.start_node(node);
+}
+
+pub fn restart_with_disk(cluster: &mut Cluster, node: NodeId, disk: SimulatedDisk) {
+    cluster.replace_disk(node, disk);
+    cluster.start_node(node);
+}
+
+pub fn send_write(cluster: &mut Cluster, node: NodeId, key: &str) -> u64 {
+    let mut batch = WriteBatch::default();
+    batch.put(key.to_owned(), format!("{:>100?}", cluster.get_time()));
+    cluster.send_request(node, ShardRequest::Write { shard: 0, batch })
+}
+
+/// Returns `None` after a refusal or a timeout.
+pub fn wait_for_response(cluster: &mut Cluster, expected_id: u64) -> Option<ShardResponse> {
+    let deadline = cluster.get_time() + TIMEOUT;
+    loop {
+        if let Notification::Response { request_id, result } =
+            cluster.poll_notification(deadline)?
+            && request_id == expected_id
+        {
+            return result.ok();
+        }
+    }
+}
+
+/// Returns whether the write was acknowledged.
+#[must_use]
+pub fn write_key(cluster: &mut Cluster, node: NodeId, key: &str) -> bool {
+    let request_id = send_write(cluster, node, key);
+    wait_for_response(cluster, request_id).is_some()
+}
+
+/// Whether the local state of `node` shows `key`.
+pub fn has_applied_key(cluster: &mut Cluster, node: NodeId, key: &str) -> bool {
+    cluster
+        .get_node(node)
+        .unwrap()
+        .get_reader()
+        .get(0, key.as_bytes())
+        .unwrap()
+        .is_some()
+}
+
+/// Opens all links and starts all nodes, then expects identical replicas that hold `keys`.
+#[track_caller]
+pub fn assert_recovers_with_keys(cluster: &mut Cluster, keys: &[&str]) {
+    cluster.open_all_links();
+    for node in cluster.list_nodes() {
+        cluster.start_node(node);
+    }
+    wait_until_healthy(cluster);
+    cluster.run_for(SECOND);
+    let voters = wait_until_healthy(cluster).shards[0].voters.clone();
+    let expected = cluster.read_shard(voters[0], 0).unwrap();
+    for key in keys {
+        assert!(expected.contains_key(key.as_bytes()), "key {key} is lost");
+    }
+    for node in voters {
+        assert_eq!(
+            cluster.read_shard(node, 0).as_ref(),
+            Some(&expected),
+            "node {node}"
+        );
+    }
+}
+
+/// Submits `change` to the first machine, and waits until all replicas have moved.
+#[track_caller]
+pub fn change_membership(cluster: &mut Cluster, change: MembershipChange) -> ClusterStatus {
+    let contact = cluster.list_nodes()[0];
+    cluster
+        .get_node(contact)
+        .unwrap()
+        .change_membership(change)
+        .unwrap();
+    cluster.run_for(SECOND);
+    wait_until_healthy(cluster)
+}
+
+#[track_caller]
+pub fn add_node(cluster: &mut Cluster, node: NodeId) -> ClusterStatus {
+    cluster.add_machine(node);
+    cluster.start_node(node);
+    change_membership(
+        cluster,
+        MembershipChange::Add {
+            node,
+            address: format_address(node),
+        },
+    )
+}

@@ -1,0 +1,26 @@
+//! Random seeds. `cargo run -p cdg-sim -- --seed SEED --verbose` replays a failure.
+
+use cdg_sim::{Fault, run_seed, run_seeds};
+use clap::ValueEnum;
+
+#[test]
+fn seeds_pass_and_reach_every_fault() {
+    let summary = run_seeds(0..300);
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+    for fault in Fault::value_variants() {
+        assert!(
+            summary.fault_counts.get(fault) > Some(&0),
+            "{fault:?} never took effect"
+        );
+    }
+    for (event, count) in summary.event_counts {
+        assert!(count > 0, "{event} is zero");
+    }
+}
+
+#[test]
+fn a_seed_determines_the_whole_run() {
+    for seed in 0..20 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+}
