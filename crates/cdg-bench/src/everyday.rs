@@ -111,7 +111,7 @@ impl<'a> SeededThread<'a> {
     fn upload(target: &'a Target, arguments: &Arguments, runs: &[Run]) -> Result<(Self, Totals)> {
         let thread = Self {
             target,
-            program: arguments.target.find_cdg_program()?,
+            program: arguments.target.program.find_cdg_program()?,
             name: create_thread_name("everyday", None),
         };
         let chunks = Chunk::encode_all(runs);

@@ -9,6 +9,7 @@ mod deep_thread;
 mod digest;
 mod everyday;
 mod fleet;
+mod local_store;
 mod merge;
 mod model;
 #[cfg(feature = "peers")]
@@ -49,6 +50,8 @@ enum Command {
     Fleet(fleet::Arguments),
     /// Time subagent start and merge-back, live keystrokes and failover
     Everyday(everyday::Arguments),
+    /// Time saves to one store from many processes, downloads, and a store of single keystrokes
+    LocalStore(local_store::Arguments),
     /// Time difficult histories at 1x and 10x
     Scaling(scaling::Arguments),
     /// Run one case of `scaling` at one size, in this process, for a profiler
@@ -70,6 +73,7 @@ fn main() -> ExitCode {
         Command::Storm(arguments) => storm::run_command(&arguments),
         Command::Fleet(arguments) => fleet::run_command(&arguments),
         Command::Everyday(arguments) => everyday::run_command(&arguments),
+        Command::LocalStore(arguments) => local_store::run_command(&arguments),
         Command::Scaling(arguments) => scaling::run_command(&arguments),
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
         Command::Combine(arguments) => combine::run_command(&arguments),

@@ -27,6 +27,12 @@ pub struct TargetArguments {
     /// Nodes of the local cluster
     #[arg(long, default_value_t = 3, conflicts_with = "server")]
     nodes: usize,
+    #[command(flatten)]
+    pub program: ProgramArgument,
+}
+
+#[derive(clap::Args)]
+pub struct ProgramArgument {
     /// The cdg program [default: the one beside cdg-bench]
     #[arg(long)]
     cdg: Option<PathBuf>,
@@ -42,7 +48,7 @@ pub struct Target {
     pub scratch: ScratchDirectory,
 }
 
-impl TargetArguments {
+impl ProgramArgument {
     pub fn find_cdg_program(&self) -> Result<PathBuf> {
         let path = self
             .cdg
@@ -55,7 +61,9 @@ impl TargetArguments {
         );
         Ok(path)
     }
+}
 
+impl TargetArguments {
     pub fn start_target(&self) -> Result<Target> {
         system::raise_descriptor_limit();
         let scratch = ScratchDirectory::new()?;
@@ -79,7 +87,7 @@ impl TargetArguments {
             base_port: None,
             extra_arguments: Vec::new(),
         };
-        let cluster = Cluster::start_with(self.find_cdg_program()?, options)?;
+        let cluster = Cluster::start_with(self.program.find_cdg_program()?, options)?;
         cluster.wait_until_healthy()?;
         let endpoint = cluster.get_endpoint();
         let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);

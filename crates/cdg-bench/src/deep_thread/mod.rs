@@ -166,7 +166,7 @@ fn measure_synced_store(
     let source = Store::open_existing(source)?;
     target.sync_store(&source)?;
     let store = target.scratch.join("synced");
-    let program = arguments.find_cdg_program()?;
+    let program = arguments.program.find_cdg_program()?;
     let mut process =
         RpcProcess::start(program, &store, source.get_thread(), Some(&target.endpoint))?;
     let (_, sync_ms) = measure_time(|| Ok(process.call("sync", json!({}))?))?;
