@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::git::{Repository, TreeEntry};
 
 /// The repository at the time of the last scan.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct GitState {
     pub fingerprint: u64,
     pub head: Option<String>,

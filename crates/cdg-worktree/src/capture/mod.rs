@@ -28,6 +28,7 @@ use imports::{GitState, extract_imports};
 use index_editor::IndexEditor;
 
 const GIT_STATE_KEY: &str = "git";
+const MAX_SCAN_ATTEMPT_COUNT: usize = 3;
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 
 /// Something that was not captured.
@@ -35,6 +36,15 @@ const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 pub struct Warning {
     pub message: String,
     pub count: u32,
+}
+
+/// A scan, and the repository at the previous scan and at this one.
+struct DiskState {
+    scan: Scan,
+    /// Whether the scan covered the whole tree.
+    is_complete: bool,
+    old_git: GitState,
+    new_git: GitState,
 }
 
 pub struct Capture {
@@ -83,10 +93,10 @@ impl Capture {
         should_keep: impl FnOnce(&Scan) -> bool,
     ) -> Result<bool> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
-        let (scan, is_complete) = self.scan_disk(scope)?;
-        let is_kept = should_keep(&scan);
+        let state = self.scan_disk(scope)?;
+        let is_kept = should_keep(&state.scan);
         if is_kept {
-            self.save_scan(scan, is_complete, None)?;
+            self.save_disk_state(state, None)?;
         }
         Ok(is_kept)
     }
@@ -97,8 +107,8 @@ impl Capture {
         let scope = event.get_scope();
         let observation = Observation::Hook(event);
         let result = scope.map(|scope| {
-            let (scan, is_complete) = self.scan_disk(&scope)?;
-            self.save_scan(scan, is_complete, Some((&observation, text)))
+            let state = self.scan_disk(&scope)?;
+            self.save_disk_state(state, Some((&observation, text)))
         });
         // A later scan can find the files again, but nothing repeats the event.
         if !matches!(result, Some(Ok(()))) {
@@ -108,9 +118,9 @@ impl Capture {
         result.unwrap_or(Ok(()))
     }
 
-    /// Also returns whether the whole tree was scanned. A creation or removal may be half of a
-    /// move, and git may have written any file, so both widen a partial scope.
-    fn scan_disk(&self, scope: &Scope) -> Result<(Scan, bool)> {
+    /// A creation or removal may be half of a move, and git may have written any file, so both
+    /// widen a partial scope.
+    fn scan_disk(&self, scope: &Scope) -> Result<DiskState> {
         let scan_scope = |scope: &Scope| {
             scan_tree(
                 self.layout.get_root(),
@@ -118,49 +128,67 @@ impl Capture {
                 &self.database.read_directories(scope)?,
             )
         };
-        if matches!(scope, Scope::Paths(_)) && self.detect_git_activity()?.is_none() {
+        let old_git: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
+        let mut new_git = self.refresh_git_state(&old_git)?;
+        if matches!(scope, Scope::Paths(_)) && new_git == old_git {
             let scan = scan_scope(scope)?;
-            if !scan.has_tree_changes {
-                return Ok((scan, false));
+            new_git = self.refresh_git_state(&old_git)?;
+            if !scan.has_tree_changes && new_git == old_git {
+                return Ok(DiskState {
+                    scan,
+                    is_complete: false,
+                    old_git,
+                    new_git,
+                });
             }
         }
-        Ok((scan_scope(&Scope::All)?, true))
+        // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
+        let mut attempt_count = 1;
+        loop {
+            let scan = scan_scope(&Scope::All)?;
+            let latest_git = self.refresh_git_state(&new_git)?;
+            if latest_git == new_git || attempt_count == MAX_SCAN_ATTEMPT_COUNT {
+                return Ok(DiskState {
+                    scan,
+                    is_complete: true,
+                    old_git,
+                    new_git,
+                });
+            }
+            new_git = latest_git;
+            attempt_count += 1;
+        }
     }
 
-    /// Returns the repository and its last known state, with a new fingerprint, if git has run.
-    fn detect_git_activity(&self) -> Result<Option<(&Repository, GitState)>> {
-        let Some(repository) = &self.repository else {
-            return Ok(None);
-        };
-        let known: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
-        let fingerprint = repository.get_activity_fingerprint()?;
-        let has_changed = fingerprint != known.fingerprint;
-        Ok(has_changed.then_some((
-            repository,
-            GitState {
-                fingerprint,
-                ..known
-            },
-        )))
+    /// Runs git only if the repository has changed since `known`.
+    fn refresh_git_state(&self, known: &GitState) -> Result<GitState> {
+        if let Some(repository) = &self.repository {
+            let fingerprint = repository.get_activity_fingerprint()?;
+            if fingerprint != known.fingerprint {
+                return Ok(GitState {
+                    fingerprint,
+                    head: repository.resolve_commit("HEAD")?,
+                });
+            }
+        }
+        Ok(known.clone())
     }
 
-    fn save_scan(
-        &self,
-        mut scan: Scan,
-        is_complete: bool,
-        hook: Option<(&Observation, &str)>,
-    ) -> Result<()> {
+    fn save_disk_state(&self, state: DiskState, hook: Option<(&Observation, &str)>) -> Result<()> {
+        let DiskState {
+            mut scan,
+            is_complete,
+            old_git,
+            new_git,
+        } = state;
         let database = &self.database;
         let mut index = IndexEditor::with_records(database, scan.records);
         let mut imports = Vec::new();
-        let mut activity = self.detect_git_activity()?.filter(|_| is_complete);
-        if let Some((repository, state)) = &mut activity {
-            let old_head = std::mem::replace(&mut state.head, repository.resolve_commit("HEAD")?);
-            if let Some(head) = &state.head {
-                let changes = &mut scan.changes;
-                imports =
-                    extract_imports(repository, old_head.as_deref(), head, changes, &mut index)?;
-            }
+        if let (Some(repository), Some(head)) = (&self.repository, &new_git.head)
+            && new_git != old_git
+        {
+            let old_head = old_git.head.as_deref();
+            imports = extract_imports(repository, old_head, head, &mut scan.changes, &mut index)?;
         }
         let time_ms = get_time_ms();
         database.run_transaction(|| {
@@ -179,10 +207,8 @@ impl Capture {
             if let Some((observation, text)) = hook {
                 database.append_entry(time_ms, observation, text, &[])?;
             }
-            if let Some((_, state)) = &activity {
-                database.set_value(GIT_STATE_KEY, state)?;
-            }
             if is_complete {
+                database.set_value(GIT_STATE_KEY, &new_git)?;
                 database.set_value(SKIPPED_PATHS_KEY, &scan.skipped)?;
             }
             index.save()
