@@ -72,8 +72,25 @@ struct Chain {
 }
 
 impl Chain {
+    /// As [`Self::find_segment`], but first tries the indexes at and after `hint`.
     #[inline]
-    fn find_segment(&self, sequence: u32) -> Segment {
+    fn find_segment_from(&self, hint: usize, sequence: u32) -> usize {
+        let is_started = |index: usize| {
+            self.segments
+                .get(index)
+                .is_some_and(|segment| segment.start_sequence <= sequence)
+        };
+        let index = hint + usize::from(is_started(hint + 1));
+        if is_started(index) && !is_started(index + 1) {
+            index
+        } else {
+            self.find_segment(sequence)
+        }
+    }
+
+    /// Returns the index of the segment that contains `sequence`.
+    #[inline]
+    fn find_segment(&self, sequence: u32) -> usize {
         // Most lookups are for recent deltas, so the search gallops from the end.
         let segments = &self.segments[..];
         let (mut end, mut step) = (segments.len(), 1);
@@ -81,8 +98,9 @@ impl Chain {
             end -= step;
             step *= 8;
         }
-        let candidates = &segments[end.saturating_sub(step)..end];
-        candidates[candidates.partition_point(|segment| segment.start_sequence <= sequence) - 1]
+        let start = end.saturating_sub(step);
+        start + segments[start..end].partition_point(|segment| segment.start_sequence <= sequence)
+            - 1
     }
 }
 
@@ -210,7 +228,8 @@ impl Graph {
 
     #[inline]
     fn locate_sequence(&self, actor: u32, sequence: u32) -> Location {
-        let segment = self.chains[actor as usize].find_segment(sequence);
+        let chain = &self.chains[actor as usize];
+        let segment = chain.segments[chain.find_segment(sequence)];
         Location {
             clock: Clock {
                 label: segment.label,
@@ -324,18 +343,27 @@ impl Graph {
     /// Sorts `ids` so that ancestors come first and branches stay together. Returns the index in
     /// `ids` and the parent clock of each. Unknown IDs are omitted.
     pub fn sort_for_replay(&self, ids: impl Iterator<Item = DeltaId>) -> Vec<(u32, Clock)> {
+        // IDs mostly ascend within an actor, so each search starts where the actor's last one ended.
+        let mut hints = [0; 256];
         let locate_entry = |(id, index): (DeltaId, u32)| {
-            let Location { clock, segment, .. } = self.locate_delta(id)?;
+            let actor = *self.actor_numbers.get(&id.actor)?;
+            let chain =
+                Some(&self.chains[actor as usize]).filter(|chain| id.sequence < chain.length)?;
+            let hint = &mut hints[actor as usize % 256];
+            *hint = chain.find_segment_from(*hint, id.sequence);
+            let Segment { number, label, .. } = chain.segments[*hint];
             Some((
-                segment,
+                number,
                 index,
                 Clock {
+                    label,
+                    actor,
                     count: id.sequence,
-                    ..clock
                 },
             ))
         };
-        let mut entries: Vec<_> = ids.zip(0..).filter_map(locate_entry).collect();
+        let mut entries = Vec::with_capacity(ids.size_hint().0);
+        entries.extend(ids.zip(0..).filter_map(locate_entry));
         if entries
             .chunk_by(|left, right| left.0 == right.0)
             .nth(MAX_UNORDERED_SEGMENT_COUNT)

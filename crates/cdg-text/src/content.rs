@@ -59,17 +59,25 @@ impl Content {
     }
 
     /// Appends the UTF-8 form of `length` characters from `start` to `output`.
-    #[inline]
+    #[inline(always)]
     pub fn copy_text(&self, start: u32, length: u32, output: &mut Vec<u8>) {
         let (start, length) = (start as usize, length as usize);
-        let bytes = &self.bytes[start..start + length];
-        if !self.non_ascii.is_empty() && !bytes.is_ascii() {
-            return self.copy_non_ascii_text(start, bytes, output);
+        // Most pieces are short, and a copy of fixed size does not branch on the length.
+        match self.bytes[start..].first_chunk::<32>() {
+            Some(chunk) if length <= 32 && is_ascii_chunk(chunk) => {
+                let end = output.len() + length;
+                output.extend_from_slice(chunk);
+                output.truncate(end);
+            }
+            _ => self.copy_any_text(start, length, output),
         }
-        copy_prefix(&self.bytes[start..], length, output);
     }
 
-    fn copy_non_ascii_text(&self, start: usize, bytes: &[u8], output: &mut Vec<u8>) {
+    fn copy_any_text(&self, start: usize, length: usize, output: &mut Vec<u8>) {
+        let bytes = &self.bytes[start..start + length];
+        if bytes.is_ascii() {
+            return output.extend_from_slice(bytes);
+        }
         let first_marker = start + bytes.iter().take_while(|byte| byte.is_ascii()).count();
         let interval = first_marker / RANK_INTERVAL;
         let preceding = &self.bytes[interval * RANK_INTERVAL..first_marker];
@@ -86,17 +94,14 @@ impl Content {
     }
 }
 
-/// Appends `source[..length]`. Most pieces are short, and a copy of fixed size does not branch.
-#[inline]
-fn copy_prefix(source: &[u8], length: usize, output: &mut Vec<u8>) {
-    match source.first_chunk::<32>() {
-        Some(chunk) if length <= 32 => {
-            let end = output.len() + length;
-            output.extend_from_slice(chunk);
-            output.truncate(end);
-        }
-        _ => output.extend_from_slice(&source[..length]),
-    }
+#[inline(always)]
+fn is_ascii_chunk(chunk: &[u8; 32]) -> bool {
+    let words = chunk
+        .as_chunks::<8>()
+        .0
+        .iter()
+        .map(|word| u64::from_ne_bytes(*word));
+    words.fold(0, |bits, word| bits | word) & u64::from_ne_bytes([NON_ASCII; 8]) == 0
 }
 
 /// Converts the output of [`Content::copy_text`].

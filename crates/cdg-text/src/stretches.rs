@@ -110,7 +110,7 @@ impl Stretches {
     /// Adds `count` deltas from `id` to the selected version and returns the index of the first.
     /// They join `*stretch`, the actor's latest, if it has room and has touched at most
     /// `max_leaf_count` leaves. Otherwise `*stretch` becomes a new one.
-    #[inline]
+    #[inline(always)]
     pub fn append_deltas(
         &mut self,
         stretch: &mut u32,

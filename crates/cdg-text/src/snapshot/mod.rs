@@ -26,7 +26,7 @@ use crate::piece::DeletionLists;
 use crate::stretches::{RESERVED_STRETCH_COUNT, Stretch, Stretches};
 use crate::tree::{PieceTree, TreeBuilder};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const BLOCK_STRETCH_COUNT: usize = if cfg!(test) { 4 } else { 4096 };
 
 /// Piece blocks with verified checksums.

@@ -122,13 +122,28 @@ impl Leaf {
             .sum()
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert_piece(&mut self, index: usize, piece: Piece, visible_length: u16) {
         let moved = index..self.piece_count.into();
-        self.data.pieces.copy_within(moved.clone(), index + 1);
-        self.data.visible_lengths.copy_within(moved, index + 1);
+        self.data.pieces.copy_within(moved, index + 1);
+        // A blend of the whole array is cheaper than a second move of variable length.
+        let lengths = self.data.visible_lengths;
+        let mut shifted = [0; LEAF_CAPACITY];
+        shifted[1..].copy_from_slice(&lengths[..LEAF_CAPACITY - 1]);
+        for slot in 0..LEAF_CAPACITY {
+            let moved_length = if slot as i16 > index as i16 {
+                shifted[slot]
+            } else {
+                lengths[slot]
+            };
+            self.data.visible_lengths[slot] = if slot as i16 == index as i16 {
+                visible_length
+            } else {
+                moved_length
+            };
+        }
         self.data.pieces[index] = piece;
-        self.data.visible_lengths[index] = visible_length;
+
         self.piece_count += 1;
     }
 }
@@ -282,7 +297,7 @@ impl PieceTree {
 
     /// Moves the cursor to the piece with the visible character at the tree offset `offset`.
     /// Returns the number of visible characters before it in the piece.
-    #[inline]
+    #[inline(always)]
     pub fn seek_offset(&mut self, offset: u32) -> (Position, u16) {
         if offset.wrapping_sub(self.cursor.leaf_start) >= self.cursor.leaf_length {
             self.seek_leaf(offset);
@@ -307,7 +322,7 @@ impl PieceTree {
     }
 
     /// As [`Self::seek_offset`], but returns the piece's visible characters from that one on.
-    #[inline]
+    #[inline(always)]
     pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
         let (position, skipped_count) = self.seek_offset(offset);
         let leaf = &self.leaves[position.leaf as usize].data;
@@ -344,7 +359,7 @@ impl PieceTree {
     }
 
     /// As [`Self::seek_offset`], but the piece is wholly visible and its leaf has room for an edit.
-    #[inline]
+    #[inline(always)]
     pub fn seek_for_edit(&mut self, offset: u32) -> (Position, u16) {
         loop {
             let (position, piece_offset) = self.seek_offset(offset);
@@ -379,7 +394,7 @@ impl PieceTree {
     }
 
     /// Splits the wholly visible piece at the cursor after `length` characters.
-    #[inline]
+    #[inline(always)]
     pub fn split_at_cursor(&mut self, length: u16) {
         let Cursor { leaf, index, .. } = self.cursor;
         let leaf = &mut self.leaves[leaf as usize];
@@ -389,7 +404,7 @@ impl PieceTree {
     }
 
     /// Inserts the visible `piece` after the wholly visible piece at the cursor.
-    #[inline]
+    #[inline(always)]
     pub fn insert_after_cursor(&mut self, piece: Piece) {
         let Cursor { leaf, index, .. } = self.cursor;
         let leaf = &mut self.leaves[leaf as usize];
@@ -419,7 +434,7 @@ impl PieceTree {
     }
 
     /// Deletes `count` visible characters from the tree offset `offset`.
-    #[inline]
+    #[inline(always)]
     pub fn delete_range(&mut self, offset: u32, mut count: u32, mut deletion: Stamp) {
         while count > 0 {
             let (position, piece_offset) = self.seek_for_edit(offset);

@@ -94,12 +94,12 @@ impl PieceTree {
 
     fn link_children(&mut self, number: u32, first_slot: usize) {
         let Branch {
-            children,
             child_count,
             has_leaf_children,
             ..
         } = self.branches[number as usize];
-        for (slot, &child) in children[..child_count].iter().enumerate().skip(first_slot) {
+        for slot in first_slot..child_count {
+            let child = self.branches[number as usize].children[slot];
             let link = ParentLink {
                 branch: number,
                 slot: slot as u32,
