@@ -5,16 +5,18 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cdg_core::MAIN_BRANCH;
+use cdg_client::Replica;
+use cdg_core::{MAIN_BRANCH, Unit};
 use cdg_delta::{Chunk, Operation, Run};
 use cdg_graph::{ActorId, Frontier};
-use cdg_testkit::{Cluster, RpcProcess};
+use cdg_testkit::{Cluster, RpcProcess, wait_until};
 use serde_json::{Value, json};
 
-use crate::report::{Distribution, measure_time, print_report, round_figure};
+use crate::report::{Distribution, measure_time, print_report};
 use crate::system::get_peak_memory_mib;
 use crate::target::{
-    STEP_TIMEOUT, Target, TargetArguments, create_thread_name, save_chunks, save_snapshots,
+    AUTHOR, STEP_TIMEOUT, Target, TargetArguments, create_thread_name, save_chunks, save_snapshots,
+    start_driver,
 };
 use crate::workload::deep_thread::{DeepThread, create_length_reader};
 use crate::workload::{ActorLog, Generator, SizeArguments, Totals};
@@ -61,8 +63,10 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         "start_from_empty_store_ms": thread.measure_start(&head, sample_count.div_ceil(10), true)?,
         "start_as_new_process_ms": thread.measure_start(&head, sample_count, false)?,
         "subagent": thread.measure_subagents(&generator, &mut history, sample_count)?,
-        "live": thread.measure_keystrokes(5 * sample_count)?,
-        "live_with_one_actor": short_thread.measure_keystrokes(5 * sample_count)?,
+        "save_to_peer_ms": thread.measure_keystrokes(5 * sample_count)?,
+        "save_to_peer_with_one_actor_ms": short_thread.measure_keystrokes(5 * sample_count)?,
+        "keystroke_bytes": thread.measure_keystroke_bytes(sample_count)?,
+        "keystroke_bytes_with_one_actor": short_thread.measure_keystroke_bytes(sample_count)?,
     });
     if let Some(cluster) = target
         .cluster
@@ -239,7 +243,7 @@ impl<'a> SeededThread<'a> {
     }
 
     /// Times each keystroke from the request until a connected peer's notification.
-    fn measure_keystrokes(&self, keystroke_count: usize) -> Result<Value> {
+    fn measure_keystrokes(&self, keystroke_count: usize) -> Result<Distribution> {
         let (mut writer, mut peer) = (
             self.start_process(Self::SEEDED_STORE)?,
             self.start_process("peer")?,
@@ -249,8 +253,8 @@ impl<'a> SeededThread<'a> {
         writer.call("connect", json!({}))?;
         peer.call("connect", json!({}))?;
         peer.call("subscribe", json!({}))?;
-        let sent_before = get_number(&call_sync(&mut writer)?, "bytes_sent")?;
-        let received_before = get_number(&call_sync(&mut peer)?, "bytes_received")?;
+        call_sync(&mut writer)?;
+        call_sync(&mut peer)?;
         let measure_keystroke = |offset| {
             let ((saved, notification), time_ms) = measure_time(|| {
                 Ok((
@@ -264,16 +268,32 @@ impl<'a> SeededThread<'a> {
             );
             Ok(time_ms)
         };
-        let times: Distribution = (0..keystroke_count)
-            .map(measure_keystroke)
-            .collect::<Result<_>>()?;
-        let sent = get_number(&call_sync(&mut writer)?, "bytes_sent")? - sent_before;
-        let received = get_number(&call_sync(&mut peer)?, "bytes_received")? - received_before;
-        Ok(json!({
-            "save_to_peer_ms": times,
-            "bytes_sent_per_keystroke": round_figure(sent / keystroke_count as f64),
-            "bytes_received_per_keystroke": round_figure(received / keystroke_count as f64),
-        }))
+        (0..keystroke_count).map(measure_keystroke).collect()
+    }
+
+    /// Counts the bytes that a connected replica sends for each keystroke, before TLS.
+    fn measure_keystroke_bytes(&self, keystroke_count: usize) -> Result<Distribution> {
+        let mut replica =
+            Replica::open(&self.get_store_path(Self::SEEDED_STORE), &self.name, AUTHOR)?;
+        let store = replica.get_store().clone();
+        let driver = start_driver(self.target.config.clone(), &store)?;
+        driver.set_live(true);
+        driver.sync(STEP_TIMEOUT)?;
+        let measure_keystroke = |offset| {
+            let sent_before = driver.get_status().bytes_sent;
+            replica.write(|transaction| {
+                transaction.edit_file(LIVE_FILE_PATH, &[(offset, 0, "y")], Unit::Scalar)
+            })?;
+            driver.notify_saved();
+            wait_until("the keystroke is acknowledged", STEP_TIMEOUT, || {
+                store
+                    .get_counts()
+                    .ok()
+                    .filter(|counts| counts.unacknowledged_count == 0)
+            })?;
+            Ok((driver.get_status().bytes_sent - sent_before) as f64)
+        };
+        (0..keystroke_count as u64).map(measure_keystroke).collect()
     }
 
     /// Times from a failure of the host until a new delta is acknowledged. A paused host answers

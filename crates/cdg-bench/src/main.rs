@@ -14,6 +14,7 @@ mod merge;
 mod model;
 #[cfg(feature = "peers")]
 mod peers;
+mod plot;
 mod replay;
 mod report;
 mod scaling;
@@ -58,6 +59,8 @@ enum Command {
     ScalingCase(scaling::CaseArguments),
     /// Join the reports of a storm or fleet that was split over machines
     Combine(combine::Arguments),
+    /// Draw storm or fleet reports as an SVG chart
+    Plot(plot::Arguments),
     #[command(hide = true)]
     QueryStore { job: String },
     #[command(hide = true)]
@@ -76,6 +79,7 @@ fn main() -> ExitCode {
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
         Command::Scaling(arguments) => scaling::run_command(&arguments),
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
+        Command::Plot(arguments) => plot::run_command(&arguments),
         Command::Combine(arguments) => combine::run_command(&arguments),
         Command::QueryStore { job } => deep_thread::run_worker(&job),
         Command::StormReplica(arguments) => storm::replica::run_worker(&arguments),

@@ -50,6 +50,9 @@ pub struct Arguments {
     /// Keep cdg's encoded input in this file, for `merge-input`
     #[arg(long)]
     save_input: Option<PathBuf>,
+    /// Keep the other engines' inputs, which take minutes to encode, in this directory for later runs
+    #[arg(long)]
+    peer_inputs: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -223,17 +226,15 @@ impl Series {
 }
 
 pub fn run_command(arguments: &Arguments) -> Result<()> {
+    if let Some(directory) = &arguments.peer_inputs {
+        std::fs::create_dir_all(directory)?;
+    }
     let (edits, mut report) = create_edits(arguments)?;
     let expected = compute_expected_digest(&edits, &mut report)?;
     let directory = ScratchDirectory::new()?;
     let mut all_series = Vec::new();
     for &engine in &arguments.engines {
-        let saved_input = arguments
-            .save_input
-            .clone()
-            .filter(|_| engine == Engine::Cdg);
-        let input = saved_input.unwrap_or_else(|| directory.join(engine.get_name()));
-        write_archive(&input, engine.encode_input(&edits)?)?;
+        let input = prepare_input(arguments, engine, &edits, expected, &directory)?;
         let parallel_count =
             Some(system::get_core_count()).filter(|&count| count > 1 && engine == Engine::Cdg);
         all_series.extend(
@@ -258,6 +259,32 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .map(|series| series.create_report(expected))
         .collect::<Result<_>>()?;
     print_report("merge", report)
+}
+
+/// Returns the path of a file with `edits` in the format of `engine`.
+fn prepare_input(
+    arguments: &Arguments,
+    engine: Engine,
+    edits: &Edits,
+    expected: TextDigest,
+    scratch: &ScratchDirectory,
+) -> Result<PathBuf> {
+    let key = compute_hash((expected.exact, edits.list_runs().count()));
+    let name = format!("{}-{key:016x}", engine.get_name());
+    let is_peer = engine != Engine::Cdg;
+    let kept_path = if is_peer {
+        arguments
+            .peer_inputs
+            .as_ref()
+            .map(|directory| directory.join(&name))
+    } else {
+        arguments.save_input.clone()
+    };
+    let path = kept_path.unwrap_or_else(|| scratch.join(name));
+    if !(is_peer && path.exists()) {
+        write_archive(&path, engine.encode_input(edits)?)?;
+    }
+    Ok(path)
 }
 
 /// Returns the edits, and a report that describes them.

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::digest::{FileDigest, compute_file_digest};
 
-/// Node visits allowed for one file: about one second.
+/// Node visits allowed for one file: a few seconds.
 const WORK_BUDGET: usize = 100_000_000;
 /// Node 0 is the root, which is nobody's child or successor, so 0 also means "no node".
 const ROOT: u32 = 0;

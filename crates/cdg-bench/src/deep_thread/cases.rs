@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use cdg_core::{FileEntry, MAIN_BRANCH, Unit};
-use cdg_delta::{Chunk, Role};
+use cdg_delta::{Chunk, FileId, Role};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rand::prelude::*;
 
@@ -13,6 +13,8 @@ use crate::workload::{ActorLog, Generator};
 /// The share of the history in a version two million deltas behind a head of five million.
 pub const OLD_VERSION_SHARE: std::ops::Range<f64> = 0.58..0.62;
 pub const ANY_VERSION_SHARE: std::ops::Range<f64> = 0.0..1.0;
+
+const MAX_DRAW_COUNT: usize = 100;
 
 pub struct CaseGenerator<'a> {
     pub generator: &'a Generator,
@@ -45,13 +47,18 @@ impl CaseGenerator<'_> {
         })
     }
 
+    fn find_file(&mut self, version: &[DeltaId], file: FileId) -> Result<FileEntry> {
+        let mut entries = self.thread.document.list_files(version)?.into_iter();
+        entries
+            .find(|entry| entry.file == file)
+            .with_context(|| format!("file {file} is missing"))
+    }
+
     /// Returns a file that is not empty at `version`, and the offset of one of its characters.
     fn draw_character(&mut self, version: &[DeltaId]) -> Result<(FileEntry, u64)> {
-        let entries = self.thread.document.list_files(version)?;
-        for _ in 0..entries.len() {
+        for _ in 0..MAX_DRAW_COUNT {
             let file = self.generator.draw_file(&mut self.random);
-            let entry = entries.iter().find(|entry| entry.file == file);
-            let entry = entry.with_context(|| format!("file {file} is missing"))?;
+            let entry = self.find_file(version, file)?;
             let length =
                 self.thread
                     .document
@@ -83,10 +90,8 @@ impl CaseGenerator<'_> {
         let chunk = Chunk::encode(&log.take_runs());
         self.thread.document.add_chunk(chunk.clone())?;
         let version = self.thread.document.get_head(MAIN_BRANCH)?;
-        let case = self.create_case(Query::FileText {
-            version,
-            path: entry.path.to_string(),
-        })?;
+        let path = self.find_file(&version, entry.file)?.path.to_string();
+        let case = self.create_case(Query::FileText { version, path })?;
         Ok(Case {
             chunk: Some(chunk),
             ..case

@@ -38,8 +38,8 @@ pub struct Arguments {
     /// Read the generated deltas from this file, or write them to it when it does not exist
     #[arg(long)]
     input: Option<PathBuf>,
-    /// Stop after writing --input
-    #[arg(long, requires = "input")]
+    /// Only generate the deltas, write --input and describe the workload
+    #[arg(long)]
     generate_only: bool,
     /// Run only replicas START..END, and print their samples for `combine`
     #[arg(long, value_parser = parse_range, requires_all = ["server", "start_at"])]
