@@ -8,6 +8,7 @@ use crate::Weave;
 use crate::content::convert_to_string;
 use crate::piece::{Piece, Stamp};
 use crate::stretches::BASE_STRETCH;
+use crate::tree::PieceTree;
 
 /// Adjacent characters and the deltas that inserted them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +32,8 @@ pub struct Deleter {
 /// Adjacent characters of a version, visible or deleted.
 #[derive(Clone, Copy, Debug)]
 pub struct Fragment<'a> {
-    /// The index among all characters of the weave. The next merge changes it.
-    pub position: u32,
+    /// The number of visible characters before the fragment.
+    pub offset: u32,
     pub span: Span,
     /// The deletions in the version, in no particular order. Empty for visible characters.
     pub deleters: &'a [Deleter],
@@ -44,6 +45,20 @@ pub struct TextChange {
     pub offset: u32,
     pub delete_count: u32,
     pub text: String,
+}
+
+#[inline]
+fn get_span(tree: &PieceTree, piece: &Piece, range: Range<u16>) -> Span {
+    let Stamp {
+        stretch,
+        index,
+        step,
+    } = piece.get_insertion().shift_by(range.start);
+    Span {
+        length: (range.end - range.start).into(),
+        origin: (stretch != BASE_STRETCH).then(|| tree.stretches.get_delta(stretch, index)),
+        is_typed: step != 0,
+    }
 }
 
 impl Weave {
@@ -79,23 +94,8 @@ impl Weave {
     ) {
         self.select_version(graph, clock);
         self.visit_visible_pieces(range, |weave, piece, range| {
-            visit(weave.get_span(piece, range))
+            visit(get_span(&weave.tree, piece, range))
         });
-    }
-
-    #[inline]
-    fn get_span(&self, piece: &Piece, range: Range<u16>) -> Span {
-        let Stamp {
-            stretch,
-            index,
-            step,
-        } = piece.get_insertion().shift_by(range.start);
-        Span {
-            length: (range.end - range.start).into(),
-            origin: (stretch != BASE_STRETCH)
-                .then(|| self.tree.stretches.get_delta(stretch, index)),
-            is_typed: step != 0,
-        }
     }
 
     #[inline]
@@ -148,10 +148,41 @@ impl Weave {
         mut visit: impl FnMut(Fragment<'_>),
     ) {
         self.select_version(graph, clock);
+        self.visit_piece_fragments(0, self.tree.list_pieces(), &mut visit);
+    }
+
+    /// As [`Self::visit_fragments`], but may skip text that is far from the characters that the
+    /// deltas outside `base` inserted or deleted. On both sides of each such character, the visit
+    /// reaches at least to a visible span that satisfies `is_boundary`.
+    pub fn visit_changed_fragments(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        base: Clock,
+        is_boundary: impl Fn(Span) -> bool,
+        mut visit: impl FnMut(Fragment<'_>),
+    ) {
+        self.select_version(graph, clock);
+        let changed_leaves = self.tree.list_changed_leaves(graph, base);
+        let leaves = self
+            .tree
+            .expand_leaves(changed_leaves, |tree, piece, range| {
+                is_boundary(get_span(tree, piece, range))
+            });
+        for (leaf, offset) in leaves {
+            self.visit_piece_fragments(offset, self.tree.list_leaf_pieces(leaf), &mut visit);
+        }
+    }
+
+    fn visit_piece_fragments<'a>(
+        &self,
+        mut offset: u32,
+        pieces: impl Iterator<Item = &'a Piece>,
+        visit: &mut impl FnMut(Fragment<'_>),
+    ) {
         let stretches = &self.tree.stretches;
         let mut deleters = Vec::new();
-        let mut position = 0;
-        for piece in self.tree.list_pieces() {
+        for piece in pieces {
             let inserted_length = piece.get_inserted_length(&stretches.counts);
             let mut start = 0;
             while start < inserted_length {
@@ -179,15 +210,17 @@ impl Weave {
                         _ => {}
                     }
                 }
-                let span = self.get_span(piece, start..start + length);
+                let span = get_span(&self.tree, piece, start..start + length);
                 visit(Fragment {
-                    position: position + u32::from(start),
+                    offset,
                     span,
                     deleters: &deleters,
                 });
+                if deleters.is_empty() {
+                    offset += span.length;
+                }
                 start += length;
             }
-            position += u32::from(piece.length);
         }
     }
 

@@ -7,6 +7,7 @@ use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use super::merge_sides::MergeSides;
 use super::overlaps::{find_overlaps, has_common_descendant};
 use crate::cache::Overflow;
 use crate::index::{FileRecord, Index, Register};
@@ -45,8 +46,8 @@ pub struct Conflict {
 struct ConflictFinder<'a> {
     index: &'a Index,
     clock: Clock,
-    /// Conflicts whose sides are all in this version are left out.
-    base: Clock,
+    /// If set, the conflicts that one of its versions already had are omitted.
+    merge: Option<MergeSides>,
 }
 
 impl ConflictFinder<'_> {
@@ -89,9 +90,8 @@ impl ConflictFinder<'_> {
     }
 
     fn is_omitted(self, file: FileId, sides: &[DeltaId]) -> bool {
-        sides
-            .iter()
-            .all(|&side| self.index.graph.includes(self.base, side))
+        self.merge
+            .is_some_and(|merge| !merge.joins_deltas(&self.index.graph, sides))
             || has_common_descendant(&self.index.graph, sides, &self.list_resolutions(file))
     }
 
@@ -209,18 +209,23 @@ impl ConflictFinder<'_> {
 }
 
 impl FileReader<'_> {
-    fn list_overlaps(&mut self, base: Clock, limit: usize, unit: Unit) -> Vec<Conflict> {
+    fn list_overlaps(
+        &mut self,
+        merge: Option<MergeSides>,
+        limit: usize,
+        unit: Unit,
+    ) -> Vec<Conflict> {
         let finder = ConflictFinder {
             index: self.index,
             clock: self.clock,
-            base,
+            merge,
         };
         let resolutions = finder.list_resolutions(self.state.entry.file);
         let overlaps = find_overlaps(
             self.weave,
             &self.index.graph,
             self.clock,
-            base,
+            merge,
             &resolutions,
         );
         let mut offsets = self.build_offset_map(unit);
@@ -264,10 +269,10 @@ impl<S: Source> Document<S> {
             ),
         };
         let colliding_file = path.map(|_| states[0].entry.file);
-        self.collect_conflicts(clock, Clock::default(), states, colliding_file, limit, unit)
+        self.collect_conflicts(clock, None, states, colliding_file, limit, unit)
     }
 
-    /// Lists up to `limit` conflicts that merging `source` adds to `target`. Apart from path
+    /// Lists up to `limit` conflicts between `target` and `source` in their merge. Apart from path
     /// collisions, only the files that both sides changed are examined.
     pub fn list_merge_conflicts(
         &mut self,
@@ -279,22 +284,25 @@ impl<S: Source> Document<S> {
         if self.contains_version(target, source)? {
             return Ok(Vec::new());
         }
-        let (target_clock, source_clock) = (self.get_clock(target)?, self.get_clock(source)?);
-        let [target_files, source_files] = self.index.diff_files(target_clock, source_clock);
+        let merge = MergeSides {
+            target: self.get_clock(target)?,
+            source: self.get_clock(source)?,
+        };
+        let [target_files, source_files] = self.index.diff_files(merge.target, merge.source);
         let clock = self.check_out(&[target, source].concat())?;
         let states = self.tree.select_states(
             target_files
                 .intersection(&source_files)
                 .map(|&file| self.index.files[file].id),
         );
-        self.collect_conflicts(clock, target_clock, states, None, limit, unit)
+        self.collect_conflicts(clock, Some(merge), states, None, limit, unit)
     }
 
     /// Lists the conflicts of `states`, and the path collisions of `colliding_file` or of all files.
     fn collect_conflicts(
         &mut self,
         clock: Clock,
-        base: Clock,
+        merge: Option<MergeSides>,
         mut states: Vec<FileState>,
         colliding_file: Option<FileId>,
         limit: Option<usize>,
@@ -303,7 +311,7 @@ impl<S: Source> Document<S> {
         let finder = ConflictFinder {
             index: &self.index,
             clock,
-            base,
+            merge,
         };
         let mut conflicts = finder.list_path_collisions(&self.tree, colliding_file);
         conflicts.extend(
@@ -328,7 +336,7 @@ impl<S: Source> Document<S> {
             }
             let overlaps =
                 self.map_text_files(batch.to_vec(), clock, Overflow::Save, |reader| {
-                    reader.list_overlaps(base, limit, unit)
+                    reader.list_overlaps(merge, limit, unit)
                 })?;
             conflicts.extend(overlaps.into_iter().flatten());
         }

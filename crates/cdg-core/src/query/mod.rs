@@ -6,6 +6,7 @@ mod conflicts;
 mod diff;
 mod files;
 mod history;
+mod merge_sides;
 mod overlaps;
 mod redaction;
 mod state_hash;

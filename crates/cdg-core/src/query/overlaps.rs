@@ -11,9 +11,11 @@
 //!    left over text that descends from one of its deletions. It is checked and joined again.
 
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
-use cdg_text::{Deleter, Span, Weave};
+use cdg_text::{Deleter, Fragment, Span, Weave};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+use super::merge_sides::MergeSides;
 
 /// Up to this many deletions at one offset cost less to keep than to deduplicate.
 const MAX_UNSORTED_DELETION_COUNT: usize = 64;
@@ -43,7 +45,7 @@ struct SharedDeletion {
 /// The edits of one version of a file, by visible offset.
 struct EditMap<'a> {
     graph: &'a Graph,
-    base: Clock,
+    merge: Option<MergeSides>,
     resolutions: &'a [DeltaId],
     visible_spans: Vec<(u32, Span)>,
     /// At least each actor's latest deletion at each offset.
@@ -90,17 +92,18 @@ pub(super) fn has_common_descendant(
     clocks.any(|clock| sides.iter().all(|&side| graph.includes(clock, side)))
 }
 
-/// Lists the uncleared overlaps of the version `clock` that have a side outside `base`, by offset.
+/// Lists the uncleared overlaps of the version `clock`, by offset. With `merge`, whose result
+/// `clock` is, lists only those between its two sides, and scans only the text around the source's edits.
 pub(super) fn find_overlaps(
     weave: &mut Weave,
     graph: &Graph,
     clock: Clock,
-    base: Clock,
+    merge: Option<MergeSides>,
     resolutions: &[DeltaId],
 ) -> Vec<Overlap> {
     let mut edits = EditMap {
         graph,
-        base,
+        merge,
         resolutions,
         visible_spans: Vec::new(),
         deletions: Vec::new(),
@@ -109,20 +112,30 @@ pub(super) fn find_overlaps(
     let mut extents = FxHashMap::<DeltaId, Extent>::default();
     let mut shared_deletions = Vec::new();
     let (mut offset, mut gap_deletions) = (0, Vec::new());
-    weave.visit_fragments(graph, clock, |fragment| {
+    let mut deleters = Vec::new();
+    let add_fragment = |fragment: Fragment<'_>| {
+        deleters.clear();
+        deleters.extend(
+            fragment
+                .deleters
+                .iter()
+                .filter(|deleter| merge.is_none_or(|merge| merge.is_exclusive(graph, deleter.id))),
+        );
         let length = fragment.span.length;
-        if fragment.deleters.is_empty() {
+        if fragment.offset != offset {
             edits.add_deletions(offset, &mut gap_deletions);
+            offset = fragment.offset;
+        }
+        if fragment.deleters.is_empty() {
             edits.visible_spans.push((offset, fragment.span));
-            offset += length;
-        } else if fragment.deleters.len() > 1 {
+        } else if deleters.len() > 1 {
             shared_deletions.push(SharedDeletion {
                 offset,
                 length,
-                deleters: fragment.deleters.into(),
+                deleters: SmallVec::from_slice(&deleters),
             });
         }
-        for deleter in fragment.deleters {
+        for deleter in &deleters {
             // With a step, each delta deleted one character, so its extent is a point.
             if deleter.step == 0 {
                 extents
@@ -135,7 +148,21 @@ pub(super) fn find_overlaps(
             }
             gap_deletions.push(deleter.id.max(get_deleter_at(deleter, length - 1)));
         }
-    });
+    };
+    match merge {
+        None => weave.visit_fragments(graph, clock, add_fragment),
+        Some(merge) => {
+            // Text that every exclusive delta saw, and that is still visible, is in none of their extents.
+            let roots = merge.list_exclusive_roots(graph);
+            let is_boundary = |span: Span| {
+                span.origin.is_none_or(|origin| {
+                    roots.iter().all(|&root| graph.is_ancestor(origin, root))
+                        && !merge.is_exclusive(graph, origin)
+                })
+            };
+            weave.visit_changed_fragments(graph, clock, merge.target, is_boundary, add_fragment);
+        }
+    }
     edits.add_deletions(offset, &mut gap_deletions);
     let extents: FxHashMap<_, _> = extents
         .into_iter()
@@ -277,13 +304,13 @@ impl EditMap<'_> {
     }
 
     /// Returns whether a resolution, or an edit that touches `extent`, descends from all `sides`.
-    /// An overlap that `base` already had counts as cleared too.
+    /// In a merge, an overlap that one version already had counts as cleared.
     fn is_cleared(&mut self, extent: Extent, sides: &[DeltaId]) -> bool {
-        if sides
-            .iter()
-            .all(|&side| self.graph.includes(self.base, side))
-            || has_common_descendant(self.graph, sides, self.resolutions)
-        {
+        if let Some(merge) = self.merge {
+            // No delta of either version descends from sides that the merge joins.
+            return !merge.joins_deltas(self.graph, sides);
+        }
+        if has_common_descendant(self.graph, sides, self.resolutions) {
             return true;
         }
         if !self.latest_edits.contains_key(&extent) {

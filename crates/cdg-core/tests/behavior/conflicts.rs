@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use cdg_core::{Conflict, ConflictKind, Unit};
 use cdg_delta::FileMode;
+use rand::prelude::{Rng, SeedableRng, StdRng};
 
 use crate::Fixture;
 
@@ -134,4 +135,44 @@ fn merge_lists_only_the_conflicts_that_it_adds() {
         .unwrap();
     assert_eq!(list_ranges(&mut fixture), [(2, 2), (8, 2)]);
     assert_eq!(list_conflicts(&mut fixture)[..1], added_conflicts);
+}
+
+fn edit_randomly(fixture: &mut Fixture, rng: &mut StdRng, count: usize, max_delete_count: u64) {
+    for _ in 0..count {
+        let length = fixture.read_text("a").len() as u64;
+        let offset = rng.random_range(0..=length);
+        fixture.edit_head((
+            offset,
+            rng.random_range(0..=max_delete_count.min(length - offset)),
+            "text",
+        ));
+    }
+}
+
+/// A merge scans only the text around the source's edits, so this file needs many B-tree leaves.
+#[test]
+fn merge_finds_the_same_overlaps_as_a_full_scan() {
+    let mut conflict_count = 0;
+    for seed in 0..60 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut fixture = Fixture::with_text("");
+        edit_randomly(&mut fixture, rng, 600, 1);
+        fixture.create_branch("subagent");
+        let [source, target] = ["subagent", "main"].map(|branch| {
+            let max_delete_count = 1 << rng.random_range(0..10);
+            fixture.writer.set_branch(branch);
+            edit_randomly(&mut fixture, rng, 8, max_delete_count);
+            fixture.get_head()
+        });
+        let conflicts = fixture
+            .document
+            .list_merge_conflicts(&target, &source, None, Unit::Scalar)
+            .unwrap();
+        fixture
+            .write(|writes| writes.merge_branch("subagent"))
+            .unwrap();
+        assert_eq!(conflicts, list_conflicts(&mut fixture), "seed {seed}");
+        conflict_count += conflicts.len();
+    }
+    assert!(conflict_count > 50);
 }

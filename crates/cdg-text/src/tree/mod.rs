@@ -8,6 +8,7 @@ mod builder;
 mod search;
 mod split;
 mod version;
+mod window;
 
 use std::ops::Range;
 

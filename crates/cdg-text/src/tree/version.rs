@@ -31,13 +31,19 @@ impl PieceTree {
         }
     }
 
-    /// As [`Self::select_version`], and returns the affected leaves in order.
-    pub fn select_version_with_changes(&mut self, graph: &Graph, clock: Clock) -> Vec<ChangedLeaf> {
+    /// Lists in order the leaves that selecting `clock` would affect.
+    pub fn list_changed_leaves(&mut self, graph: &Graph, clock: Clock) -> Vec<u32> {
         let old_clock = self.stretches.get_clock();
         self.queue_recounts(graph, clock);
         self.queue_recounts(graph, old_clock);
         let mut leaves = self.recount_queue.clone();
         leaves.sort_by_cached_key(|&leaf| self.get_path_key(leaf));
+        leaves
+    }
+
+    /// As [`Self::select_version`], and returns the affected leaves in order.
+    pub fn select_version_with_changes(&mut self, graph: &Graph, clock: Clock) -> Vec<ChangedLeaf> {
+        let leaves = self.list_changed_leaves(graph, clock);
         let pieces = leaves
             .iter()
             .flat_map(|&leaf| self.leaves[leaf as usize].get_pieces());
