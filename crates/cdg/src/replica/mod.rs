@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use cdg_client::Store;
+use cdg_worktree::Layout;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Subcommand)]
@@ -42,11 +43,15 @@ struct StoreArgument {
 }
 
 impl StoreArgument {
-    fn open_store(&self) -> anyhow::Result<Store> {
-        Ok(Store::open_existing(
-            self.store
-                .as_deref()
-                .ok_or_else(|| anyhow::anyhow!("--store is required"))?,
-        )?)
+    /// Opens the store. Without `--store`, also returns the working directory that it belongs to.
+    fn open_store(&self) -> anyhow::Result<(Store, Option<Layout>)> {
+        if let Some(directory) = &self.store {
+            return Ok((Store::open_existing(directory)?, None));
+        }
+        let layout = Layout::discover(&std::env::current_dir()?)?;
+        Ok((
+            Store::open_existing(&layout.get_store_directory())?,
+            Some(layout),
+        ))
     }
 }

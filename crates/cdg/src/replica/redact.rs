@@ -9,6 +9,7 @@ use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::{MAIN_BRANCH, Redaction, Unit};
 use cdg_delta::BlobId;
 use cdg_graph::{DeltaId, Frontier};
+use cdg_worktree::{Layout, Worktree, start_sync_driver};
 
 use super::StoreArgument;
 
@@ -71,7 +72,11 @@ struct Report {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let store = arguments.store.open_store()?;
+    let (store, layout) = arguments.store.open_store()?;
+    let mut worktrees = layout.map(open_worktrees).transpose()?.unwrap_or_default();
+    for worktree in &mut worktrees {
+        worktree.record()?;
+    }
     let driver = arguments
         .server
         .as_deref()
@@ -110,6 +115,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 .1,
         );
         store.finish_erasure()?;
+        for worktree in &mut worktrees {
+            worktree.update_files()?;
+        }
         report.acknowledged = sync()
             .context("redacted locally only; the next sync uploads the redaction")?
             .is_some();
@@ -124,11 +132,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn start_driver(server: &str, store: &Store) -> anyhow::Result<SyncDriver> {
     let config = ServerConfig::from_environment(Some(server))?;
-    Ok(SyncDriver::start(
-        config,
-        store.get_thread().parse()?,
-        store.clone(),
-    )?)
+    Ok(start_sync_driver(store, &config)?)
+}
+
+/// Opens the working directory of `layout`, and the others that share its store.
+fn open_worktrees(layout: Layout) -> Result<Vec<Worktree>, cdg_worktree::Error> {
+    let worktree = Worktree::open(layout)?;
+    let others = worktree
+        .list_linked_worktrees()?
+        .into_iter()
+        .map(Worktree::open);
+    others.chain([Ok(worktree)]).collect()
 }
 
 fn locate_target(

@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let report = verify_store(&arguments.store.open_store()?)?;
+    let report = verify_store(&arguments.store.open_store()?.0)?;
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
         return Ok(ExitCode::SUCCESS);

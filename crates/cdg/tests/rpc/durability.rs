@@ -88,16 +88,10 @@ fn killing_processes_that_share_a_store_loses_nothing_saved() {
 fn a_full_disk_refuses_writes_until_space_returns() {
     let (directory, mut replica) = create_replica(None);
     replica.create_file("");
-    let pid = replica.get_pid() as libc::pid_t;
+    let pid = replica.get_pid().cast_signed();
     let limit_file_size = |byte_count| {
-        let limit = libc::rlimit {
-            rlim_cur: byte_count,
-            rlim_max: libc::RLIM_INFINITY,
-        };
-        // SAFETY: `limit` outlives the call, and the output pointer may be null.
-        let status =
-            unsafe { libc::prlimit(pid, libc::RLIMIT_FSIZE, &limit, std::ptr::null_mut()) };
-        assert_eq!(status, 0);
+        let limits = (byte_count, rlimit::INFINITY);
+        rlimit::prlimit(pid, rlimit::Resource::FSIZE, Some(limits), None).unwrap();
     };
     limit_file_size(256 * 1024);
     let mut expected = String::new();
@@ -117,7 +111,7 @@ fn a_full_disk_refuses_writes_until_space_returns() {
         assert!(replica.read_text() == expected);
     }
 
-    limit_file_size(libc::RLIM_INFINITY);
+    limit_file_size(rlimit::INFINITY);
     let text = generate_incompressible_text(100_000);
     replica.splice_text(0, 0, &text);
     replica.kill();

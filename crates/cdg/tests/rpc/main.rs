@@ -4,6 +4,7 @@ mod bad_input;
 mod durability;
 mod framing;
 mod methods;
+mod redaction;
 mod syncing;
 
 use std::fs;
