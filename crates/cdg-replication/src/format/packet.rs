@@ -327,11 +327,15 @@ impl<'a> PacketReader<'a> {
                     position,
                 })
             }
-            CHUNK_REQUEST => Message::ChunkRequest {
-                request_id: reader.read_varint()?,
-                position: read_position(reader)?,
-                cursor: read_shared(reader, packet)?,
-            },
+            CHUNK_REQUEST => {
+                let (request_id, position) = (reader.read_varint()?, read_position(reader)?);
+                validate_entry_position(position, position.term)?;
+                Message::ChunkRequest {
+                    request_id,
+                    position,
+                    cursor: read_shared(reader, packet)?,
+                }
+            }
             CHUNK => Message::Chunk(Chunk {
                 request_id: reader.read_varint()?,
                 source_index: read_counter(reader)?,

@@ -150,12 +150,17 @@ impl Group {
     }
 
     pub fn handle_chunk_request(
-        &self,
+        &mut self,
         context: &mut Context,
         peer: NodeId,
         request_id: u64,
         progress: TransferProgress,
     ) {
+        // The position is committed. A restarted leader may have forgotten that, and may be unable
+        // to commit again until this transfer ends.
+        self.raft
+            .raft_log
+            .maybe_commit(progress.position.index, progress.position.term);
         if self.transfer.is_none()
             && self.get_position(self.raft.raft_log.applied) >= progress.position
         {

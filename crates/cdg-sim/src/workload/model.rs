@@ -3,10 +3,10 @@
 //! Every inserted character is a distinct Unicode scalar. The visible characters and their origins
 //! therefore follow from the set of deltas alone, without a second merge algorithm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_core::{Document, MemorySource, StateHash, Unit};
-use cdg_delta::{Chunk, REDACTION_PLACEHOLDER, Run};
+use cdg_delta::{Chunk, REDACTION_PLACEHOLDER, Run, RunBody};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::ThreadName;
 use cdg_protocol::client::MemoryStore;
@@ -35,12 +35,19 @@ pub(super) struct ThreadModel {
     /// Pairs of a message and a delta that redacts it.
     pub redactions: Vec<(DeltaId, DeltaId)>,
     runs: BTreeMap<DeltaId, Run>,
-    state_hashes: BTreeMap<DeltaSet, StateHash>,
+    /// Keyed by the deltas and the early erasures.
+    state_hashes: BTreeMap<(DeltaSet, BTreeSet<DeltaId>), StateHash>,
     character_count: u32,
 }
 
 fn contains_delta(store: &MemoryStore, id: DeltaId) -> bool {
     id.sequence < store.get_actor_length(id.actor)
+}
+
+fn is_erased(body: &RunBody) -> bool {
+    body.get_text()
+        .chars()
+        .all(|character| character == REDACTION_PLACEHOLDER)
 }
 
 impl ThreadModel {
@@ -90,7 +97,8 @@ impl ThreadModel {
     /// Checks the next run of a replica that holds `stored`, and adds the run to `stored`.
     pub fn check_delivery(&self, stored: &mut DeltaSet, run: &Run) -> Result<(), Violation> {
         let id = run.header.id;
-        let is_redacted = self.redactions.iter().any(|&(message, _)| message == id);
+        let is_redacted =
+            self.redactions.iter().any(|&(message, _)| message == id) && is_erased(&run.body);
         let is_original = |saved: &Run| saved.header == run.header && (is_redacted || saved == run);
         ensure!(
             Delivery,
@@ -163,10 +171,8 @@ impl ThreadModel {
         );
 
         let hash = document.compute_state_hash(&version)?;
-        let expected_hash = *self
-            .state_hashes
-            .entry(self.list_deltas(store))
-            .or_insert(hash);
+        let key = (self.list_deltas(store), self.list_early_erasures(store)?);
+        let expected_hash = *self.state_hashes.entry(key).or_insert(hash);
         ensure!(
             Convergence,
             hash == expected_hash,
@@ -177,6 +183,43 @@ impl ThreadModel {
 
     /// Checks that `chunks` hold no text that one of their own redactions covers.
     pub fn check_erasure(&self, chunks: &[Chunk]) -> Result<(), Violation> {
+        let texts = self.read_redactable_texts(chunks)?;
+        for (message, redaction) in &self.redactions {
+            let is_leaked = texts.contains_key(redaction) && !is_erased(&texts[message]);
+            ensure!(
+                Erasure,
+                !is_leaked,
+                "the text of the redacted message {message} is still stored"
+            );
+        }
+        Ok(())
+    }
+
+    /// The host erases text in place, so a replica in the middle of a download can hold an erased
+    /// message before the delta that redacts it. Such messages are part of its set of redactions.
+    fn list_early_erasures(&self, store: &MemoryStore) -> Result<BTreeSet<DeltaId>, Violation> {
+        let texts = self.read_redactable_texts(store.list_chunks())?;
+        let mut messages: BTreeSet<_> = self
+            .redactions
+            .iter()
+            .map(|&(message, _)| message)
+            .collect();
+        messages.retain(|message| texts.get(message).is_some_and(is_erased));
+        for (message, _) in self
+            .redactions
+            .iter()
+            .filter(|(_, delta)| contains_delta(store, *delta))
+        {
+            messages.remove(message);
+        }
+        Ok(messages)
+    }
+
+    /// Returns the bodies of all runs, or nothing in a thread without redactions.
+    fn read_redactable_texts(
+        &self,
+        chunks: &[Chunk],
+    ) -> Result<BTreeMap<DeltaId, RunBody>, Violation> {
         let mut bodies = BTreeMap::new();
         for chunk in chunks.iter().filter(|_| !self.redactions.is_empty()) {
             bodies.extend(
@@ -186,19 +229,6 @@ impl ThreadModel {
                     .map(|run| (run.header.id, run.body)),
             );
         }
-        for (message, _) in self
-            .redactions
-            .iter()
-            .filter(|(_, redaction)| bodies.contains_key(redaction))
-        {
-            let mut characters = bodies[message].get_text().chars();
-            let is_erased = characters.all(|character| character == REDACTION_PLACEHOLDER);
-            ensure!(
-                Erasure,
-                is_erased,
-                "the text of the redacted message {message} is still stored"
-            );
-        }
-        Ok(())
+        Ok(bodies)
     }
 }
