@@ -84,10 +84,10 @@ impl Connection {
         reader: &mut FrameReader,
         is_encrypted: bool,
     ) -> Result<Infallible, ReadError> {
-        self.check_admission(is_encrypted)?;
         let token = timeout(HANDSHAKE_TIMEOUT, reader.read_token())
             .await
             .unwrap_or(Err(ReadError::Closed))?;
+        self.check_admission(is_encrypted, &token)?;
         let grant = Box::pin(self.context.authenticator.authenticate(&token)).await?;
         self.context.inbox.push_event(Event::Connected {
             connection: self.id,
@@ -103,12 +103,13 @@ impl Connection {
         }
     }
 
-    fn check_admission(&self, is_encrypted: bool) -> Result<(), Refusal> {
+    fn check_admission(&self, is_encrypted: bool, token: &str) -> Result<(), Refusal> {
         if self.context.tls.is_some() && !is_encrypted {
             let reason = "this cluster requires TLS: use the complete token, or set CDG_CA_FILE";
             return Err(Refusal::Unauthorized(reason.to_owned()));
         }
-        if !self.is_admitted {
+        // Nodes are exempt, so that a full node does not stop the others from verifying tokens.
+        if !self.is_admitted && !self.context.authenticator.is_node_token(token) {
             let limit = self.context.limits.max_connections;
             return Err(create_retry_refusal(format!(
                 "the node has reached max_connections ({limit})"

@@ -24,6 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long to wait for all replicas and for leader balance once every shard accepts writes.
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
+const SLOW_START_TIME: Duration = Duration::from_secs(15);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -187,6 +188,7 @@ fn wait_until_writable(
     stop_signal: &mut StopSignal,
 ) -> Result<bool> {
     let mut writable_time = None;
+    let mut notice_time = Some(Instant::now() + SLOW_START_TIME);
     for node in &cluster.nodes {
         let mut config = ServerConfig::new(&node.address, &cluster.token);
         config.ca_file = Config::load(&node.config_file)?.tls.map(|tls| tls.ca_file);
@@ -200,6 +202,12 @@ fn wait_until_writable(
             })
         };
         while !is_ready() {
+            if notice_time.take_if(|time| *time < Instant::now()).is_some() {
+                eprintln!(
+                    "The nodes are still recovering; see `cdg cluster status` and {}",
+                    node.log_file.display()
+                );
+            }
             if stop_signal.wait_for_signal(POLL_INTERVAL) {
                 return Ok(false);
             }
