@@ -87,6 +87,15 @@ impl RunBody {
             .map_or(&[], |columns| &columns.operands[range])
     }
 
+    /// Copies the body out of the buffers of its chunk, so that those can be freed.
+    pub fn detach(&mut self) {
+        *self = Self::from_columns(Columns {
+            tags: self.get_tags().to_vec(),
+            operands: self.get_operands().to_vec(),
+            text: self.get_text().to_owned(),
+        });
+    }
+
     /// Returns the uncompressed size.
     pub fn get_byte_count(&self) -> usize {
         self.tags.len() + self.operands.len() + self.text.len()

@@ -237,6 +237,10 @@ impl std::fmt::Debug for Chunk {
 }
 
 impl ChunkBodies {
+    pub fn get_run_count(&self) -> usize {
+        self.boundaries.len() - 1
+    }
+
     pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
         let (start, end) = (
             self.boundaries.get(run_index)?,

@@ -1,6 +1,7 @@
 //! Data that is derived from the source on demand and kept under a memory budget.
 
 mod batches;
+mod chunks;
 mod loader;
 mod lru;
 mod weaves;

@@ -1,9 +1,11 @@
 //! Merged files: loading, replay, eviction and snapshots.
 //!
 //! A file's weave comes from the cache, else from its snapshot, else from its base text. The runs
-//! that it lacks are replayed on it when a read needs one of them.
+//! that it lacks are replayed on it when a read needs them.
 //!
 //! A stored snapshot is one fingerprint block followed by the weave's own blocks.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use cdg_delta::limits::MAX_BLOB_BYTES;
@@ -20,8 +22,8 @@ use crate::{Document, Options, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
-/// Each read checks the runs whose merge is deferred, so their number is bounded.
-const MAX_DEFERRED_RUN_COUNT: usize = 16_384;
+/// Each read checks the runs whose merge is deferred, so after this many reads they are merged.
+const MAX_DEFERRAL_COUNT: u32 = 32;
 /// A smaller batch takes less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
@@ -31,8 +33,10 @@ pub(crate) struct CachedWeave {
     file: FileId,
     base: Option<BaseText>,
     weave: Weave,
-    /// The number of the file's splice series at the last merge.
-    merged_run_count: usize,
+    /// The number of the file's splice series when the weave last had all of them.
+    merged_series_count: usize,
+    /// The number of reads since then.
+    deferral_count: u32,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
     replay_cost: u64,
 }
@@ -44,13 +48,6 @@ pub(crate) enum Overflow {
     Save,
     /// Drops them. This read ends sooner, and [`Document::update_snapshots`] merges them again.
     Discard,
-}
-
-/// A weave, taken out of the cache, and the runs that it lacks.
-struct MergeJob<'a> {
-    state: &'a FileState,
-    cached: Box<CachedWeave>,
-    missing_runs: Vec<RunRecord>,
 }
 
 /// Identifies the inputs of a snapshot, other than runs, so that a stale one is never used.
@@ -77,9 +74,12 @@ impl<S: Source> Document<S> {
         clocks: &[Clock],
         read: impl FnOnce(&Index, &mut Weave) -> T,
     ) -> Result<T> {
-        let job = self.create_merge_job(state, clocks)?;
-        let runs = self.load_splice_runs(&job.missing_runs)?;
-        let mut cached = job.merge_runs(&self.index, runs);
+        let (mut cached, missing_series) = self.take_weave(state, clocks)?;
+        let runs = self
+            .loader
+            .load_splice_runs(&self.index, vec![missing_series])?
+            .remove(0);
+        cached.merge_runs(&self.index, runs);
         let result = read(&self.index, &mut cached.weave);
         self.cache_weave(cached);
         self.evict_weaves(self.options.weave_cache_bytes);
@@ -106,34 +106,29 @@ impl<S: Source> Document<S> {
             byte_count,
         }) = batches.pop()
         {
-            let jobs = file_indexes
+            let weaves = file_indexes
                 .iter()
-                .map(|&file_index| self.create_merge_job(&states[file_index], &[clock]));
-            let jobs = jobs.collect::<Result<Vec<_>>>()?;
+                .map(|&file_index| self.take_weave(&states[file_index], &[clock]));
+            let (weaves, missing_series): (Vec<_>, Vec<_>) = weaves.collect::<Result<_>>()?;
             self.evict_weaves(options.weave_cache_bytes.saturating_sub(byte_count));
-            let missing_runs: Vec<_> = jobs
-                .iter()
-                .flat_map(|job| &job.missing_runs)
-                .copied()
-                .collect();
-            let mut runs = self.load_splice_runs(&missing_runs)?.into_iter();
-            let jobs = jobs
-                .into_iter()
-                .map(move |job| (runs.by_ref().take(job.missing_runs.len()).collect(), job))
-                .collect();
+            let runs = self.loader.load_splice_runs(&self.index, missing_series)?;
+            let jobs = file_indexes.iter().zip(weaves).zip(runs).collect();
 
-            let (index, is_cached) = (&self.index, batches.is_empty());
+            let (index, kept_bytes) = (&self.index, AtomicUsize::new(0));
             let is_parallel = options.is_parallel && byte_count >= MIN_PARALLEL_BYTES;
-            let outputs = map_items(jobs, is_parallel, |(runs, job): (_, MergeJob<'_>)| {
-                let state = job.state;
-                let mut cached = job.merge_runs(index, runs);
-                let result = read(index, state, &mut cached.weave);
+            let outputs = map_items(jobs, is_parallel, |((&file_index, mut cached), runs)| {
+                cached.merge_runs(index, runs);
+                let result = read(index, &states[file_index], &mut cached.weave);
+                // Large splices make weaves much larger than the batch's estimate.
+                let is_kept = batches.is_empty()
+                    && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
+                        <= options.weave_cache_bytes;
                 let is_saved =
-                    !is_cached && overflow == Overflow::Save && cached.needs_snapshot(options);
+                    !is_kept && overflow == Overflow::Save && cached.needs_snapshot(options);
                 (
                     result,
                     is_saved.then(|| cached.encode_snapshot(index)),
-                    is_cached.then_some(cached),
+                    is_kept.then_some(cached),
                 )
             });
             let mut snapshots = Vec::new();
@@ -147,15 +142,19 @@ impl<S: Source> Document<S> {
             }
             self.spill_snapshots(snapshots);
         }
-        self.evict_weaves(options.weave_cache_bytes);
+        match overflow {
+            Overflow::Save => self.evict_weaves(options.weave_cache_bytes),
+            Overflow::Discard => drop(self.weaves.evict_to(options.weave_cache_bytes)),
+        }
         Ok(results.into_iter().flatten().collect())
     }
 
-    fn create_merge_job<'a>(
+    /// Takes a file's weave out of the cache, or loads it. Also returns the series to merge into it.
+    fn take_weave(
         &mut self,
-        state: &'a FileState,
+        state: &FileState,
         clocks: &[Clock],
-    ) -> Result<MergeJob<'a>> {
+    ) -> Result<(Box<CachedWeave>, Vec<RunRecord>)> {
         let (file, base) = (state.entry.file, state.base);
         let mut cached = match self
             .weaves
@@ -169,7 +168,8 @@ impl<S: Source> Document<S> {
                     file,
                     base,
                     weave,
-                    merged_run_count: 0,
+                    merged_series_count: 0,
+                    deferral_count: 0,
                     replay_cost: 0,
                 })
             }
@@ -180,33 +180,26 @@ impl<S: Source> Document<S> {
             .find_record(file)
             .map_or(&[][..], |record| &record.splice_runs);
         // The last merged series may have grown since. The missing runs of a series are a suffix.
-        let mut missing_runs = Vec::new();
-        for &series in &runs[cached.merged_run_count.saturating_sub(1)..] {
-            let start = missing_runs.len();
-            let latest_runs = self.index.runs[series].list_runs().rev();
-            missing_runs
-                .extend(latest_runs.take_while(|run| !cached.weave.contains_run(run.get_id())));
-            missing_runs[start..].reverse();
+        let unchecked_series = &runs[cached.merged_series_count.saturating_sub(1)..];
+        let mut missing_series = Vec::with_capacity(unchecked_series.len());
+        missing_series.extend(unchecked_series.iter().filter_map(|&series| {
+            self.index.runs[series].get_suffix(|id| !cached.weave.contains_run(id))
+        }));
+        // Reading the past, or another branch, must not pay for the runs outside its version.
+        let missing_count = missing_series.len();
+        if cached.deferral_count < MAX_DEFERRAL_COUNT {
+            missing_series.retain(|series| {
+                clocks
+                    .iter()
+                    .any(|&clock| self.index.graph.includes(clock, series.get_id()))
+            });
         }
-        // Reading the past, or another branch, must not pay for newer runs. If any run is needed,
-        // all are merged, because one replay of many runs is faster than several replays.
-        let is_needed = |run: &RunRecord| {
-            clocks
-                .iter()
-                .any(|&clock| self.index.graph.includes(clock, run.get_id()))
-        };
-        if !(1..=MAX_DEFERRED_RUN_COUNT).contains(&missing_runs.len())
-            || missing_runs.iter().any(is_needed)
-        {
-            cached.merged_run_count = runs.len();
+        if missing_series.len() == missing_count {
+            (cached.merged_series_count, cached.deferral_count) = (runs.len(), 0);
         } else {
-            missing_runs.clear();
+            cached.deferral_count += 1;
         }
-        Ok(MergeJob {
-            state,
-            cached,
-            missing_runs,
-        })
+        Ok((cached, missing_series))
     }
 
     fn load_weave(&mut self, file: FileId, base: Option<BaseText>) -> Result<Weave> {
@@ -238,19 +231,6 @@ impl<S: Source> Document<S> {
             .next()
             .filter(|block| *block == compute_fingerprint(&self.index, file, base))?;
         Weave::decode_snapshot(blocks.collect()).ok()
-    }
-
-    fn load_splice_runs(&mut self, runs: &[RunRecord]) -> Result<Vec<SpliceRun>> {
-        let bodies = self.loader.load_bodies(&self.index, runs)?;
-        Ok(runs
-            .iter()
-            .zip(bodies)
-            .map(|(record, body)| SpliceRun {
-                id: record.get_id(),
-                count: record.delta_count,
-                body,
-            })
-            .collect())
     }
 
     fn cache_weave(&mut self, cached: Box<CachedWeave>) {
@@ -335,20 +315,17 @@ impl<S: Source> Document<S> {
     }
 }
 
-impl MergeJob<'_> {
-    fn merge_runs(mut self, index: &Index, runs: Vec<SpliceRun>) -> Box<CachedWeave> {
+impl CachedWeave {
+    fn merge_runs(&mut self, index: &Index, runs: Vec<SpliceRun>) {
         if !runs.is_empty() {
-            self.cached.weave.merge_runs(&index.graph, &runs);
+            self.weave.merge_runs(&index.graph, &runs);
         }
         for run in runs {
-            self.cached.replay_cost +=
+            self.replay_cost +=
                 u64::from(run.count) + (run.body.get_byte_count() / BYTES_PER_REPLAY_UNIT) as u64;
         }
-        self.cached
     }
-}
 
-impl CachedWeave {
     fn needs_snapshot(&self, options: Options) -> bool {
         self.replay_cost >= options.snapshot_interval.max(1)
     }

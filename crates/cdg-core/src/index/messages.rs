@@ -31,6 +31,7 @@ pub(crate) struct MessageRecord {
 #[derive(Default)]
 pub(crate) struct MessageTable {
     records: Vec<MessageRecord>,
+    numbers: FxHashMap<DeltaId, MessageNumber>,
     transcript: BTreeMap<OrderKey, MessageNumber>,
     /// The messages with each external ID, sorted by delta ID. They are aliases of each other.
     aliases: FxHashMap<Arc<str>, SmallVec<[MessageNumber; 4]>>,
@@ -46,8 +47,13 @@ impl MessageTable {
             aliases.insert(index, number);
         }
         self.transcript.insert(order_key, number);
+        self.numbers.insert(record.id, number);
         self.records.push(record);
         number
+    }
+
+    pub fn find_number(&self, id: DeltaId) -> Option<MessageNumber> {
+        self.numbers.get(&id).copied()
     }
 
     pub fn find_external_message(&self, external_id: &str) -> Option<DeltaId> {

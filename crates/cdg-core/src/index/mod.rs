@@ -89,6 +89,8 @@ impl Index {
         all_series: impl Iterator<Item = RunSeries<&'a RunHeader>>,
     ) -> Result<()> {
         let mut pending_lengths = FxHashMap::default();
+        // Most dependencies are one of these two, which need no lookup.
+        let (mut previous_id, mut previous_cause) = (None, None);
         for series in all_series {
             let header = series.header;
             let (id, count) = (header.id, series.get_delta_count());
@@ -106,13 +108,20 @@ impl Index {
                     return Err(Error::ConflictingRun(id));
                 }
             } else {
-                if let Some(dependency) = header.list_dependencies().find(is_missing) {
+                if let Some(dependency) = header
+                    .list_dependencies()
+                    .filter(|&dependency| {
+                        Some(dependency) != previous_id && Some(dependency) != previous_cause
+                    })
+                    .find(is_missing)
+                {
                     return Err(Error::MissingDependency {
                         run: id,
                         dependency,
                     });
                 }
                 pending_lengths.insert(id.actor, id.sequence + count);
+                (previous_id, previous_cause) = (Some(series.get_last_id()), Some(header.cause));
             }
         }
         Ok(())
@@ -149,7 +158,7 @@ impl Index {
                 .is_ok_and(|message| self.messages[message].text_runs[1..].last() == Some(&number)),
             _ => false,
         };
-        is_adjacent && is_repeat() && self.runs[header.cause].message == last.message
+        is_adjacent && is_repeat() && self.get_cause(header) == last.message
     }
 
     /// Appends `run_count` repetitions of `header` to the last series.
@@ -213,18 +222,24 @@ impl Index {
         }
     }
 
-    /// Adds the message that `header` creates, or finds its cause. A cause that is not a message
-    /// stands for its own cause, so every delta traces to a message.
+    /// A cause that is not a message stands for its own cause, so every delta traces to a message.
+    fn get_cause(&self, header: &RunHeader) -> MessageNumber {
+        self.messages
+            .find_number(header.cause)
+            .unwrap_or_else(|| self.runs[header.cause].message)
+    }
+
+    /// Adds the message that `header` creates, or finds its cause.
     fn link_message(&mut self, header: &RunHeader, run: RunNumber) -> MessageNumber {
         let Operation::Message { role, external_id } = &header.operation else {
-            return self.runs[header.cause].message;
+            return self.get_cause(header);
         };
         let record = MessageRecord {
             id: header.id,
             role: *role,
             author: header.author.clone(),
             time_ms: header.time_ms,
-            parent: (header.cause != header.id).then(|| self.runs[header.cause].message),
+            parent: (header.cause != header.id).then(|| self.get_cause(header)),
             external_id: external_id.clone(),
             text_runs: smallvec![run],
             edited_files: SmallVec::new(),
@@ -265,9 +280,8 @@ impl Index {
     }
 
     pub fn get_message_number(&self, id: DeltaId) -> Result<MessageNumber> {
-        let message = self.runs.find_series(id).map(|run| self.runs[run].message);
-        message
-            .filter(|&message| self.messages[message].id == id)
+        self.messages
+            .find_number(id)
             .ok_or(Error::MessageNotFound(id))
     }
 

@@ -58,6 +58,21 @@ impl RunRecord {
         (0..self.run_count).map(move |run_index| self.get_run(run_index))
     }
 
+    /// Returns the longest suffix of the series whose run IDs all satisfy `is_selected`, unless it is empty.
+    pub fn get_suffix(self, is_selected: impl Fn(DeltaId) -> bool) -> Option<Self> {
+        let first = self
+            .list_runs()
+            .rev()
+            .take_while(|run| is_selected(run.get_id()))
+            .last()?;
+        let run_count = (self.get_end_position() - first.position) as u32;
+        Some(Self {
+            run_count,
+            delta_count: run_count * first.delta_count,
+            ..first
+        })
+    }
+
     pub fn get_run_length(&self) -> u32 {
         self.delta_count / self.run_count
     }

@@ -1,0 +1,209 @@
+//! Decoded chunks, found by run position.
+
+use cdg_delta::{Chunk, ChunkBodies, DecodeError, RunBody, RunHeader};
+
+use super::lru::LruMap;
+use super::map_items;
+use crate::{Error, Result, Source};
+
+/// Chunks are decoded in groups of about this many compressed bytes, which bounds the memory of a
+/// large read.
+const GROUP_BYTES: usize = 4 << 20;
+/// Below this many compressed bytes, decoding takes less time than waking other threads.
+const MIN_PARALLEL_BYTES: usize = 256 << 10;
+
+/// The headers or the bodies of a chunk, which decode separately.
+pub(super) trait Section: Send + Sized {
+    type Part;
+
+    fn decode(chunk: &Chunk) -> Result<Self, DecodeError>;
+    fn get_run_count(&self) -> usize;
+    fn get_part(&self, run_index: usize) -> Option<Self::Part>;
+    fn get_byte_count(&self) -> usize;
+    /// Makes `part` independent of the memory of its section.
+    fn detach_part(_part: &mut Self::Part) {}
+}
+
+impl Section for Vec<RunHeader> {
+    type Part = RunHeader;
+
+    fn decode(chunk: &Chunk) -> Result<Self, DecodeError> {
+        chunk.decode_headers()
+    }
+
+    fn get_run_count(&self) -> usize {
+        self.len()
+    }
+
+    fn get_part(&self, run_index: usize) -> Option<RunHeader> {
+        self.get(run_index).cloned()
+    }
+
+    fn get_byte_count(&self) -> usize {
+        self.iter()
+            .map(|header| size_of_val(header) + size_of_val(&*header.parents))
+            .sum()
+    }
+}
+
+pub(super) enum Bodies {
+    Decoded(ChunkBodies),
+    /// Bodies that were ingested together with their headers.
+    Ingested(Vec<RunBody>),
+}
+
+impl Section for Bodies {
+    type Part = RunBody;
+
+    fn decode(chunk: &Chunk) -> Result<Self, DecodeError> {
+        chunk.decode_bodies().map(Self::Decoded)
+    }
+
+    fn get_run_count(&self) -> usize {
+        match self {
+            Self::Decoded(bodies) => bodies.get_run_count(),
+            Self::Ingested(bodies) => bodies.len(),
+        }
+    }
+
+    fn get_part(&self, run_index: usize) -> Option<RunBody> {
+        match self {
+            Self::Decoded(bodies) => bodies.get_body(run_index),
+            Self::Ingested(bodies) => bodies.get(run_index).cloned(),
+        }
+    }
+
+    fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Decoded(bodies) => bodies.get_byte_count(),
+            Self::Ingested(bodies) => bodies
+                .iter()
+                .map(|body| size_of_val(body) + body.get_byte_count())
+                .sum(),
+        }
+    }
+
+    fn detach_part(body: &mut RunBody) {
+        body.detach();
+    }
+}
+
+/// One section of each recently used chunk, keyed by the position of the chunk's first run.
+pub(super) struct SectionCache<T> {
+    sections: LruMap<u64, T>,
+    max_bytes: usize,
+    is_parallel: bool,
+}
+
+/// Removes and returns those of the sorted `requests` whose position is `start` or later.
+fn split_requests<'a, K>(requests: &mut &'a [(u64, K)], start: u64) -> &'a [(u64, K)] {
+    let later_requests;
+    (*requests, later_requests) =
+        requests.split_at(requests.partition_point(|(position, _)| *position < start));
+    later_requests
+}
+
+fn visit_section<T: Section, K: Copy>(
+    section: &T,
+    start: u64,
+    requests: &[(u64, K)],
+    mut visit: impl FnMut(K, T::Part),
+) -> Result<()> {
+    for &(position, key) in requests {
+        let part = section.get_part((position - start) as usize);
+        visit(
+            key,
+            part.ok_or(Error::CorruptChunk {
+                position,
+                cause: DecodeError::Truncated,
+            })?,
+        );
+    }
+    Ok(())
+}
+
+impl<T: Section> SectionCache<T> {
+    pub fn new(max_bytes: usize, is_parallel: bool) -> Self {
+        Self {
+            sections: LruMap::default(),
+            max_bytes,
+            is_parallel,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.sections = LruMap::default();
+    }
+
+    pub fn insert_section(&mut self, position: u64, section: T) {
+        // The source may have joined smaller chunks that are still cached.
+        self.sections
+            .remove_range(position..position + section.get_run_count() as u64);
+        let byte_count = section.get_byte_count();
+        self.sections.insert(position, section, byte_count);
+        self.sections.evict_to(self.max_bytes);
+    }
+
+    /// Calls `visit`, in any order, with the key of each request and the part at its position. No
+    /// chunk is decoded twice, whatever the budget.
+    pub fn visit_parts<K: Copy + Sync>(
+        &mut self,
+        source: &mut impl Source,
+        mut requests: Vec<(u64, K)>,
+        mut visit: impl FnMut(K, T::Part),
+    ) -> Result<()> {
+        requests.sort_unstable_by_key(|(position, _)| *position);
+        let mut remaining = &requests[..];
+        let mut decoded_bytes = 0;
+        while !remaining.is_empty() {
+            // A chunk's start is known before it is decoded and its end is not, so read backward.
+            let (mut group, mut group_bytes) = (Vec::new(), 0);
+            while group_bytes < GROUP_BYTES
+                && let Some(&(position, _)) = remaining.last()
+            {
+                if let Some((start, section)) = self.sections.find_floor(position)
+                    && position - start < section.get_run_count() as u64
+                {
+                    visit_section(
+                        section,
+                        start,
+                        split_requests(&mut remaining, start),
+                        &mut visit,
+                    )?;
+                } else {
+                    let (start, chunk) = source.read_chunk(position)?;
+                    assert!(
+                        start <= position,
+                        "the source returned a chunk after position {position}"
+                    );
+                    group_bytes += chunk.as_bytes().len();
+                    group.push((start, chunk, split_requests(&mut remaining, start)));
+                }
+            }
+            let is_parallel = self.is_parallel && group_bytes >= MIN_PARALLEL_BYTES;
+            for (start, section, requests) in
+                map_items(group, is_parallel, |(start, chunk, requests)| {
+                    (start, T::decode(&chunk), requests)
+                })
+            {
+                let section = section.map_err(|cause| Error::CorruptChunk {
+                    position: start,
+                    cause,
+                })?;
+                decoded_bytes += section.get_byte_count();
+                visit_section(&section, start, requests, |key, mut part| {
+                    // A short splice must not keep a whole chunk of transcript alive.
+                    if decoded_bytes > self.max_bytes {
+                        T::detach_part(&mut part);
+                    }
+                    visit(key, part);
+                })?;
+                // Beyond the budget, a section would only evict one that the earlier parts still share.
+                if decoded_bytes <= self.max_bytes.max(section.get_byte_count()) {
+                    self.insert_section(start, section);
+                }
+            }
+        }
+        Ok(())
+    }
+}
