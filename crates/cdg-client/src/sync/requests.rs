@@ -27,6 +27,31 @@ struct Peer {
     error: Option<SyncError>,
 }
 
+/// The reason that an attempt failed, and the delay that the node requested.
+struct Failure {
+    error: SyncError,
+    delay_ms: u32,
+}
+
+impl From<SyncError> for Failure {
+    fn from(error: SyncError) -> Self {
+        Self { error, delay_ms: 0 }
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let delay_ms = match refusal {
+            Refusal::Retry { delay_ms, .. } => delay_ms,
+            _ => 0,
+        };
+        Self {
+            error: refusal.into(),
+            delay_ms,
+        }
+    }
+}
+
 /// Each request follows redirects, waits when asked to, and tries the other servers, until the
 /// timeout. A request whose response is lost is sent again.
 pub struct RequestClient {
@@ -68,31 +93,52 @@ impl RequestClient {
         }
     }
 
-    /// Lists the readable threads whose names start with `prefix`, sorted by name.
-    pub fn list_threads(&mut self, prefix: &str) -> Result<Vec<ThreadSummary>, SyncError> {
-        let (mut summaries, mut shard, mut after) = (Vec::new(), 0, String::new());
-        loop {
-            let request = Request::ListThreads {
-                shard,
-                prefix: prefix.to_owned(),
-                after,
-            };
-            let Response::Threads {
-                shard_count,
-                threads,
-                next_after,
-            } = self.send_request(&request)?
-            else {
-                return Err(SyncError::from_protocol_violation("expected a thread list"));
-            };
-            summaries.extend(threads);
-            after = next_after;
-            shard += u32::from(after.is_empty());
-            if shard >= shard_count {
-                summaries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-                return Ok(summaries);
+    /// Lists the first `limit` readable threads whose names start with `prefix`, sorted by name.
+    /// Each round reads one page of every shard that can still contribute.
+    pub fn list_threads(
+        &mut self,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<ThreadSummary>, SyncError> {
+        let mut summaries: Vec<ThreadSummary> = Vec::new();
+        // The first response tells the shard count.
+        let (mut cursors, mut started_shard_count) = (vec![(0, String::new())], 1);
+        while !cursors.is_empty() {
+            let (shards, requests): (Vec<_>, Vec<_>) = cursors
+                .drain(..)
+                .map(|(shard, after)| {
+                    (
+                        shard,
+                        Request::ListThreads {
+                            shard,
+                            prefix: prefix.to_owned(),
+                            after,
+                        },
+                    )
+                })
+                .unzip();
+            for (shard, response) in shards.into_iter().zip(self.send_requests(&requests)?) {
+                let Response::Threads {
+                    shard_count,
+                    threads,
+                    next_after,
+                } = response
+                else {
+                    return Err(SyncError::from_protocol_violation("expected a thread list"));
+                };
+                summaries.extend(threads);
+                cursors.extend((!next_after.is_empty()).then_some((shard, next_after)));
+                cursors
+                    .extend((started_shard_count..shard_count).map(|shard| (shard, String::new())));
+                started_shard_count = shard_count;
+            }
+            summaries.sort_by(|left, right| left.name.cmp(&right.name));
+            if let Some(first_excluded) = summaries.get(limit) {
+                cursors.retain(|(_, after)| after.as_str() < first_excluded.name.as_str());
+                summaries.truncate(limit);
             }
         }
+        Ok(summaries)
     }
 
     pub fn delete_thread(&mut self, thread: &ThreadName) -> Result<(), SyncError> {
@@ -103,24 +149,16 @@ impl RequestClient {
     }
 
     pub fn send_request(&mut self, request: &Request) -> Result<Response, SyncError> {
+        Ok(self.send_requests(std::slice::from_ref(request))?.remove(0))
+    }
+
+    /// Pipelines independent requests, and returns their responses in the same order.
+    fn send_requests(&mut self, requests: &[Request]) -> Result<Vec<Response>, SyncError> {
         let deadline = Instant::now() + self.timeout;
-        let (mut address, mut redirect_count) = (self.servers[0].clone(), 0);
-        loop {
-            let (error, delay_ms) = match self.exchange_frames(&address, request, deadline) {
-                Ok(Ok(response)) => return Ok(response),
-                Ok(Err(Refusal::Redirect { address: leader }))
-                    if redirect_count < MAX_REDIRECT_COUNT =>
-                {
-                    (address, redirect_count) = (leader, redirect_count + 1);
-                    continue;
-                }
-                Ok(Err(refusal @ Refusal::Retry { delay_ms, .. })) => (refusal.into(), delay_ms),
-                Ok(Err(refusal)) => (refusal.into(), 0),
-                Err(error) => {
-                    self.close_peer(&address);
-                    (error, 0)
-                }
-            };
+        let mut responses = vec![None; requests.len()];
+        while let Err(Failure { error, delay_ms }) =
+            self.run_attempt(requests, &mut responses, deadline)
+        {
             let delay = Duration::from_millis(delay_ms.max(MIN_RETRY_DELAY_MS).into())
                 .mul_f32(rand::random_range(1.0..2.0));
             if !matches!(error, SyncError::Unavailable(_)) || Instant::now() + delay >= deadline {
@@ -128,26 +166,68 @@ impl RequestClient {
             }
             std::thread::sleep(delay);
             self.servers.rotate_left(1);
-            (address, redirect_count) = (self.servers[0].clone(), 0);
         }
+        Ok(responses.into_iter().flatten().collect())
     }
 
-    /// Sends `request` to one node, and waits for its answer.
-    fn exchange_frames(
+    /// Sends the unanswered requests to the first server, and follows their redirects.
+    fn run_attempt(
+        &mut self,
+        requests: &[Request],
+        responses: &mut [Option<Response>],
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let unanswered_indexes = (0..requests.len()).filter(|&index| responses[index].is_none());
+        let mut routes: Vec<_> = unanswered_indexes
+            .map(|index| (index, self.servers[0].clone()))
+            .collect();
+        let mut outcome = Ok(());
+        for redirect_count in 0..=MAX_REDIRECT_COUNT {
+            let mut indexes_by_address = HashMap::<String, HashMap<u64, usize>>::new();
+            for (index, address) in routes.drain(..) {
+                let socket = self.connect_peer(&address)?;
+                self.last_id += 1;
+                self.send_frame(
+                    socket,
+                    &ClientFrame::Request {
+                        id: self.last_id,
+                        request: requests[index].clone(),
+                    },
+                );
+                indexes_by_address
+                    .entry(address)
+                    .or_default()
+                    .insert(self.last_id, index);
+            }
+            for (address, mut indexes) in indexes_by_address {
+                while !indexes.is_empty() {
+                    let (id, result) = self
+                        .receive_response(&address, deadline)
+                        .inspect_err(|_| self.close_peer(&address))?;
+                    match (indexes.remove(&id), result) {
+                        // The response belongs to an earlier attempt.
+                        (None, _) => {}
+                        (Some(index), Ok(response)) => responses[index] = Some(response),
+                        (Some(index), Err(Refusal::Redirect { address }))
+                            if redirect_count < MAX_REDIRECT_COUNT =>
+                        {
+                            routes.push((index, address))
+                        }
+                        (Some(_), Err(refusal)) => outcome = Err(refusal.into()),
+                    }
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Waits for the next response of one node. After an error, its connection is unusable.
+    fn receive_response(
         &mut self,
         address: &str,
-        request: &Request,
         deadline: Instant,
-    ) -> Result<Result<Response, Refusal>, SyncError> {
-        let socket = self.connect_peer(address)?;
-        self.last_id += 1;
-        self.send_frame(
-            socket,
-            &ClientFrame::Request {
-                id: self.last_id,
-                request: request.clone(),
-            },
-        );
+    ) -> Result<(u64, Result<Response, Refusal>), Failure> {
+        let socket = self.peers[address].socket;
         let (mut last_input, mut last_ping) = (Instant::now(), Instant::now());
         loop {
             let peer = self
@@ -159,13 +239,8 @@ impl RequestClient {
                 .decode_frame(&mut peer.input)
                 .map_err(SyncError::from_protocol_violation)?
             {
-                Some(ServerFrame::Response { id, result }) if id == self.last_id => {
-                    return Ok(result);
-                }
-                Some(ServerFrame::Refused(refusal)) => {
-                    self.close_peer(address);
-                    return Ok(Err(refusal));
-                }
+                Some(ServerFrame::Response { id, result }) => return Ok((id, result)),
+                Some(ServerFrame::Refused(refusal)) => return Err(refusal.into()),
                 Some(ServerFrame::CreditRequest(byte_count)) => {
                     self.send_frame(socket, &ClientFrame::Credit(byte_count))
                 }
@@ -178,7 +253,8 @@ impl RequestClient {
                     if remaining.is_zero() {
                         return Err(SyncError::Unavailable(format!(
                             "{address} did not respond in time"
-                        )));
+                        ))
+                        .into());
                     }
                     if last_ping.elapsed() >= PING_INTERVAL {
                         last_ping = Instant::now();

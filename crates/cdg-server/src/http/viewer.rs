@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use cdg_client::sync::{RequestClient, ServerConfig, SyncDriver};
 use cdg_client::{ErrorKind, Store};
 use cdg_protocol::client::SyncError;
-use cdg_protocol::wire::{Request, Response};
 use cdg_protocol::{AccessRole, Identity, Refusal, ThreadName};
 use cdg_web::{ThreadSource, WebError};
 use parking_lot::Mutex;
@@ -148,9 +147,13 @@ impl ThreadSource for ClusterThreads {
             token: token.unwrap_or_default().to_owned(),
             ..self.client_config.clone()
         };
-        RequestClient::new(config, REQUEST_TIMEOUT)
-            .and_then(|mut client| list_first_threads(&mut client, prefix, limit))
-            .map_err(convert_sync_error)
+        let threads = RequestClient::new(config, REQUEST_TIMEOUT)
+            .and_then(|mut client| client.list_threads(prefix, limit))
+            .map_err(convert_sync_error)?;
+        Ok(threads
+            .iter()
+            .map(|thread| thread.name.to_string())
+            .collect())
     }
 
     fn open_thread(&self, token: Option<&str>, thread: &str) -> Result<Store, WebError> {
@@ -170,41 +173,6 @@ impl ThreadSource for ClusterThreads {
             *replica.has_synced.lock() = true;
         }
         Ok(replica.store.clone())
-    }
-}
-
-/// Returns the first `limit` names in order. Memory does not grow with the number of threads.
-fn list_first_threads(
-    client: &mut RequestClient,
-    prefix: &str,
-    limit: usize,
-) -> Result<Vec<String>, SyncError> {
-    let mut names: Vec<String> = Vec::new();
-    let (mut shard, mut after) = (0, String::new());
-    loop {
-        let response = client.send_request(&Request::ListThreads {
-            shard,
-            prefix: prefix.to_owned(),
-            after,
-        })?;
-        let Response::Threads {
-            shard_count,
-            threads,
-            next_after,
-        } = response
-        else {
-            return Err(SyncError::Corrupt("expected a thread list".to_owned()));
-        };
-        names.extend(threads.iter().map(|thread| thread.name.to_string()));
-        names.sort();
-        names.truncate(limit);
-        after = next_after;
-        if after.is_empty() || names.len() == limit && names.last() <= Some(&after) {
-            (shard, after) = (shard + 1, String::new());
-        }
-        if shard >= shard_count {
-            return Ok(names);
-        }
     }
 }
 

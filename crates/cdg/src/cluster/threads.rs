@@ -14,6 +14,9 @@ pub struct Arguments {
     /// List only the threads whose names start with this text
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
+    /// List at most this many threads
+    #[arg(long, default_value_t = 10_000)]
+    limit: usize,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -40,9 +43,14 @@ pub fn run_threads_command(arguments: Arguments) -> Result<()> {
         println!("Deleted {thread}.");
         return Ok(());
     }
-    let threads = client.list_threads(&arguments.prefix)?;
+    let mut threads = client.list_threads(&arguments.prefix, arguments.limit.saturating_add(1))?;
+    let is_truncated = threads.len() > arguments.limit;
+    if is_truncated {
+        threads.pop();
+        eprintln!("More threads match; narrow --prefix or raise --limit.");
+    }
     if arguments.json {
-        println!("{}", json!({"threads": threads}));
+        println!("{}", json!({"threads": threads, "truncated": is_truncated}));
         return Ok(());
     }
     let rows = threads.into_iter().map(|thread| {

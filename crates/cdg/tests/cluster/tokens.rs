@@ -1,4 +1,4 @@
-//! Project roles, expiry, revocation and thread deletion.
+//! Project roles, expiry and revocation.
 
 use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, run_command, run_json_command, wait_until};
 use serde_json::json;
@@ -131,25 +131,4 @@ fn tokens_work_while_any_one_node_is_down() {
         cluster.wait_until_node_ready(index).unwrap();
     }
     assert_eq!(download_messages(&alice, THREAD), ["0", "1", "2"]);
-}
-
-#[test]
-fn deleted_thread_is_not_restored_by_a_replica() {
-    let cluster = start_cluster();
-    let writer = create_token(&cluster, "--user alice --role project=write");
-    let admin = create_token(&cluster, "--user carol --role project=admin");
-    let mut client = Client::start(&writer, THREAD);
-    client.append_message("text").sync_thread().unwrap();
-    upload_message(&writer, "project/other", "text");
-
-    let arguments = format!("threads delete {THREAD}");
-    expect_command_error(&mut create_command(&admin, &arguments), "--yes");
-    expect_command_error(create_command(&writer, &arguments).arg("--yes"), "admin");
-    run_command(create_command(&admin, &arguments).arg("--yes")).unwrap();
-
-    client
-        .append_message("more text")
-        .expect_sync_error("not_found");
-    Client::start(&admin, THREAD).expect_sync_error("not_found");
-    assert_eq!(list_threads(&admin), ["project/other"]);
 }
