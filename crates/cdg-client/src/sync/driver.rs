@@ -12,7 +12,7 @@ use mio::Waker;
 use parking_lot::Mutex;
 
 use super::network::{Network, SocketEvent};
-use super::{ServerConfig, SyncError, SyncReport, SyncStatus};
+use super::{ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus};
 
 /// How often live sync looks for deltas that other processes have saved in the store.
 const STORE_POLL_INTERVAL_MS: u64 = 100;
@@ -27,10 +27,7 @@ enum Command {
     },
     SetLive(bool),
     Saved,
-    ReportStateHash {
-        key: [u8; 16],
-        hash: [u8; 16],
-    },
+    ReportStateHash(StateHashReport),
     Stop,
 }
 
@@ -124,8 +121,8 @@ impl SyncDriver {
     }
 
     /// See [`SyncClient::report_state_hash`].
-    pub fn report_state_hash(&self, key: [u8; 16], hash: [u8; 16]) {
-        self.send_command(Command::ReportStateHash { key, hash });
+    pub fn report_state_hash(&self, report: StateHashReport) {
+        self.send_command(Command::ReportStateHash(report));
     }
 
     pub fn get_status(&self) -> SyncStatus {
@@ -189,9 +186,7 @@ impl Worker {
                         store_poll_ms = is_live.then_some(0);
                     }
                     Command::Saved => self.client.handle_saved(),
-                    Command::ReportStateHash { key, hash } => {
-                        self.client.report_state_hash(key, hash)
-                    }
+                    Command::ReportStateHash(report) => self.client.report_state_hash(report),
                     Command::Stop => {
                         return self
                             .callbacks

@@ -9,6 +9,7 @@ mod requests;
 mod tls;
 
 pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus};
+pub use cdg_protocol::wire::StateHashReport;
 pub use config::ServerConfig;
 pub use driver::SyncDriver;
 pub use network::{Network, SocketEvent};

@@ -14,6 +14,8 @@ const MAX_BACKOFF_MS: u64 = 3000;
 const MAX_REDIRECT_COUNT: u32 = 3;
 /// The response timeout doubles after every two timeouts, at most this often, for slow networks.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// How long a silent node is avoided. Others redirect to it until they have elected a new leader.
+const AVOIDANCE_MS: u64 = 2000;
 const MAX_SERVER_COUNT: usize = 64;
 
 /// Why a connection ended.
@@ -36,6 +38,8 @@ pub struct Dialer {
     failure_count: u32,
     redirect_count: u32,
     timeout_count: u32,
+    /// The last node that timed out, and the time until which it is avoided.
+    silent_server: Option<(String, u64)>,
     pub retry_ms: u64,
 }
 
@@ -48,6 +52,7 @@ impl Dialer {
             failure_count: 0,
             redirect_count: 0,
             timeout_count: 0,
+            silent_server: None,
             retry_ms: 0,
         }
     }
@@ -80,12 +85,17 @@ impl Dialer {
         is_urgent: bool,
     ) -> Option<SyncError> {
         if let Some(socket) = socket {
-            self.timeout_count += u32::from(socket.is_timed_out);
+            if socket.is_timed_out {
+                self.timeout_count += 1;
+                self.silent_server =
+                    Some((socket.address.clone(), transport.now_ms + AVOIDANCE_MS));
+            }
             socket.close(transport);
         }
         let (min_delay_ms, error) = match failure {
             Failure::Refused(Refusal::Redirect { address })
-                if self.redirect_count < MAX_REDIRECT_COUNT =>
+                if self.redirect_count < MAX_REDIRECT_COUNT
+                    && !self.is_avoided(&address, transport.now_ms) =>
             {
                 self.redirect_count += 1;
                 self.select_server(address);
@@ -108,8 +118,17 @@ impl Dialer {
         self.retry_ms = transport.now_ms + delay_ms + transport.draw_number(delay_ms);
         self.failure_count = self.failure_count.saturating_add(1);
         self.redirect_count = 0;
-        self.server_index = (self.server_index + 1) % self.servers.len().max(1);
+        self.server_index = (1..self.servers.len())
+            .map(|distance| (self.server_index + distance) % self.servers.len())
+            .find(|&index| !self.is_avoided(&self.servers[index], transport.now_ms))
+            .unwrap_or(self.server_index);
         Some(error)
+    }
+
+    fn is_avoided(&self, address: &str, now_ms: u64) -> bool {
+        self.silent_server
+            .as_ref()
+            .is_some_and(|(server, end_ms)| server == address && now_ms < *end_ms)
     }
 
     fn select_server(&mut self, address: String) {

@@ -20,7 +20,7 @@ use self::requests::SyncRequests;
 use self::session::Session;
 use self::socket::{Socket, Transport};
 pub use self::store::{Download, Payload, Progress, ReplicaStore, StoreError, SyncState};
-use crate::wire::ClientFrame;
+use crate::wire::{ClientFrame, StateHashReport};
 use crate::{ThreadName, split_token};
 
 /// How long the session stays open after a one-shot sync, for the next one to reuse.
@@ -162,10 +162,9 @@ impl SyncClient {
         }
     }
 
-    /// Sends `hash` to the host in the next sync, to compare with other replicas. `key` is a digest
-    /// of everything that the state hash depends on: the version and the set of redactions.
-    pub fn report_state_hash(&mut self, key: [u8; 16], hash: [u8; 16]) {
-        self.state_hash_report = Some(ClientFrame::StateHash { key, hash });
+    /// Sends `report` to the host in the next sync. A mismatch fails that sync as corrupt.
+    pub fn report_state_hash(&mut self, report: StateHashReport) {
+        self.state_hash_report = Some(ClientFrame::StateHash(report));
     }
 
     pub fn handle_connected(&mut self, socket: SocketId) {

@@ -2,7 +2,8 @@
 //! approximate offsets of each actor's runs. Loading reads a checkpoint and the entries after it.
 //!
 //! ```text
-//! checkpoint = version end varint(end_position) varint(packed_offset) count actor*
+//! checkpoint = version end varint(end_position) varint(packed_offset) varint(redaction_count)
+//!              count actor*
 //! actor      = id varint(length) varint(sample_position) count (varint(sequence) varint(offset))*
 //! ```
 
@@ -44,6 +45,8 @@ pub struct LogIndex {
     pub committed: Cursor,
     /// The entries before this offset need no repacking.
     pub packed_offset: u64,
+    /// Entries do not record this, so each redaction writes a checkpoint.
+    pub redaction_count: u64,
     checkpoint_position: u64,
     sample_count: usize,
     actors: FxHashMap<ActorId, ActorRecord>,
@@ -113,19 +116,21 @@ impl LogIndex {
             + self.sample_count * size_of::<(u32, u64)>()
     }
 
-    /// Returns a checkpoint if the log has grown by at least `interval_bytes` since the last one.
-    pub fn take_checkpoint(&mut self, interval_bytes: u64) -> Option<Vec<u8>> {
+    /// Returns whether the log has grown by at least `interval_bytes` since the last checkpoint.
+    pub fn is_checkpoint_due(&self, interval_bytes: u64) -> bool {
         let interval_bytes =
             interval_bytes.max(self.sample_count as u64 * CHECKPOINT_INTERVAL_BYTES_PER_SAMPLE);
-        if self.end_position < self.checkpoint_position + interval_bytes {
-            return None;
-        }
+        self.end_position >= self.checkpoint_position + interval_bytes
+    }
+
+    pub fn take_checkpoint(&mut self) -> Vec<u8> {
         self.checkpoint_position = self.end_position;
         let mut output = vec![FORMAT_VERSION];
         self.end.encode(&mut output);
         for value in [
             self.end_position,
             self.packed_offset,
+            self.redaction_count,
             self.actors.len() as u64,
         ] {
             write_varint(&mut output, value);
@@ -143,7 +148,7 @@ impl LogIndex {
                 },
             );
         }
-        Some(output)
+        output
     }
 
     fn decode_checkpoint(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -151,6 +156,7 @@ impl LogIndex {
         reader.expect_version(FORMAT_VERSION)?;
         let end = Cursor::decode(reader)?;
         let (end_position, packed_offset) = (reader.read_varint()?, reader.read_varint()?);
+        let redaction_count = reader.read_varint()?;
         let actors: FxHashMap<_, _> = reader.read_list("actor count", usize::MAX, |reader| {
             let (actor, length, sample_position) = (
                 read_actor(reader)?,
@@ -176,6 +182,7 @@ impl LogIndex {
             end_position,
             committed: end,
             packed_offset,
+            redaction_count,
             checkpoint_position: end_position,
             sample_count: actors.values().map(|record| record.samples.len()).sum(),
             actors,

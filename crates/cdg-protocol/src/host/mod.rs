@@ -197,9 +197,7 @@ impl Host {
                 self.handle_subscribe(connection, is_subscribed)?
             }
             ClientFrame::Resume { offset } => self.handle_resume(connection, offset)?,
-            ClientFrame::StateHash { key, hash } => {
-                self.handle_state_hash(reader, connection, key, hash)?
-            }
+            ClientFrame::StateHash(report) => self.handle_state_hash(reader, connection, report)?,
         }
         Ok(())
     }

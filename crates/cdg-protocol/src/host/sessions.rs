@@ -12,7 +12,7 @@ use super::thread_table::ThreadId;
 use super::uploads::UploadState;
 use super::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::wire::ServerFrame;
+use crate::wire::{ServerFrame, StateHashReport};
 use crate::{AccessRole, Cursor, Identity, Refusal, ThreadName, get_thread_shard};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,12 +244,15 @@ impl Host {
         &mut self,
         reader: &mut dyn ShardReader,
         connection: ConnectionId,
-        key: [u8; 16],
-        hash: [u8; 16],
+        report: StateHashReport,
     ) -> Result<(), Refusal> {
         let has_capacity = self.has_bulk_capacity();
         let context = self.get_session(connection, SessionKind::Host)?;
-        let shard = context.thread.log.shard;
+        // A replica that lacks a redaction may or may not have downloaded its text already erased.
+        if report.redaction_count != context.thread.index.redaction_count {
+            return Ok(());
+        }
+        let (shard, key, hash) = (context.thread.log.shard, report.key, report.hash);
         let storage_key = build_state_hash_key(&context.thread.log.name, key[0]);
         let stored = reader.get(shard, &storage_key)?;
         match stored.as_ref().and_then(|report| report.strip_prefix(&key)) {

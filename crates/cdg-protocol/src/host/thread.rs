@@ -194,8 +194,9 @@ impl Thread {
             batch.put(build_entry_key(name, entry.end.offset), entry.encode());
         }
         self.index.append_entry(&entry);
-        if let Some(checkpoint) = self.index.take_checkpoint(checkpoint_interval_bytes) {
-            batch.put(build_checkpoint_key(name), checkpoint);
+        self.index.redaction_count += upload.redaction_count;
+        if upload.redaction_count > 0 || self.index.is_checkpoint_due(checkpoint_interval_bytes) {
+            batch.put(build_checkpoint_key(name), self.index.take_checkpoint());
         }
         let append = Some(Append {
             entry,

@@ -75,16 +75,22 @@ pub enum ClientFrame {
     Resume {
         offset: u64,
     },
-    /// Reports the state `hash` of the version and redactions whose digest is `key`.
-    StateHash {
-        key: [u8; 16],
-        hash: [u8; 16],
-    },
+    StateHash(StateHashReport),
     /// A request that needs no session. Responses may arrive in any order.
     Request {
         id: u64,
         request: Request,
     },
+}
+
+/// A state hash, to be compared with those of other replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StateHashReport {
+    /// A digest of what the state depends on: the version and the set of redactions.
+    pub key: [u8; 16],
+    pub hash: [u8; 16],
+    /// The number of redaction deltas that the replica held.
+    pub redaction_count: u64,
 }
 
 /// Encodes the frames that a client sends on one connection.
@@ -166,9 +172,10 @@ impl ClientEncoder {
                 output.push(tag::RESUME);
                 write_varint(output, *offset);
             }
-            ClientFrame::StateHash { key, hash } => {
+            ClientFrame::StateHash(report) => {
                 output.push(tag::STATE_HASH);
-                output.extend(key.iter().chain(hash));
+                output.extend(report.key.iter().chain(&report.hash));
+                write_varint(output, report.redaction_count);
             }
             ClientFrame::Request { id, request } => {
                 output.push(tag::REQUEST);
@@ -292,10 +299,11 @@ impl ServerDecoder {
             tag::RESUME => ClientFrame::Resume {
                 offset: reader.read_varint()?,
             },
-            tag::STATE_HASH => ClientFrame::StateHash {
+            tag::STATE_HASH => ClientFrame::StateHash(StateHashReport {
                 key: reader.read_array()?,
                 hash: reader.read_array()?,
-            },
+                redaction_count: reader.read_varint()?,
+            }),
             tag::REQUEST => ClientFrame::Request {
                 id: reader.read_varint()?,
                 request: Request::decode(reader, bytes)?,

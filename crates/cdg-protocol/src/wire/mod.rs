@@ -16,7 +16,7 @@ mod request;
 mod server_frame;
 mod upload;
 
-pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder};
+pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder, StateHashReport};
 pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
 pub use server_frame::{ClientDecoder, ServerEncoder, ServerFrame, Uploaders};
 pub use upload::Upload;

@@ -27,6 +27,8 @@ pub struct Upload {
     /// The deltas that the host must already hold: the latest of each actor.
     pub(crate) dependencies: SmallVec<[DeltaId; 2]>,
     pub(crate) redactions: Vec<TextRange>,
+    /// The number of redaction deltas.
+    pub(crate) redaction_count: u64,
     /// The cursor of a log that holds only these runs.
     pub(crate) suffix: Cursor,
     /// The time of the first run.
@@ -56,6 +58,7 @@ impl Upload {
             ranges: SmallVec::new(),
             dependencies: SmallVec::new(),
             redactions: Vec::new(),
+            redaction_count: 0,
             suffix: Cursor::from_headers(headers.clone()),
             time_ms: first_run.header.time_ms,
         };
@@ -89,6 +92,7 @@ impl Upload {
             }
             if let Operation::Redact { ranges, .. } = &header.operation {
                 self.redactions.extend_from_slice(ranges);
+                self.redaction_count += 1;
             }
         }
         self.dependencies = dependencies.into_values().collect();

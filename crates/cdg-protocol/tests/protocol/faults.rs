@@ -1,7 +1,9 @@
 //! Lost quorums, silent hosts, cut connections and restored backups.
 
 use cdg_protocol::client::SyncError;
+use cdg_protocol::wire::StateHashReport;
 
+use crate::erasure::write_redaction;
 use crate::harness::World;
 use crate::writer::Writer;
 
@@ -43,15 +45,17 @@ fn host_without_a_quorum_confirms_neither_a_sync_nor_a_mismatch() {
 }
 
 #[test]
-fn silent_host_is_abandoned_after_1500_ms() {
+fn silent_host_is_abandoned_and_not_dialed_again() {
     let mut world = World::new();
     let replica = world.add_replica();
     world.set_live(replica, true);
     world.advance_time(1000);
     world.nodes[0].is_silent = true;
-    world.elect_leader(1);
     world.save_run(replica, Writer::new(1).write_message("one"));
-    world.advance_time(1550);
+    // Until the election, the other nodes redirect to the silent host.
+    world.advance_time(1600);
+    world.elect_leader(1);
+    world.advance_time(200);
     assert_eq!(world.replicas[replica].store.get_unacknowledged_count(), 0);
 }
 
@@ -112,15 +116,25 @@ fn delegated_downloads_survive_silent_and_lagging_followers() {
 }
 
 #[test]
-fn unequal_state_hashes_are_reported() {
+fn unequal_state_hashes_are_reported_unless_a_redaction_is_missing() {
     let mut world = World::new();
-    let replicas = [(); 3].map(|()| world.add_replica());
-    world.save_run(0, Writer::new(1).write_message("one"));
+    let replicas = [(); 4].map(|()| world.add_replica());
+    let mut writer = Writer::new(1);
+    let message = writer.write_message("one");
+    world.save_run(0, message.clone());
+    world.save_run(0, write_redaction(&mut writer, message.header.id, 0, 1));
     world.sync_replica(0).unwrap();
-    for (replica, hash) in replicas.into_iter().zip([1, 1, 2]) {
+    world.elect_leader(1);
+    for (replica, (hash, redaction_count)) in
+        replicas.into_iter().zip([(1, 1), (1, 1), (3, 0), (2, 1)])
+    {
         world.replicas[replica]
             .client
-            .report_state_hash([9; 16], [hash; 16]);
+            .report_state_hash(StateHashReport {
+                key: [9; 16],
+                hash: [hash; 16],
+                redaction_count,
+            });
         assert_eq!(
             matches!(world.sync_replica(replica), Err(SyncError::Corrupt(_))),
             hash == 2

@@ -7,7 +7,8 @@ use cdg_delta::{BlobId, Chunk};
 use cdg_graph::ActorId;
 use cdg_protocol::wire::{
     BlobContent, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob, PREFACE, PROTOCOL_VERSION,
-    Request, Response, ServerDecoder, ServerEncoder, ServerFrame, ThreadSummary, Upload, Uploaders,
+    Request, Response, ServerDecoder, ServerEncoder, ServerFrame, StateHashReport, ThreadSummary,
+    Upload, Uploaders,
 };
 use cdg_protocol::{Cursor, Refusal};
 use rand::prelude::*;
@@ -43,10 +44,11 @@ fn list_client_frames() -> Vec<ClientFrame> {
             end_offset: 400,
         },
         ClientFrame::Resume { offset: 400 },
-        ClientFrame::StateHash {
+        ClientFrame::StateHash(StateHashReport {
             key: [1; 16],
             hash: [2; 16],
-        },
+            redaction_count: 3,
+        }),
     ];
     let runs = [
         writer.write_message("one"),

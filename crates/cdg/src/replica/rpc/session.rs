@@ -4,7 +4,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::sync::{ServerConfig, StateHashReport, SyncDriver};
 use cdg_client::{ErrorKind, Replica};
 use cdg_protocol::ThreadName;
 use cdg_protocol::client::{SyncError, SyncReport};
@@ -227,7 +227,11 @@ impl Session {
             document.compute_state_key(&version),
         );
         if let Some(driver) = &self.driver {
-            driver.report_state_hash(key, std::array::from_fn(|index| hash.0[index]));
+            driver.report_state_hash(StateHashReport {
+                key,
+                hash: std::array::from_fn(|index| hash.0[index]),
+                redaction_count: document.get_redaction_count() as u64,
+            });
         }
         Ok(JsonObject::default()
             .with("hash", hash)
