@@ -13,6 +13,8 @@ pub enum Error {
     NotGitCheckout(PathBuf),
     #[error("{0:?} is already a cdg working directory")]
     AlreadyInitialized(PathBuf),
+    #[error("this directory is a copy of the fork {0:?}; use `cdg fork` to create another")]
+    CopiedFork(PathBuf),
     #[error("directory {0:?} already exists and is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error("{path:?} is outside the working directory {root:?}")]

@@ -150,6 +150,12 @@ impl Layout {
         shared_store.unwrap_or_else(|| self.get_thread_directory().join("store"))
     }
 
+    /// Returns whether `other` is another working directory with the same store.
+    pub fn is_linked_to(&self, other: &Layout) -> bool {
+        let resolve_store = |layout: &Layout| layout.get_store_directory().canonicalize().ok();
+        self != other && resolve_store(self) == resolve_store(other)
+    }
+
     pub(crate) fn get_database_path(&self) -> PathBuf {
         self.get_thread_directory().join("capture.sqlite")
     }

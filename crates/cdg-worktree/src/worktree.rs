@@ -8,12 +8,13 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::capture::{Capture, Warning};
 use crate::clock::get_time_ms;
+use crate::disk::is_within_path;
 use crate::disk::scan::Scope;
-use crate::error::{Error, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 use crate::record::{
-    BlockedFile, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts, read_content, state,
-    write_updates,
+    BlockedFile, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts, list_displaced_paths,
+    read_content, state, write_updates,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
@@ -23,12 +24,6 @@ pub struct Worktree {
     pub(crate) capture: Capture,
     pub(crate) replica: Replica,
     author: String,
-}
-
-/// Returns whether `path` is `prefix` or is inside that directory. The empty prefix is the root.
-pub fn is_within_path(path: &str, prefix: &str) -> bool {
-    let rest = path.strip_prefix(prefix);
-    rest.is_some_and(|rest| prefix.is_empty() || rest.is_empty() || rest.starts_with('/'))
 }
 
 impl Worktree {
@@ -209,6 +204,7 @@ impl Worktree {
         if updates.is_empty() {
             return Ok(0);
         }
+        let displaced_paths = list_displaced_paths(document, &head, &updates)?;
         let ids: Vec<String> = source.iter().map(ToString::to_string).collect();
         let (author, text) = (
             self.author.clone(),
@@ -217,7 +213,7 @@ impl Worktree {
         self.write_at(Some(&head), |transaction| {
             Cause::append_system_message(transaction, &author, &text, None)?
                 .apply_to(transaction)?;
-            match write_updates(transaction, &updates)?.pop() {
+            match write_updates(transaction, &updates, &displaced_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),
                 None => Ok(updates.len()),
             }
@@ -226,18 +222,36 @@ impl Worktree {
 
     /// Lists the other working directories that use this store, such as forks.
     pub fn list_linked_worktrees(&self) -> Result<Vec<Layout>> {
-        let get_store_path = |layout: &Layout| layout.get_store_directory().canonicalize().ok();
-        let own = self.get_layout();
         let mut layouts = Vec::new();
         for root in state::list_roots(self.get_store())? {
-            let is_linked =
-                |other: &Layout| other != own && get_store_path(other) == get_store_path(own);
+            let is_linked = |other: &Layout| self.get_layout().is_linked_to(other);
             let layout = Layout::load(&root)?
                 .filter(is_linked)
                 .filter(|other| !layouts.contains(other));
             layouts.extend(layout);
         }
         Ok(layouts)
+    }
+
+    /// Deletes the local copy of a thread that the directory is no longer on. Returns `false`, and
+    /// keeps it, if it has unacknowledged deltas or forks.
+    pub fn prune_thread(mut self) -> Result<bool> {
+        self.open_recorder()?.drain_spool(Timeouts::NONE)?;
+        let layout = self.get_layout().clone();
+        let is_unused = Layout::load(layout.get_root())?.as_ref() != Some(&layout)
+            && self.get_store().get_counts()?.unacknowledged_count == 0
+            && self.list_linked_worktrees()?.is_empty();
+        drop(self);
+        if is_unused {
+            let directory = layout.get_thread_directory();
+            // After the rename, an interrupted deletion cannot leave a partial store in use.
+            let trash = tempfile::tempdir_in(directory.with_file_name(""))
+                .add_context("remove", &directory)?;
+            std::fs::rename(&directory, trash.path().join("pruned"))
+                .and_then(|()| trash.close())
+                .add_context("remove", &directory)?;
+        }
+        Ok(is_unused)
     }
 
     /// Records the file at `path` from now on, even if an ignore rule matches it.

@@ -4,9 +4,10 @@
 //! download. The index and the spool change in one transaction, which is fsynced.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rusqlite::config::DbConfig;
 use rusqlite::{
     Connection, OptionalExtension, Params, Row, Transaction, TransactionBehavior, params,
 };
@@ -20,6 +21,7 @@ use crate::error::Result;
 use crate::hooks::event::HookEvent;
 use crate::json::{decode_json, encode_json};
 
+const MAX_KEPT_LOG_BYTES: u64 = 1 << 20;
 const MAX_WARNING_COUNT: u32 = 200;
 
 const SCHEMA: &str = "
@@ -28,7 +30,7 @@ const SCHEMA: &str = "
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS directories (path TEXT PRIMARY KEY, record BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS spool (
-        sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT, nonce INTEGER NOT NULL DEFAULT (random()),
         time_ms INTEGER NOT NULL, observation BLOB NOT NULL, text TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS spooled_files (
         sequence INTEGER, path TEXT, mode INTEGER NOT NULL, bytes BLOB NOT NULL,
@@ -54,12 +56,33 @@ pub enum Observation {
 
 pub struct SpoolEntry {
     pub sequence: i64,
+    /// Identifies the entry in the store. Unlike `sequence`, it is not reused after this database
+    /// is deleted or restored from a backup.
+    pub nonce: i64,
     pub time_ms: u64,
     pub observation: Observation,
 }
 
 pub struct Database {
     connection: Connection,
+    log_path: PathBuf,
+}
+
+impl Drop for Database {
+    /// By default, closing checkpoints and deletes the write-ahead log, which costs each hook three
+    /// more fsyncs. A short log is kept instead, and the next process replays it.
+    fn drop(&mut self) {
+        if self
+            .log_path
+            .metadata()
+            .is_ok_and(|log| log.len() < MAX_KEPT_LOG_BYTES)
+        {
+            // A failure only causes the default checkpoint.
+            self.connection
+                .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
+                .ok();
+        }
+    }
 }
 
 impl Database {
@@ -71,7 +94,12 @@ impl Database {
             connection.execute_batch(SCHEMA)?;
         }
         connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;")?;
-        Ok(Self { connection })
+        let mut log_path = path.to_owned();
+        log_path.as_mut_os_string().push("-wal");
+        Ok(Self {
+            connection,
+            log_path,
+        })
     }
 
     pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -170,10 +198,11 @@ impl Database {
     }
 
     pub fn list_entries(&self) -> Result<Vec<SpoolEntry>> {
-        let sql = "SELECT sequence, time_ms, observation FROM spool ORDER BY sequence";
+        let sql = "SELECT sequence, time_ms, observation, nonce FROM spool ORDER BY sequence";
         self.query_rows(sql, [], |row| {
             Ok(SpoolEntry {
                 sequence: row.get(0)?,
+                nonce: row.get(3)?,
                 time_ms: row.get::<_, i64>(1)? as u64,
                 observation: decode_json(&row.get::<_, Vec<u8>>(2)?, "the spool")?,
             })

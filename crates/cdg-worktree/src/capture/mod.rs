@@ -186,6 +186,8 @@ impl Capture {
         let mut imports = Vec::new();
         if let (Some(repository), Some(head)) = (&self.repository, &new_git.head)
             && new_git != old_git
+// A new database has no earlier `HEAD` to compare with.
+&& old_git != GitState::default()
         {
             let old_head = old_git.head.as_deref();
             imports = extract_imports(repository, old_head, head, &mut scan.changes, &mut index)?;
@@ -231,6 +233,22 @@ impl Capture {
             rules = rules.enter_directory(directory, texts);
         }
         Ok(path.split('/').any(is_reserved_name) || rules.is_ignored(path, false))
+    }
+
+    /// Adds a warning, and returns `true`, if `path` is in a submodule or another nested checkout.
+    pub fn report_nested_checkout(&self, path: &str) -> Result<bool> {
+        let root = self.layout.get_root();
+        let mut directories = list_ancestors(path).skip(1);
+        let Some(directory) =
+            directories.find(|directory| root.join(directory).join(".git").exists())
+        else {
+            return Ok(false);
+        };
+        let message = format!(
+            "an agent's edits in the nested checkout {directory} are not recorded; run `cdg init` there"
+        );
+        self.database.add_warning(&message, 1)?;
+        Ok(true)
     }
 
     /// Spools the file at `path` and exempts it from the ignore rules.

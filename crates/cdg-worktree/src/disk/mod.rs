@@ -29,6 +29,12 @@ pub fn join_path(directory: &str, name: &str) -> String {
     }
 }
 
+/// Returns whether `path` is `prefix` or is inside that directory. The empty prefix is the root.
+pub fn is_within_path(path: &str, prefix: &str) -> bool {
+    let rest = path.strip_prefix(prefix);
+    rest.is_some_and(|rest| prefix.is_empty() || rest.is_empty() || rest.starts_with('/'))
+}
+
 /// Lists the directories that contain `path`, starting with the root.
 pub fn list_ancestors(path: &str) -> impl DoubleEndedIterator<Item = &str> {
     let prefixes = path.match_indices('/').map(|(index, _)| &path[..index]);

@@ -21,6 +21,9 @@ use crate::clock::get_time_ms;
 use crate::error::{IoContext, Result};
 use crate::layout::STATE_DIRECTORY_NAME;
 
+/// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
+const INDEX_BYTES_PER_THREAD: usize = 100_000;
+
 #[derive(Clone)]
 pub enum Scope {
     All,
@@ -62,14 +65,25 @@ pub struct Scan {
 
 /// Scans `scope`. `records` holds the encoded record of each directory in it.
 pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>) -> Result<Scan> {
+    let index_bytes: usize = records.values().map(Vec::len).sum();
+    let mut thread_count = index_bytes / INDEX_BYTES_PER_THREAD;
+    if thread_count > 1 {
+        thread_count =
+            thread_count.min(std::thread::available_parallelism().map_or(1, usize::from));
+    }
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+    let needs_pool = thread_count > 1 && matches!(scope, Scope::All);
+    let pool = needs_pool.then(|| builder.build().ok()).flatten();
     let scanner = Scanner {
+        is_parallel: pool.is_some(),
         scope,
         records,
         time_ms: get_time_ms(),
         scan: Mutex::default(),
     };
     let handle = DirectoryHandle::open_root(root).add_context("open", root)?;
-    scanner.scan_directory("", &handle, &IgnoreRules::create_base(root))?;
+    let scan_root = || scanner.scan_directory("", &handle, &IgnoreRules::create_base(root));
+    pool.map_or_else(scan_root, |pool| pool.install(scan_root))?;
     let mut scan = scanner.scan.into_inner();
     scan.changes
         .sort_unstable_by(|left, right| left.path.cmp(&right.path));
@@ -81,6 +95,7 @@ struct Scanner<'a> {
     scope: &'a Scope,
     records: &'a HashMap<String, Vec<u8>>,
     time_ms: u64,
+    is_parallel: bool,
     scan: Mutex<Scan>,
 }
 
@@ -122,6 +137,9 @@ impl Scanner<'_> {
         }
 
         let scan_child = |name: &String| {
+            if !self.scope.contains(path, name) {
+                return Ok(());
+            }
             let child_path = join_path(path, name);
             match handle.open_child(name) {
                 Ok(Some(child)) => return self.scan_directory(&child_path, &child, &rules),
@@ -130,14 +148,10 @@ impl Scanner<'_> {
             }
             Ok(())
         };
-        match self.scope {
-            Scope::All => record.subdirectories.par_iter().try_for_each(scan_child)?,
-            Scope::Paths(_) => {
-                let names = record.subdirectories.iter();
-                names
-                    .filter(|name| self.scope.contains(path, name))
-                    .try_for_each(scan_child)?;
-            }
+        if self.is_parallel {
+            record.subdirectories.par_iter().try_for_each(scan_child)?;
+        } else {
+            record.subdirectories.iter().try_for_each(scan_child)?;
         }
         if directory.is_modified {
             self.scan.lock().records.insert(path.to_owned(), record);

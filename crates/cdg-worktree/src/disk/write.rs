@@ -60,6 +60,9 @@ impl<'a> StagedFile<'a> {
         should_sync: bool,
     ) -> Result<Self, WriteError> {
         let (directory, name) = open_parent(root, path, true)?;
+        if expected.is_none() {
+            remove_empty_directory(&directory, name)?;
+        }
         let current = read_expected(&directory, name, expected.as_ref())?;
         let mut entry = IndexEntry::new(content);
         if let Some(expected) = expected {
@@ -171,6 +174,32 @@ pub fn remove_file(
         };
         if rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err() {
             break;
+        }
+    }
+    Ok(())
+}
+
+/// Removes `name` if it is a directory that holds only empty directories. Returns whether it did.
+fn remove_empty_directory(parent: &DirectoryHandle, name: &str) -> io::Result<bool> {
+    let Some(directory) = parent.open_child(name)? else {
+        return Ok(false);
+    };
+    for child in directory.list_names()? {
+        if !remove_empty_directory(&directory, &String::from_utf8_lossy(&child))? {
+            return Ok(false);
+        }
+    }
+    Ok(rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_ok())
+}
+
+/// Removes the staged files that an interrupted checkout left in `directory`.
+pub fn remove_temporary_files(root: &DirectoryHandle, directory: &str) -> io::Result<()> {
+    let Some(handle) = root.open_descendant(directory, false)? else {
+        return Ok(());
+    };
+    for name in handle.list_names()? {
+        if name.starts_with(TEMPORARY_PREFIX.as_bytes()) {
+            rustix::fs::unlinkat(&handle, name, AtFlags::empty())?;
         }
     }
     Ok(())

@@ -14,6 +14,7 @@ use super::tools;
 use crate::capture::Capture;
 use crate::error::Result;
 use crate::json::decode_json;
+use crate::layout::resolve_path;
 
 /// A longer ID is replaced by its hash, so that an external ID stays within its limit.
 const MAX_ID_BYTES: usize = 200;
@@ -85,12 +86,13 @@ impl Payload {
 
     fn describe_call(&self, capture: &Capture) -> Result<(ToolCall, String)> {
         let name = self.tool_name.as_deref().unwrap_or("unknown tool");
-        let (effect, named_paths) = tools::classify_call(name, &self.tool_input);
+        let (effect, mut named_paths) = tools::classify_call(name, &self.tool_input);
         let response = self.tool_response.as_deref();
         let response = response.filter(|_| effect != ToolEffect::WritesNamedPaths);
         let response = response.and_then(tools::parse_response).unwrap_or_default();
         let convert_path = |path: &str| {
-            let absolute = self.make_absolute(Path::new(path));
+            // A tool writes through a symlink, so the file that changes is its target.
+            let absolute = resolve_path(&self.make_absolute(Path::new(path))).ok()?;
             capture.get_layout().get_thread_path(&absolute).ok()
         };
 
@@ -99,7 +101,10 @@ impl Payload {
         let shell_targets = tools::list_shell_targets(&self.tool_input);
         for path in named_paths.iter().chain(&shell_targets) {
             let is_unrecorded = match convert_path(path) {
-                Some(thread_path) => capture.is_ignored(&thread_path)?,
+                Some(thread_path) => {
+                    capture.report_nested_checkout(&thread_path)?
+                        || capture.is_ignored(&thread_path)?
+                }
                 None => effect == ToolEffect::WritesNamedPaths,
             };
             unrecorded_paths.extend(is_unrecorded.then_some(*path));
@@ -111,6 +116,9 @@ impl Payload {
             None => tools::format_call(name, &self.tool_input),
         };
 
+        if self.hook_event_name == "PostToolUseFailure" {
+            named_paths.clear();
+        }
         let reported_paths = response
             .bash_edit_diff
             .iter()

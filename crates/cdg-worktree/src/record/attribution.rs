@@ -140,7 +140,7 @@ impl Recorder<'_> {
             if let EventKind::ToolEnd(call) = &event.kind
                 && open_call.matches_call(event, call)
             {
-                open_call.call.paths.extend_from_slice(&call.paths);
+                open_call.call.paths.clone_from(&call.paths);
                 candidate.has_ended = true;
                 return Ok(Some((index, candidate)));
             }

@@ -21,8 +21,10 @@ use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::index::IndexEntry;
-use crate::disk::list_ancestors;
-use crate::disk::write::{StagedFile, WriteError, remove_file, sync_directory, sync_file_system};
+use crate::disk::write::{
+    StagedFile, WriteError, remove_file, remove_temporary_files, sync_directory, sync_file_system,
+};
+use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::layout::LockKind;
 
@@ -89,6 +91,13 @@ impl Recorder<'_> {
         if !database.list_spooled_paths()?.is_empty() {
             report.has_unrecorded_changes = true;
             return Ok(report);
+        }
+        if self.state.pending_checkout.is_some() {
+            let root = self.capture.open_root()?;
+            for directory in BTreeSet::from_iter(paths.iter().map(|path| split_path(path).0)) {
+                // A leftover file is harmless: scans skip reserved names.
+                remove_temporary_files(&root, directory).ok();
+            }
         }
         let checkout = PendingCheckout {
             nonce: rand::random(),

@@ -11,6 +11,7 @@ use cdg_graph::DeltaId;
 use super::renames::match_renames;
 use crate::diff::{compute_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
+use crate::disk::is_within_path;
 use crate::error::Result;
 
 #[derive(Clone)]
@@ -78,7 +79,7 @@ impl FileUpdate {
             .map(|(path, _)| path.as_str())
     }
 
-    pub fn frees_path(&self) -> bool {
+    fn frees_path(&self) -> bool {
         self.new.is_none() || self.get_rename().is_some()
     }
 
@@ -166,10 +167,35 @@ fn reapply_redactions(old: &FileContent, new: &mut FileContent) {
     new.bytes = result.into();
 }
 
+/// Lists the files that are at `PATH~ID` because of a path collision that `updates` may end.
+pub fn list_displaced_paths(
+    document: &mut Document,
+    version: &[DeltaId],
+    updates: &[FileUpdate],
+) -> Result<Vec<Arc<str>>> {
+    let freeing = updates.iter().filter(|update| update.frees_path());
+    let freed_paths = Vec::from_iter(freeing.filter_map(|update| Some(&update.old.as_ref()?.0)));
+    if freed_paths.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut entries = document.list_files(version)?;
+    entries.retain(|entry| {
+        let claimed = entry
+            .path
+            .rsplit_once('~')
+            .filter(|(_, id)| *id == entry.file.to_string());
+        claimed.is_some_and(|(claimed, _)| {
+            freed_paths.iter().any(|path| is_within_path(path, claimed))
+        })
+    });
+    Ok(entries.into_iter().map(|entry| entry.path).collect())
+}
+
 /// Writes `updates`. Returns the paths that the thread refused, for example for a size limit.
 pub fn write_updates(
     transaction: &mut Transaction<'_>,
     updates: &[FileUpdate],
+    displaced_paths: &[Arc<str>],
 ) -> Result<Vec<(String, cdg_core::Error)>> {
     let select_cause = |transaction: &mut Transaction<'_>, update: &FileUpdate| {
         update
@@ -177,10 +203,20 @@ pub fn write_updates(
             .as_ref()
             .map_or(Ok(()), |cause| cause.apply_to(transaction))
     };
-    // Paths are freed first, because a file can replace a directory, and the reverse.
-    let mut postponed_renames = HashSet::new();
     let nonce: u64 = rand::random();
     let format_temporary_path = |index: usize| format!("renaming-{nonce:016x}-{index}");
+    // A displaced file would move to the freed path in the thread, but not on disk. A rename
+    // makes its current path permanent.
+    updates
+        .iter()
+        .take(1)
+        .try_for_each(|update| select_cause(transaction, update))?;
+    for path in displaced_paths {
+        transaction.rename_file(path, &format_temporary_path(0))?;
+        transaction.rename_file(&format_temporary_path(0), path)?;
+    }
+    // Paths are freed first, because a file can replace a directory, and the reverse.
+    let mut postponed_renames = HashSet::new();
     for (index, update) in updates.iter().enumerate() {
         select_cause(transaction, update)?;
         if let (Some((path, _)), None) = (&update.old, &update.new) {

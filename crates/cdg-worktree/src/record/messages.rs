@@ -35,7 +35,7 @@ impl Recorder<'_> {
         later: &[SpoolEntry],
     ) -> Result<()> {
         self.write_messages(entry, event, later, |writer| {
-            writer.state.recorded_sequence = entry.sequence;
+            writer.state.recorded_nonce = Some(entry.nonce);
             writer.write_event()
         })
     }
@@ -287,7 +287,10 @@ impl MessageWriter<'_, '_> {
                     .iter()
                     .all(|(_, message)| *message != open_call.message)
         });
-        let first = calls.next()?;
+        // The agent's internal helpers, which no call starts, raise only the stop event.
+        let first = calls
+            .next()
+            .filter(|_| !matches!(self.event.kind, EventKind::Stop))?;
         calls.next().is_none().then_some(first.message)
     }
 

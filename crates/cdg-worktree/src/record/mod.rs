@@ -13,14 +13,14 @@ mod messages;
 mod renames;
 pub mod state;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
 use cdg_graph::Frontier;
 
 pub use checkout::{BlockedFile, CheckoutReport};
-pub use files::{Cause, FileUpdate, read_content, write_updates};
+pub use files::{Cause, FileUpdate, list_displaced_paths, read_content, write_updates};
 
 use crate::capture::Capture;
 use crate::capture::database::{Observation, SpoolEntry};
@@ -74,7 +74,7 @@ impl<'a> Recorder<'a> {
     pub fn open(capture: &'a Capture, replica: &'a mut Replica, author: &'a str) -> Result<Self> {
         let layout = capture.get_layout();
         let lock = layout.acquire_lock(LockKind::Record)?;
-        let state = RecorderState::load(replica.get_store(), layout)?.unwrap_or_default();
+        let state = RecorderState::load(replica.get_store(), layout)?;
         replica.refresh()?;
         let mut recorder = Self {
             capture,
@@ -96,21 +96,20 @@ impl<'a> Recorder<'a> {
         let database = self.capture.get_database();
         let entries = database.list_entries()?;
         let mut paths = Vec::new();
-        for (index, entry) in entries.iter().enumerate() {
-            if entry.sequence <= self.state.recorded_sequence {
-                continue;
-            }
-            if !self.record_entry(entry, &entries[index + 1..], timeouts)? {
-                break;
-            }
-            paths.extend(database.list_changed_paths(entry.sequence)?);
-        }
-        if entries
-            .first()
-            .is_some_and(|entry| entry.sequence <= self.state.recorded_sequence)
+        let is_last_recorded = |entry: &SpoolEntry| Some(entry.nonce) == self.state.recorded_nonce;
+        let mut recorded_count = entries
+            .iter()
+            .position(is_last_recorded)
+            .map_or(0, |index| index + 1);
+        while let [entry, later @ ..] = &entries[recorded_count..]
+            && self.record_entry(entry, later, timeouts)?
         {
+            paths.extend(database.list_changed_paths(entry.sequence)?);
+            recorded_count += 1;
+        }
+        if let Some(last) = entries[..recorded_count].last() {
             self.replica.get_store().flush()?;
-            database.remove_entries(self.state.recorded_sequence)?;
+            database.remove_entries(last.sequence)?;
         }
         paths.sort_unstable();
         paths.dedup();
@@ -163,7 +162,7 @@ impl<'a> Recorder<'a> {
         for (path_base, changes) in groups {
             self.record_group(path_base, &changes, origin, entry.time_ms)?;
         }
-        self.update_state(|state| state.recorded_sequence = entry.sequence)
+        self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
     /// Records changes to paths that all show `path_base`, or the directory's base if it is `None`.
@@ -184,9 +183,10 @@ impl<'a> Recorder<'a> {
         if let Origin::Disk(attribution) = origin {
             attribution.assign_causes(document, &mut updates)?;
         }
+        let displaced_paths = list_displaced_paths(document, &base, &updates)?;
         let (layout, author) = (self.capture.get_layout(), self.author);
         let mut state = self.state.clone();
-        let (refusals, version) =
+        let (refusals, _) =
             self.replica
                 .write_batch_at(Some(&base), time_ms, |transaction, batch| {
                     if updates.iter().any(|update| update.cause.is_none()) {
@@ -205,7 +205,7 @@ impl<'a> Recorder<'a> {
                             update.cause.get_or_insert_with(|| cause.clone());
                         }
                     }
-                    let refusals = write_updates(transaction, &updates)?;
+                    let refusals = write_updates(transaction, &updates, &displaced_paths)?;
                     if let Origin::Import { commit } = origin {
                         transaction.import_tree(commit, Vec::new())?;
                     }
@@ -222,34 +222,7 @@ impl<'a> Recorder<'a> {
                     Ok::<_, crate::Error>(refusals)
                 })?;
         self.state = state;
-        if updates.iter().any(FileUpdate::frees_path) {
-            self.pin_displaced_files(&base, &version, changes)?;
-        }
         self.report_refusals(&refusals)
-    }
-
-    /// Removing one file of a path collision moves the other from `PATH~ID` to `PATH` in the
-    /// thread, but not on disk. Both paths keep showing `base` until the next checkout.
-    fn pin_displaced_files(
-        &mut self,
-        base: &Frontier,
-        version: &Frontier,
-        changes: &[FileChange],
-    ) -> Result<()> {
-        let changed_paths: HashSet<&str> = changes.iter().map(|change| &*change.path).collect();
-        for diff in self
-            .replica
-            .get_document()
-            .list_changed_files(base, version)?
-        {
-            if let (Some(old), Some(new)) = (diff.old, diff.new)
-                && !changed_paths.contains(&*old.path)
-            {
-                let paths = [old.path, new.path].map(|path| (path.to_string(), base.clone()));
-                self.state.path_bases.extend(paths);
-            }
-        }
-        Ok(())
     }
 
     /// Removes refused files from the index, so that no checkout takes them for recorded.

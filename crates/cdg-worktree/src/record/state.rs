@@ -1,16 +1,16 @@
 //! The recorder's state. It is store metadata, so it commits atomically with the deltas it describes.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cdg_client::{Batch, Store};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::hooks::event::{Conversation, ToolCall};
 use crate::json::{decode_json, encode_json};
-use crate::layout::Layout;
+use crate::layout::{Layout, resolve_path};
 
 const KEY_PREFIX: &str = "worktree/";
 /// Each list of recent calls, prompts and subagents drops its oldest item beyond this length.
@@ -28,8 +28,8 @@ pub struct RecorderState {
     pub pending_checkout: Option<PendingCheckout>,
     /// The number of redactions that the files on disk reflect.
     pub redaction_count: usize,
-    /// The last spool entry that is completely recorded.
-    pub recorded_sequence: i64,
+    /// The nonce of the last spool entry that is completely recorded.
+    pub recorded_nonce: Option<i64>,
     pub open_calls: VecDeque<OpenCall>,
     pub prompts: VecDeque<Prompt>,
     /// Each subagent and the message that started it.
@@ -59,12 +59,22 @@ pub struct Prompt {
 }
 
 impl RecorderState {
-    pub fn load(store: &Store, layout: &Layout) -> Result<Option<Self>> {
+    pub fn load(store: &Store, layout: &Layout) -> Result<Self> {
         let key = format_key(layout);
-        store
-            .get_metadata(&key)?
-            .map(|bytes| decode_json(&bytes, key))
-            .transpose()
+        let Some(bytes) = store.get_metadata(&key)? else {
+            return Ok(Self::default());
+        };
+        let state: Self = decode_json(&bytes, key)?;
+        // Two directories with one state would record each other's edits as reverted.
+        if Path::new(&state.root) != layout.get_root()
+            && let Some(original) = Layout::load(&resolve_path(state.root.as_ref())?)?
+            && original.get_root() != layout.get_root()
+            && original.get_id() == layout.get_id()
+            && original.get_store_directory() == layout.get_store_directory()
+        {
+            return Err(Error::CopiedFork(state.root.into()));
+        }
+        Ok(state)
     }
 
     /// Returns the version that the file at `path` shows.

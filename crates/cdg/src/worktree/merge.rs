@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use cdg_core::{Conflict, ConflictKind, Unit};
 use cdg_graph::{DeltaId, Frontier};
-use cdg_worktree::Worktree;
+use cdg_worktree::{Layout, Worktree};
 use serde::Serialize;
 use serde_json::json;
 
@@ -128,17 +128,21 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
 
 /// Records the pending changes in the source's directory, if it has one here. Returns its branch.
 fn record_source_branch(worktree: &mut Worktree, argument: String) -> Result<String> {
-    let is_branch = worktree.get_document().get_head(&argument).is_ok();
-    let directory = Path::new(&argument)
-        .canonicalize()
-        .ok()
-        .filter(|_| !is_branch);
+    let mut layouts = worktree.list_linked_worktrees()?;
     let mut branch = argument;
-    for layout in worktree.list_linked_worktrees()? {
-        if layout.get_branch() == branch || Some(layout.get_root()) == directory.as_deref() {
-            branch = layout.get_branch().to_owned();
-            Worktree::open(layout)?.record()?;
-        }
+    if worktree.get_document().get_head(&branch).is_err()
+        && Path::new(&branch).is_dir()
+        && let Ok(layout) = Layout::discover(branch.as_ref())
+        && worktree.get_layout().is_linked_to(&layout)
+    {
+        branch = layout.get_branch().to_owned();
+        layouts = vec![layout];
+    }
+    for layout in layouts
+        .into_iter()
+        .filter(|layout| layout.get_branch() == branch)
+    {
+        Worktree::open(layout)?.record()?;
     }
     Ok(branch)
 }

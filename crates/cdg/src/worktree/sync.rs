@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use cdg_client::Store;
 use cdg_client::sync::{ServerConfig, SyncReport};
-use cdg_worktree::{CheckoutReport, WatchEvent, start_sync_driver, watch_worktree};
+use cdg_worktree::{
+    CheckoutReport, Layout, WatchEvent, Worktree, start_sync_driver, watch_worktree,
+};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
@@ -33,6 +35,9 @@ pub struct TransferArguments {
 
 #[derive(clap::Args)]
 pub struct SyncArguments {
+    /// Delete the local copies of this directory's previous threads, once the host has all of them
+    #[arg(long)]
+    prune: bool,
     #[command(flatten)]
     transfer: TransferArguments,
     #[command(flatten)]
@@ -87,23 +92,10 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     // A failed sync may have downloaded deltas, and a fork's sync shares this store.
     let checkout = worktree.update_files()?;
     let report = result.context("cannot sync; all changes are saved locally")?;
-    let mut previous_threads = Vec::new();
-    for layout in worktree.get_layout().list_previous_threads()? {
-        let (thread, store) = (
-            layout.get_thread(),
-            Store::open_existing(&layout.get_store_directory())?,
-        );
-        if store.get_counts()?.unacknowledged_count > 0 {
-            let error = arguments.transfer.sync_store(&store).err();
-            previous_threads.push((thread.to_owned(), error.map(|error| error.format_chain())));
-        }
-    }
+    let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
     let mut result = serde_json::to_value(report)?;
     result["checkout"] = json!(checkout);
-    result["previous_threads"] = previous_threads
-        .iter()
-        .map(|(thread, error)| json!({ "thread": thread, "error": error }))
-        .collect();
+    result["previous_threads"] = json!(previous_threads);
     arguments.format.print_result(&result, |printer| {
         let uploaded = format_count(report.uploaded_count, "delta");
         printer.print_line(format!(
@@ -111,17 +103,61 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
             report.downloaded_count
         ))?;
         print_checkout(printer, &checkout)?;
-        previous_threads
-            .iter()
-            .try_for_each(|(thread, error)| match error {
-                Some(error) => printer.print_styled(
-                    Style::Yellow,
-                    format!("warning: cannot sync the previous thread {thread}: {error}"),
-                ),
-                None => printer.print_line(format!("Also synced the previous thread {thread}.")),
-            })
+        for PreviousThread {
+            thread,
+            pruned,
+            error,
+        } in &previous_threads
+        {
+            printer.print_line(match error {
+                Some(error) => {
+                    format!("warning: cannot sync the previous thread {thread}: {error}")
+                }
+                None if *pruned => {
+                    format!("Deleted the local copy of the previous thread {thread}.")
+                }
+                None => format!("Synced the previous thread {thread}."),
+            })?;
+        }
+        Ok(())
     })?;
     Ok(worktree.save_snapshots()?)
+}
+
+#[derive(serde::Serialize)]
+struct PreviousThread {
+    thread: String,
+    pruned: bool,
+    error: Option<String>,
+}
+
+/// Uploads what the directory saved to other threads before `cdg init` moved it to this one.
+fn sync_previous_threads(
+    current: &Layout,
+    arguments: &SyncArguments,
+) -> Result<Vec<PreviousThread>> {
+    let mut threads = Vec::new();
+    for layout in current.list_previous_threads()? {
+        let store = Store::open_existing(&layout.get_store_directory())?;
+        // Before pruning, a sync also confirms that a restored host has not lost any delta.
+        if arguments.prune || store.get_counts()?.unacknowledged_count > 0 {
+            let thread = layout.get_thread().to_owned();
+            let error = arguments
+                .transfer
+                .sync_store(&store)
+                .err()
+                .map(|error| error.format_chain());
+            drop(store);
+            let pruned =
+                arguments.prune && error.is_none() && Worktree::open(layout)?.prune_thread()?;
+            threads.push(PreviousThread {
+                thread,
+                pruned,
+                error,
+            });
+        }
+    }
+    Ok(threads)
 }
 
 pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Result<()> {

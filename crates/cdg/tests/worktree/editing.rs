@@ -196,3 +196,22 @@ fn columns_count_characters_and_skip_a_byte_order_mark() {
         );
     }
 }
+
+#[test]
+fn recording_continues_after_the_capture_database_is_deleted() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "7", "9");
+    let store = checkout
+        .open_replica()
+        .get_store()
+        .get_directory()
+        .to_owned();
+    for suffix in ["", "-wal", "-shm"] {
+        fs::remove_file(store.with_file_name(format!("capture.sqlite{suffix}"))).unwrap();
+    }
+    checkout.replace_text("tax.py", "add_tax", "apply_tax");
+    checkout.assert_unexplained("tax.py:3:5");
+    assert_eq!(checkout.list_causes("tax.py:1:8"), ["tool: Edit"]);
+}

@@ -87,7 +87,7 @@ fn a_conflict_lists_the_messages_of_both_sides_until_it_is_resolved() {
 }
 
 #[test]
-fn removing_one_file_of_a_path_collision_gives_the_path_to_the_other() {
+fn moving_one_file_of_a_path_collision_over_the_other_resolves_it() {
     let checkout = Checkout::create_thread();
     checkout
         .create_fork("subagent")
@@ -98,20 +98,20 @@ fn removing_one_file_of_a_path_collision_gives_the_path_to_the_other() {
             .run_failing("merge subagent")
             .contains("path collision")
     );
-    let count_files = || fs::read_dir(checkout.root.join("new")).unwrap().count();
-    assert_eq!(count_files(), 2);
-
-    let expected = if checkout.read_file("new/a.txt") == "main" {
-        "fork"
-    } else {
-        "main"
+    let list_paths = || {
+        let entries = fs::read_dir(checkout.root.join("new")).unwrap();
+        Vec::from_iter(entries.map(|entry| format!("new/{}", entry.unwrap().file_name().display())))
     };
-    checkout.remove_file("new/a.txt");
-    checkout.run_cdg("resolve .");
-    assert_eq!(
-        (count_files(), checkout.read_file("new/a.txt").as_str()),
-        (1, expected)
-    );
+    let displaced_path = list_paths()
+        .into_iter()
+        .find(|path| path.contains('~'))
+        .unwrap();
+    let expected = checkout.read_file(&displaced_path);
+    checkout.rename_file(&displaced_path, "new/a.txt");
+    checkout.run_cdg("merge subagent");
+    assert_eq!(list_paths(), ["new/a.txt"]);
+    assert_eq!(checkout.run_cdg("show HEAD:new/a.txt"), expected);
+    assert_eq!(checkout.run_cdg("conflicts"), "");
 }
 
 #[test]
@@ -183,5 +183,29 @@ fn a_killed_checkout_neither_duplicates_nor_reverts_edits() {
             .iter()
             .for_each(|path| assert_eq!(checkout.read_file(path), expected));
         assert_eq!(checkout.run_cdg("diff subagent"), "");
+        assert_eq!(
+            fs::read_dir(checkout.root.join("files")).unwrap().count(),
+            paths.len()
+        );
     }
+}
+
+#[test]
+fn a_fork_can_be_moved_but_a_copy_of_it_is_refused() {
+    let checkout = Checkout::create_thread();
+    checkout.create_fork("subagent");
+    cdg_testkit::run_command(&mut checkout.create_command("cp", "-R ../subagent ../copy")).unwrap();
+    assert!(
+        checkout
+            .get_sibling("copy")
+            .run_failing("status")
+            .contains("copy of the fork")
+    );
+
+    checkout.rename_file("../subagent", "../moved");
+    checkout
+        .get_sibling("moved")
+        .replace_text("tax.py", "7", "9");
+    checkout.run_cdg("merge ../moved");
+    assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
 }

@@ -331,3 +331,27 @@ fn install_is_idempotent_and_keeps_other_settings() {
     );
     assert_eq!(checkout.read_file(path), "{ invalid");
 }
+
+#[test]
+fn an_edit_through_a_symlink_links_the_change_of_its_target() {
+    let checkout = Checkout::create_thread();
+    std::os::unix::fs::symlink("tax.py", checkout.root.join("alias.py")).unwrap();
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "alias.py", "7", "9");
+    assert_eq!(checkout.list_causes("tax.py:1:8"), ["tool: Edit"]);
+}
+
+#[test]
+fn an_edit_in_a_nested_checkout_is_reported() {
+    let checkout = Checkout::create_thread();
+    checkout.run_git("worktree add -q .claude/worktrees/a");
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", ".claude/worktrees/a/tax.py", "7", "9");
+    assert!(
+        checkout
+            .run_cdg("status")
+            .contains("nested checkout .claude/worktrees/a")
+    );
+}

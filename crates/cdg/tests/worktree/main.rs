@@ -6,5 +6,6 @@ mod fixture;
 mod forks;
 mod git_imports;
 mod hooks;
+mod random_sessions;
 mod secrets;
 mod syncing;

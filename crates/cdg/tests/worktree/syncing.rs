@@ -87,7 +87,7 @@ fn a_second_thread_uploads_no_blobs_and_the_first_still_syncs() {
     checkout.run_cdg("init --thread shop/second");
     assert_eq!(
         checkout.run_json("sync")["previous_threads"],
-        json!([{ "thread": THREAD, "error": null }])
+        json!([{ "thread": THREAD, "pruned": false, "error": null }])
     );
     checkout.run_cdg("init --thread shop/third");
     assert!(checkout.run_json("sync")["bytes_sent"].as_u64().unwrap() < 5_000);
@@ -151,5 +151,35 @@ fn sync_without_a_host_fails_and_keeps_the_changes() {
     assert_eq!(
         checkout.clone_thread("reader").read_file("tax.py"),
         TAX_SOURCE.replace('7', "9")
+    );
+}
+
+#[test]
+fn prune_deletes_previous_threads_that_are_acknowledged_and_have_no_forks() {
+    let (_cluster, checkout) = start_host();
+    checkout.replace_text("tax.py", "7", "9");
+    let fork = checkout.create_fork("subagent");
+    checkout.run_cdg("init --thread shop/second");
+    assert_eq!(
+        checkout.run_json("sync --prune")["previous_threads"][0]["pruned"],
+        false
+    );
+    std::fs::remove_dir_all(&fork.root).unwrap();
+    assert_eq!(
+        checkout.run_json("sync --prune")["previous_threads"][0]["pruned"],
+        true
+    );
+    assert_eq!(
+        checkout
+            .root
+            .join(".git/cdg/threads")
+            .read_dir()
+            .unwrap()
+            .count(),
+        1
+    );
+    assert_eq!(
+        checkout.clone_thread("reader").read_file("tax.py"),
+        checkout.read_file("tax.py")
     );
 }
