@@ -12,6 +12,7 @@ use cdg_core::{MAIN_BRANCH, Options, Writer};
 use cdg_delta::Chunk;
 use cdg_graph::{ActorId, DeltaId, Frontier};
 
+use crate::checkpoint::Checkpointer;
 use crate::{Batch, Document, Error, Store, StoreError, Transaction};
 
 /// The snapshot file that holds the store's delta count at the last pass over all files.
@@ -25,6 +26,7 @@ pub struct Replica {
     writer: Writer,
     /// The document holds exactly the runs before this store position.
     end_position: u64,
+    checkpointer: Checkpointer,
     is_flush_deferred: bool,
 }
 
@@ -49,10 +51,15 @@ impl Replica {
     }
 
     pub fn with_options(store: Store, author: &str, options: Options) -> Result<Self, Error> {
+        let mut checkpointer = Checkpointer::default();
+        let (document, end_position) = checkpointer
+            .load_document(&store, options)
+            .unwrap_or_else(|| (Document::new(store, options), 0));
         let mut replica = Self {
-            document: Document::new(store, options),
+            document,
             writer: Writer::new(ActorId(rand::random()), author, MAIN_BRANCH),
-            end_position: 0,
+            end_position,
+            checkpointer,
             is_flush_deferred: false,
         };
         replica.refresh()?;
@@ -70,6 +77,7 @@ impl Replica {
             .clone()
             .read_series(start, |positions, series| {
                 self.document.ingest_series(positions.start, &series)?;
+                self.checkpointer.new_series_count += series.len();
                 self.end_position = positions.end;
                 Ok::<_, Error>(())
             })?;
@@ -188,9 +196,9 @@ impl Replica {
     /// next process opens any version quickly. Call it after bulk writes or a large download.
     pub fn save_snapshots(&mut self) -> Result<(), Error> {
         if !self.are_snapshots_stale()? {
-            self.document.save_snapshots()?;
-            return Ok(());
+            return self.save_loaded_snapshots();
         }
+        self.save_loaded_snapshots()?;
         self.document.update_snapshots()?;
         let delta_count = self.document.get_graph().get_delta_count().to_le_bytes();
         let blocks = [Bytes::copy_from_slice(&delta_count)];
@@ -199,6 +207,14 @@ impl Replica {
             &blocks,
             self.document.get_redaction_count(),
         )?)
+    }
+
+    /// As [`Replica::save_snapshots`], but only for what is in memory, so it merges nothing.
+    pub fn save_loaded_snapshots(&mut self) -> Result<(), Error> {
+        self.checkpointer
+            .save_if_due(&self.document, self.end_position)?;
+        self.document.save_snapshots()?;
+        Ok(())
     }
 
     /// Returns whether the store has gained many deltas since any process last ran
@@ -225,6 +241,7 @@ impl Replica {
         }
         if positions.start == self.end_position {
             self.document.ingest_runs(positions.start, &commit.runs)?;
+            self.checkpointer.new_series_count += commit.runs.len();
             self.end_position = positions.end;
         } else {
             self.refresh()?;

@@ -151,3 +151,23 @@ fn verify_replaces_a_wrong_snapshot_with_valid_checksums() {
     assert!(read_text(&mut open_replica(&directory)).starts_with('b'));
     assert!(!verify_store(&store).unwrap().has_state_mismatch);
 }
+
+#[test]
+fn an_index_checkpoint_is_used_only_with_its_own_history() {
+    let [(directory, mut replica), (other_directory, mut other)] = ["a", "b"].map(|key| {
+        let (directory, mut replica) = create_replica();
+        for offset in 0..700 {
+            insert_text(&mut replica, offset, key);
+            replica.save_snapshots().unwrap();
+        }
+        (directory, replica)
+    });
+    let get_path = |directory: &TempDir| directory.path().join("snapshots/index");
+    std::fs::copy(get_path(&directory), get_path(&other_directory)).unwrap();
+
+    for (directory, replica) in [(directory, &mut replica), (other_directory, &mut other)] {
+        let mut reopened = open_replica(&directory);
+        assert_eq!(reopened.get_head().unwrap(), replica.get_head().unwrap());
+        assert_eq!(read_text(&mut reopened), read_text(replica));
+    }
+}

@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `index` | what the headers say: graph, branch heads, file registers, messages |
+//! | `checkpoint` | the index as bytes, so that a new process need not ingest old headers |
 //! | `tree` | the visible files and their paths at one version |
 //! | `cache` | decoded chunks and merged files, under a memory budget |
 //! | `query` | every read |
@@ -14,6 +15,7 @@
 //! `docs/data-model.md` defines the semantics.
 
 mod cache;
+mod checkpoint;
 mod document;
 mod error;
 mod index;

@@ -8,7 +8,9 @@ use cdg_graph::DeltaId;
 use crate::DecodeError;
 
 /// The BLAKE3 hash of a blob's content.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct BlobId(pub [u8; 32]);
 
 impl BlobId {
@@ -40,7 +42,9 @@ impl FromStr for BlobId {
 }
 
 /// The identity of a file, which a rename does not change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum FileId {
     /// The ID of the delta that created the file.
     Created(DeltaId),

@@ -100,7 +100,7 @@ pub enum Operation {
 }
 
 /// A range of Unicode scalar values in the body text of the run whose first delta is `run`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TextRange {
     pub run: DeltaId,
     pub offset: u32,

@@ -55,7 +55,7 @@ struct Location {
     depth: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 struct Segment {
     number: u32,
     start_sequence: u32,
@@ -63,6 +63,7 @@ struct Segment {
     start_depth: u64,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Chain {
     actor: ActorId,
     length: u32,
@@ -105,7 +106,7 @@ impl Chain {
 }
 
 /// An append-only causal graph.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct Graph {
     chains: Vec<Chain>,
     actor_numbers: FxHashMap<ActorId, u32>,
@@ -115,6 +116,7 @@ pub struct Graph {
     tip_candidates: FxHashSet<u32>,
     tip_count: usize,
     /// Recently requested versions with several tips. Without it, each read would add label nodes.
+    #[serde(skip)]
     joined_clocks: FxHashMap<Box<[DeltaId]>, Clock>,
     delta_count: u64,
 }

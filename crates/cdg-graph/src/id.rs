@@ -4,7 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 /// One writer process on one branch. Random, and never reloaded from disk.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct ActorId(pub u64);
 
 /// The ID of a delta. Its string form has a fixed width, so both forms sort alike.
@@ -82,12 +84,19 @@ impl FromStr for DeltaId {
 
 impl serde::Serialize for DeltaId {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return (self.actor, self.sequence).serialize(serializer);
+        }
         serializer.collect_str(self)
     }
 }
 
 impl<'de> serde::Deserialize<'de> for DeltaId {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            let (actor, sequence) = serde::Deserialize::deserialize(deserializer)?;
+            return Ok(Self::new(actor, sequence));
+        }
         let text = String::deserialize(deserializer)?;
         text.parse().map_err(serde::de::Error::custom)
     }

@@ -15,7 +15,19 @@ type Node = [u32; RADIX];
 
 /// `node index << HEIGHT_BITS | height`. A label that is lower than its position in a tree
 /// requires stands for the leftmost subtree of that position.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Label(u32);
 
 impl Label {
@@ -24,6 +36,7 @@ impl Label {
     }
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct LabelArena {
     nodes: Vec<Node>,
 }

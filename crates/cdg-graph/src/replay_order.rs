@@ -7,12 +7,13 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// The edges between segments, which are numbered in order of arrival.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct SegmentGraph {
     parents: Vec<u32>,
     /// Where each segment's entries in `parents` end.
     parent_ends: Vec<u32>,
     /// Shared by the files of one merge.
+    #[serde(skip)]
     cached_order: Mutex<Arc<ReplayOrder>>,
 }
 

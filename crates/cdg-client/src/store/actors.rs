@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
 use super::Store;
-use super::chunks::read_end;
+use super::boundary::read_end;
 use super::database::CachedQueries;
 use super::error::{Result, StoreError};
 

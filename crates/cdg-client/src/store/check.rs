@@ -9,9 +9,8 @@ use rustc_hash::FxHashMap;
 
 use super::Store;
 use super::actors::{ActorTable, list_actors};
-use super::chunks::{
-    Boundary, ChunkFilter, count_deltas, read_chunk, read_end, report_corrupt_chunk, scan_chunks,
-};
+use super::boundary::{Boundary, read_end};
+use super::chunks::{ChunkFilter, read_chunk, report_corrupt_chunk, scan_chunks};
 use super::database::CachedQueries;
 use super::error::{Result, StoreError};
 
@@ -69,8 +68,7 @@ impl Store {
                     .iter()
                     .map(|header| (header.id.actor, header.get_end_sequence())),
             );
-            end.position += headers.len() as u64;
-            end.delta_count += count_deltas(&headers);
+            end = headers.iter().fold(end, Boundary::advance);
             Ok(ControlFlow::<()>::Continue(()))
         })?;
         let stored_lengths = list_actors(connection)?
@@ -78,7 +76,7 @@ impl Store {
             .map(|(actor, state)| (actor, state.length));
         if end != read_end(connection)? || lengths != stored_lengths.collect() {
             return Err(StoreError::new_corrupt(
-                "delta counts",
+                "running totals",
                 "differ from the chunks",
             ));
         }

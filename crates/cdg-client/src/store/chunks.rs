@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::Store;
 use super::actors::ActorTable;
+use super::boundary::Boundary;
 use super::database::CachedQueries;
 use super::error::{Result, StoreError};
 use super::pack::Pack;
@@ -16,13 +17,6 @@ use super::pack::Pack;
 /// An inline chunk of few runs and below this size is stored without a summary.
 const TINY_CHUNK_BYTES: usize = 1024;
 const TINY_CHUNK_RUN_COUNT: usize = 16;
-
-/// A point between two chunks, as the number of runs and deltas before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Boundary {
-    pub position: u64,
-    pub delta_count: u64,
-}
 
 /// A chunk with its decoded headers, on its way into the table.
 pub(super) struct DecodedChunk {
@@ -63,10 +57,7 @@ impl DecodedChunk {
         actors: &mut ActorTable,
         start: Boundary,
     ) -> Result<Boundary> {
-        let end = Boundary {
-            position: start.position + self.headers.len() as u64,
-            delta_count: start.delta_count + count_deltas(&self.headers),
-        };
+        let end = self.headers.iter().fold(start, Boundary::advance);
         let bytes = &self.chunk.as_bytes()[..];
         let is_inline = self.pack_offset.is_none();
         let is_tiny = is_inline
@@ -76,6 +67,7 @@ impl DecodedChunk {
             start.position,
             self.headers.len(),
             end.delta_count,
+            end.history_hash.cast_signed(),
             actors.is_any_unacknowledged(self.headers.iter().rev().map(RunHeader::get_last_id))?,
             bytes.len(),
             self.pack_offset,
@@ -83,7 +75,7 @@ impl DecodedChunk {
             is_inline.then_some(bytes),
         );
         connection.execute_cached(
-            "INSERT OR REPLACE INTO chunks VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)",
+            "INSERT OR REPLACE INTO chunks VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)",
             row,
         )?;
         Ok(end)
@@ -91,13 +83,6 @@ impl DecodedChunk {
 }
 
 impl Store {
-    /// Returns the number of stored runs.
-    pub fn get_end_position(&self) -> Result<u64> {
-        self.shared
-            .database
-            .use_connection(|connection| Ok(read_end(connection)?.position))
-    }
-
     /// Passes the series of all runs from `from_position` on to `visit`, in order, in groups that
     /// each come with the positions of their runs. Decodes no body.
     pub fn read_series<E: From<StoreError>>(
@@ -265,21 +250,6 @@ pub(super) fn read_chunk(
     ))
 }
 
-pub(super) fn read_end(connection: &Connection) -> Result<Boundary> {
-    read_boundary(connection, i64::MAX as u64)
-}
-
-/// Returns the end of the last chunk that starts before `position`.
-pub(super) fn read_boundary(connection: &Connection, position: u64) -> Result<Boundary> {
-    let sql = "SELECT position + run_count, total_delta_count FROM chunks
-               WHERE position < ?1 ORDER BY position DESC LIMIT 1";
-    let (position, delta_count) = connection.find_row(sql, [position])?.unwrap_or_default();
-    Ok(Boundary {
-        position,
-        delta_count,
-    })
-}
-
 /// Clears `is_pending` up to the first chunk that still has an unacknowledged run. Uploads go in
 /// position order, so stopping there keeps the cost proportional to the acknowledged chunks.
 pub(super) fn clear_pending_flags(connection: &Connection, actors: &mut ActorTable) -> Result<()> {
@@ -322,13 +292,6 @@ pub(super) fn compare_pending_runs(
         .into_keys()
         .min()
         .map_or(Ok(()), |id| Err(StoreError::ConflictingRun(id)))
-}
-
-pub(super) fn count_deltas(headers: &[RunHeader]) -> u64 {
-    headers
-        .iter()
-        .map(|header| u64::from(header.get_delta_count()))
-        .sum()
 }
 
 pub(super) fn report_corrupt_chunk(position: u64, reason: impl ToString) -> StoreError {

@@ -13,9 +13,8 @@ use rusqlite::Connection;
 use super::Store;
 use super::actors::ActorTable;
 use super::blobs::redact_blob;
-use super::chunks::{
-    ChunkFilter, DecodedChunk, read_boundary, read_chunk, report_corrupt_chunk, scan_chunks,
-};
+use super::boundary::read_boundary;
+use super::chunks::{ChunkFilter, DecodedChunk, read_chunk, report_corrupt_chunk, scan_chunks};
 use super::database::CachedQueries;
 use super::error::{IoContext, Result};
 use super::pack::Pack;

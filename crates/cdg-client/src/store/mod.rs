@@ -16,6 +16,7 @@
 
 mod actors;
 mod blobs;
+mod boundary;
 mod check;
 mod chunks;
 mod commit;

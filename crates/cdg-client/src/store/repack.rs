@@ -9,7 +9,8 @@ use cdg_delta::{Chunk, DecodeError};
 use rusqlite::Connection;
 
 use super::actors::ActorTable;
-use super::chunks::{DecodedChunk, read_boundary, report_corrupt_chunk};
+use super::boundary::read_boundary;
+use super::chunks::{DecodedChunk, report_corrupt_chunk};
 use super::database::CachedQueries;
 use super::error::Result;
 

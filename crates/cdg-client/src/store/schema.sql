@@ -16,6 +16,8 @@ CREATE TABLE chunks (
     run_count INTEGER NOT NULL,
     -- The number of deltas in this chunk and all earlier ones.
     total_delta_count INTEGER NOT NULL,
+    -- A hash of the IDs of the runs in this chunk and all earlier ones, in order.
+    history_hash INTEGER NOT NULL,
     -- 0 only if every run is acknowledged.
     is_pending INTEGER NOT NULL,
     byte_count INTEGER NOT NULL,

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::MAIN_BRANCH;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 struct Branch {
     /// A superset of the head. Ingestion removes only direct parents, so that its cost does not
     /// depend on the number of tips.
@@ -16,6 +16,7 @@ struct Branch {
     head: Option<Frontier>,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct Branches(FxHashMap<Arc<str>, Branch>);
 
 impl Default for Branches {

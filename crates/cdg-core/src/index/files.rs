@@ -11,9 +11,12 @@ use rustc_hash::FxHashMap;
 use super::{Register, RunNumber};
 
 /// The replica-local number of a file.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub(crate) struct FileNumber(NonZeroU32);
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct FileRecord {
     pub id: FileId,
     pub path: Register<Arc<str>>,
@@ -31,7 +34,7 @@ pub(crate) struct FileRecord {
     last_splice: Option<DeltaId>,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct FileTable {
     records: Vec<FileRecord>,
     numbers: FxHashMap<FileId, FileNumber>,

@@ -12,9 +12,10 @@ use smallvec::SmallVec;
 use super::{FileNumber, OrderKey, RunNumber};
 
 /// The replica-local number of a message.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct MessageNumber(u32);
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct MessageRecord {
     pub id: DeltaId,
     pub role: Role,
@@ -28,7 +29,7 @@ pub(crate) struct MessageRecord {
     pub edited_files: SmallVec<[FileNumber; 4]>,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct MessageTable {
     records: Vec<MessageRecord>,
     numbers: FxHashMap<DeltaId, MessageNumber>,

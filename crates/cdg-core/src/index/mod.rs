@@ -27,20 +27,21 @@ use crate::{Error, Result};
 /// Causal depth and ID: a total order that extends ancestry and is equal on every replica.
 pub(crate) type OrderKey = (u64, DeltaId);
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct ImportRecord {
     pub id: DeltaId,
     pub commit: Arc<str>,
     pub manifest: Box<[BlobId]>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct CommentRecord {
     pub run: RunNumber,
     pub offset: u32,
     pub length: u32,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Redactions {
     pub ids: BTreeSet<DeltaId>,
     pub ranges: FxHashMap<DeltaId, Vec<TextRange>>,
@@ -49,7 +50,7 @@ pub(crate) struct Redactions {
     pub files: FxHashMap<FileId, BTreeSet<DeltaId>>,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Index {
     pub graph: Graph,
     pub runs: RunTable,

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 ///
 /// A version contains a prefix of each chain, so a read costs one binary search for each chain,
 /// however many writes there are.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct Register<T> {
     chains: Vec<SmallVec<[(DeltaId, T); 1]>>,
 }

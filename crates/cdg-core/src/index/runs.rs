@@ -14,10 +14,10 @@ use smallvec::SmallVec;
 use super::{FileNumber, MessageNumber};
 
 /// The replica-local number of a series of runs. Ancestors have lower numbers.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RunNumber(u32);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RunRecord {
     actor: ActorId,
     sequence: u32,
@@ -88,7 +88,7 @@ impl RunRecord {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RunTable {
     records: Vec<RunRecord>,
     /// For each actor, the first sequence number of each series.

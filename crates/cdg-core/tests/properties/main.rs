@@ -72,7 +72,12 @@ fn deliver_randomly(rng: &mut StdRng, history: &History) -> Document<MemorySourc
             document.update_snapshots().unwrap();
             let mut source = document.get_source().clone();
             damage_snapshot(rng, history, &mut source);
-            document = Document::open(source, generate_options(rng)).unwrap();
+            let (options, checkpoint) = (generate_options(rng), document.encode_checkpoint());
+            document = if rng.random() {
+                Document::open(source, options).unwrap()
+            } else {
+                Document::from_checkpoint(source, options, &checkpoint).unwrap()
+            };
         }
     }
     document

@@ -61,7 +61,7 @@ impl SnapshotScheduler {
             return Ok(());
         }
         self.join_worker()?;
-        replica.get_document().save_snapshots()?;
+        replica.save_loaded_snapshots()?;
         if idle_time >= SNAPSHOT_INTERVAL && replica.are_snapshots_stale()? {
             let store = replica.get_store().clone();
             self.worker = Some(std::thread::spawn(|| merge_all_files(store)));
