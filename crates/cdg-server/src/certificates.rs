@@ -17,7 +17,7 @@ pub(crate) const NODE_KEY_FILE: &str = "node.key";
 
 /// Writes a new authority to `directory`.
 pub(crate) fn generate_authority(directory: &Path) -> Result<(), ServerError> {
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let certificate = create_authority_params().self_signed(&key)?;
     write_private_file(&directory.join(CA_KEY_FILE), key.serialize_pem())?;
     write_private_file(&directory.join(CA_CERTIFICATE_FILE), certificate.pem())
@@ -33,7 +33,7 @@ pub(crate) fn issue_certificate(
     let ca_key = KeyPair::from_pem(&read_text_file(&authority_directory.join(CA_KEY_FILE))?)?;
     let issuer = Issuer::new(create_authority_params(), ca_key);
 
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let mut params = CertificateParams::new([address.get_host().to_owned()])?;
     params
         .distinguished_name
@@ -56,4 +56,9 @@ fn create_authority_params() -> CertificateParams {
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params
+}
+
+/// P-256 signs much faster than rcgen's default, P-384, and every handshake costs one signature.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -28,10 +28,12 @@ impl Tls {
             reason = "ring is the provider that builds with only a C compiler"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let server = ServerConfig::builder_with_provider(provider.clone())
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(read_certificates(&config.certificate_file)?, key)?;
+        // Clients reconnect as new processes or to other nodes, where a ticket is useless.
+        server.send_tls13_tickets = 0;
 
         let mut roots = RootCertStore::empty();
         for certificate in read_certificates(&config.ca_file)? {
