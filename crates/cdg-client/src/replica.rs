@@ -195,10 +195,13 @@ impl Replica {
     /// Merges each file with much history beyond its snapshot, and persists a new one, so that the
     /// next process opens any version quickly. Call it after bulk writes or a large download.
     pub fn save_snapshots(&mut self) -> Result<(), Error> {
-        if !self.are_snapshots_stale()? {
-            return self.save_loaded_snapshots();
+        let is_stale = self.are_snapshots_stale()?;
+        self.checkpointer
+            .save_if_due(&self.document, self.end_position)?;
+        if !is_stale {
+            self.document.save_snapshots()?;
+            return Ok(());
         }
-        self.save_loaded_snapshots()?;
         self.document.update_snapshots()?;
         let delta_count = self.document.get_graph().get_delta_count().to_le_bytes();
         let blocks = [Bytes::copy_from_slice(&delta_count)];
@@ -209,12 +212,12 @@ impl Replica {
         )?)
     }
 
-    /// As [`Replica::save_snapshots`], but only for what is in memory, so it merges nothing.
-    pub fn save_loaded_snapshots(&mut self) -> Result<(), Error> {
+    /// Does one short step of [`Replica::save_snapshots`], which merges nothing: it saves the index
+    /// and one file that is in memory, if they are due. Returns whether it saved a file.
+    pub fn save_next_snapshot(&mut self) -> Result<bool, Error> {
         self.checkpointer
             .save_if_due(&self.document, self.end_position)?;
-        self.document.save_snapshots()?;
-        Ok(())
+        Ok(self.document.save_costliest_snapshots(1)? > 0)
     }
 
     /// Returns whether the store has gained many deltas since any process last ran

@@ -91,4 +91,5 @@ class VersionChange(TypedDict):
     branch: str
     version: Version
     previous_version: Version
+    redacted: bool
     files: list[FileChange]

@@ -82,6 +82,9 @@ impl Store {
             Ok(commit)
         })?;
         drop(pack_writer);
+        if prepared.batch.acknowledged.is_empty() && !commit.positions.is_empty() {
+            self.shared.watermark.record_save(commit.positions.end);
+        }
         if !redactions.is_empty() {
             self.try_finish_erasure();
         }

@@ -4,6 +4,7 @@
 //! store.db     SQLite: chunk index, small chunks and blobs, acknowledgements, metadata
 //! pack         append-only payloads of large commits, referenced from store.db
 //! snapshots/   one checksummed cache file for each snapshot; safe to delete
+//! saved        a lower bound on the number of saved runs, to detect their loss
 //! *.lock       empty files that carry advisory locks
 //! ```
 //!
@@ -31,6 +32,7 @@ mod repack;
 mod snapshots;
 mod source;
 mod sync_progress;
+mod watermark;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -44,6 +46,7 @@ use database::Database;
 use error::{IoContext, Result};
 use listeners::Listeners;
 use pack::Pack;
+use watermark::Watermark;
 
 /// A handle to a local store. Clones share connections, locks and listeners.
 #[derive(Clone)]
@@ -56,6 +59,7 @@ struct SharedState {
     thread: String,
     database: Database,
     pack: Pack,
+    watermark: Watermark,
     listeners: Listeners,
 }
 
@@ -86,12 +90,17 @@ impl Store {
         let (database, thread) = Database::open(&directory)?;
         let shared = Arc::new(SharedState {
             pack: Pack::open(&directory)?,
+            watermark: Watermark::open(&directory)?,
             listeners: Listeners::default(),
             directory,
             thread,
             database,
         });
         let store = Self { shared };
+        store
+            .shared
+            .watermark
+            .check_database(|| store.get_end_position())?;
         store.try_finish_erasure();
         Ok(store)
     }
@@ -106,7 +115,9 @@ impl Store {
 
     /// Makes every commit of this handle and its clones survive power loss.
     pub fn flush(&self) -> Result<()> {
-        self.shared.database.flush()
+        self.shared
+            .watermark
+            .advance_after(|| self.shared.database.flush())
     }
 }
 

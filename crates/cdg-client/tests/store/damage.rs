@@ -83,3 +83,29 @@ fn a_newer_format_is_refused() {
         Err(StoreError::UnsupportedFormat(99))
     ));
 }
+
+#[test]
+fn saves_lost_to_a_damaged_log_are_reported_until_the_loss_is_accepted() {
+    let (directory, store) = create_store();
+    for sequence in 0..20 {
+        store
+            .commit(create_batch(&[create_message(1, sequence, "text")]))
+            .unwrap();
+    }
+    // A copy of an open store is what a crash leaves behind.
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["store.db", "store.db-wal", "saved"] {
+        let mut bytes = fs::read(directory.path().join(name)).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= u8::from(name == "store.db-wal");
+        fs::write(copy.path().join(name), bytes).unwrap();
+    }
+    assert!(matches!(
+        Store::open_existing(copy.path()),
+        Err(StoreError::Corrupt { .. })
+    ));
+
+    fs::remove_file(copy.path().join("saved")).unwrap();
+    let runs = read_all_runs(&Store::open_existing(copy.path()).unwrap()).unwrap();
+    assert!(!runs.is_empty() && read_all_runs(&store).unwrap().starts_with(&runs));
+}

@@ -261,12 +261,19 @@ impl<S: Source> Document<S> {
     /// Writes a snapshot of each loaded file that has replayed at least
     /// [`Options::snapshot_interval`] deltas. Returns the number of snapshots written.
     pub fn save_snapshots(&mut self) -> Result<usize> {
+        self.save_costliest_snapshots(usize::MAX)
+    }
+
+    /// As [`Self::save_snapshots`], but only for the `max_count` files that have replayed the most.
+    pub fn save_costliest_snapshots(&mut self, max_count: usize) -> Result<usize> {
         let (index, options) = (&self.index, self.options);
         let mut weaves: Vec<_> = self
             .weaves
             .values_mut()
             .filter(|cached| cached.needs_snapshot(options))
             .collect();
+        weaves.sort_by_key(|cached| std::cmp::Reverse(cached.replay_cost));
+        weaves.truncate(max_count);
         if !weaves.is_empty() {
             let snapshots = map_items(weaves.iter_mut().collect(), options.is_parallel, |cached| {
                 cached.encode_snapshot(index)

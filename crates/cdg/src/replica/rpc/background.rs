@@ -4,11 +4,11 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use cdg_protocol::client::{SyncError, SyncReport};
-use parking_lot::Mutex;
+use parking_lot::FairMutex;
 use serde_json::value::RawValue;
 
 use super::session::Session;
-use super::snapshots::{SNAPSHOT_INTERVAL, SnapshotScheduler};
+use super::snapshots::SnapshotScheduler;
 
 /// How often a subscriber's process looks for the commits of other processes.
 const SUBSCRIPTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -26,14 +26,16 @@ pub enum Event {
 }
 
 pub fn run_background_loop(
-    session: &Mutex<Session>,
+    session: &FairMutex<Session>,
     events: Receiver<Event>,
 ) -> anyhow::Result<()> {
     let mut has_input_ended = false;
-    let mut timeout = SNAPSHOT_INTERVAL;
+    let mut poll_interval = Duration::MAX;
     let mut snapshots = SnapshotScheduler::new();
     loop {
-        let first_event = events.recv_timeout(timeout).ok();
+        let first_event = events
+            .recv_timeout(snapshots.get_delay().min(poll_interval))
+            .ok();
         let mut session = session.lock();
         let batch: Vec<Event> = first_event.into_iter().chain(events.try_iter()).collect();
         // A subscriber learns of downloaded changes before the `sync` that fetched them returns.
@@ -51,12 +53,10 @@ pub fn run_background_loop(
             snapshots.wait_for_worker();
             return Ok(());
         }
-        if session.pending_sync_count == 0 {
-            let idle_time = session.last_activity_time.elapsed();
-            snapshots.run_due_work(&mut session.replica, idle_time);
-        }
+        let idle_time = session.get_idle_time();
+        snapshots.run_due_work(&mut session.replica, idle_time);
         if session.is_subscribed() {
-            timeout = SUBSCRIPTION_POLL_INTERVAL;
+            poll_interval = SUBSCRIPTION_POLL_INTERVAL;
         }
     }
 }

@@ -24,7 +24,7 @@ use std::sync::mpsc;
 use anyhow::Context;
 use cdg_client::{Replica, get_default_author};
 use cdg_protocol::ThreadName;
-use parking_lot::Mutex;
+use parking_lot::FairMutex;
 
 use background::{Event, run_background_loop};
 use input::LineReader;
@@ -53,7 +53,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let author = arguments.author.unwrap_or_else(get_default_author);
     let replica = Replica::open(&arguments.store, arguments.thread.as_str(), &author)?;
     let (events, event_receiver) = mpsc::channel();
-    let session = Mutex::new(Session::new(
+    let session = FairMutex::new(Session::new(
         replica,
         arguments.thread,
         arguments.server,
@@ -76,7 +76,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn serve_requests(session: &Mutex<Session>) -> anyhow::Result<()> {
+fn serve_requests(session: &FairMutex<Session>) -> anyhow::Result<()> {
     let mut input = LineReader::new(std::io::stdin().lock(), input::MAX_LINE_BYTES);
     while let Some(line) = input.read_line().context("failed to read stdin")? {
         let mut session = session.lock();

@@ -25,7 +25,7 @@ pub struct Session {
     pub replica: Replica,
     pub output: Output,
     pub pending_sync_count: usize,
-    pub last_activity_time: Instant,
+    last_activity_time: Instant,
     thread: ThreadName,
     server: Option<String>,
     /// Started by the first `sync` or `connect`.
@@ -89,6 +89,14 @@ impl Session {
             self.has_unflushed_write = false;
         }
         self.output.print().context("failed to write to stdout")
+    }
+
+    /// Returns for how long no request has been in progress.
+    pub fn get_idle_time(&self) -> Duration {
+        match self.pending_sync_count {
+            0 => self.last_activity_time.elapsed(),
+            _ => Duration::ZERO,
+        }
     }
 
     pub fn is_subscribed(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Decides when `cdg rpc` saves snapshots, so that a killed process leaves recent ones behind.
 //!
-//! Files that requests have merged anyway are only encoded, between two requests. Files that nobody
+//! Files that requests have merged anyway are only encoded, one at a time. Files that nobody
 //! has read, as after a large download, are merged by a worker thread with a replica of its own.
 
 use std::thread::JoinHandle;
@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use cdg_client::{Error, Replica, Store};
 use cdg_core::Options;
 
-/// The minimum time between two attempts, and the idle time after which the worker may start.
-pub const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
-/// Encoding holds up requests for at most the inverse of this share of the time.
-const BACKOFF_FACTOR: u32 = 50;
+/// The time between two checks for work, and after which a process without requests is idle.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
+/// While requests arrive, a step is followed by a pause this many times as long.
+const BACKOFF_FACTOR: u32 = 20;
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// The delay after a failure, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A small budget makes the worker write each snapshot soon after its merge.
@@ -36,14 +37,22 @@ impl SnapshotScheduler {
         if start_time < self.next_attempt_time {
             return;
         }
-        let delay = match self.save_snapshots(replica, idle_time) {
-            Ok(()) => (start_time.elapsed() * BACKOFF_FACTOR).clamp(SNAPSHOT_INTERVAL, RETRY_DELAY),
+        let is_idle = idle_time >= SNAPSHOT_INTERVAL;
+        let delay = match self.run_step(replica, is_idle) {
+            Ok(true) if is_idle => Duration::ZERO,
+            Ok(true) => (start_time.elapsed() * BACKOFF_FACTOR).min(MAX_BACKOFF),
+            Ok(false) => SNAPSHOT_INTERVAL,
             Err(error) => {
                 tracing::warn!(%error, "failed to save snapshots");
                 RETRY_DELAY
             }
         };
-        self.next_attempt_time = start_time + delay;
+        self.next_attempt_time = Instant::now() + delay;
+    }
+
+    pub fn get_delay(&self) -> Duration {
+        self.next_attempt_time
+            .saturating_duration_since(Instant::now())
     }
 
     pub fn wait_for_worker(mut self) {
@@ -52,21 +61,24 @@ impl SnapshotScheduler {
         }
     }
 
-    fn save_snapshots(&mut self, replica: &mut Replica, idle_time: Duration) -> Result<(), Error> {
+    /// Returns whether another step may have work at once.
+    fn run_step(&mut self, replica: &mut Replica, is_idle: bool) -> Result<bool, Error> {
         if self
             .worker
             .as_ref()
             .is_some_and(|worker| !worker.is_finished())
         {
-            return Ok(());
+            return Ok(false);
         }
         self.join_worker()?;
-        replica.save_loaded_snapshots()?;
-        if idle_time >= SNAPSHOT_INTERVAL && replica.are_snapshots_stale()? {
+        if replica.save_next_snapshot()? {
+            return Ok(true);
+        }
+        if is_idle && replica.are_snapshots_stale()? {
             let store = replica.get_store().clone();
             self.worker = Some(std::thread::spawn(|| merge_all_files(store)));
         }
-        Ok(())
+        Ok(false)
     }
 
     fn join_worker(&mut self) -> Result<(), Error> {
@@ -77,6 +89,12 @@ impl SnapshotScheduler {
 }
 
 fn merge_all_files(store: Store) -> Result<(), Error> {
+    // On Linux, this lowers the priority of the calling thread only.
+    #[cfg(target_os = "linux")]
+    // SAFETY: `nice` takes no pointer.
+    unsafe {
+        libc::nice(10)
+    };
     let options = Options {
         weave_cache_bytes: WORKER_CACHE_BYTES,
         is_parallel: false,

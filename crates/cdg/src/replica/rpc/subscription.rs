@@ -12,6 +12,7 @@ use super::output::JsonObject;
 pub struct Subscription {
     branch: String,
     version: Frontier,
+    redaction_count: usize,
     pub unit: Unit,
     _listener: Listener,
 }
@@ -47,6 +48,7 @@ impl Subscription {
         Ok(Self {
             version: replica.get_head()?,
             branch: replica.get_branch().to_owned(),
+            redaction_count: replica.get_document().get_redaction_count(),
             unit,
             _listener: listener,
         })
@@ -55,7 +57,9 @@ impl Subscription {
     /// Returns the parameters of a notification if the head or the branch has changed.
     pub fn poll_change(&mut self, replica: &mut Replica) -> Result<Option<JsonObject>> {
         let head = replica.get_head()?;
-        if head == self.version && replica.get_branch() == self.branch {
+        let redaction_count = replica.get_document().get_redaction_count();
+        let is_redacted = redaction_count != self.redaction_count;
+        if head == self.version && replica.get_branch() == self.branch && !is_redacted {
             return Ok(None);
         }
         let diffs = replica
@@ -63,11 +67,13 @@ impl Subscription {
             .diff_versions(&self.version, &head, self.unit)?;
         let files: Vec<FileChange> = diffs.into_iter().map(FileChange::from).collect();
         replica.get_branch().clone_into(&mut self.branch);
+        self.redaction_count = redaction_count;
         let previous_version = std::mem::replace(&mut self.version, head);
         let parameters = JsonObject::default()
             .with("branch", &self.branch)
             .with("version", &self.version)
             .with("previous_version", previous_version)
+            .with("redacted", is_redacted)
             .with("files", files);
         Ok(Some(parameters))
     }
