@@ -23,7 +23,7 @@ use crate::peers;
 use crate::report::{Distribution, measure_time, print_json_line, print_report};
 use crate::scratch::ScratchDirectory;
 use crate::system;
-use crate::trace::read_single_trace;
+use crate::trace::{Trace, read_single_trace};
 use crate::worker::{Worker, create_worker_command};
 use crate::workload::{
     BacklogArguments, Generator, Totals, WorkloadArguments, create_reference_document,
@@ -231,6 +231,14 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     }
     let (edits, mut report) = create_edits(arguments)?;
     let expected = compute_expected_digest(&edits, &mut report)?;
+    if let Some(path) = &arguments.trace
+        && let Some(text) = read_single_trace::<Value>(path)?["endContent"].as_str()
+    {
+        ensure!(
+            expected == TextDigest::from_texts(&[text.to_owned()]),
+            "the merged text differs from the trace's endContent"
+        );
+    }
     let directory = ScratchDirectory::new()?;
     let mut all_series = Vec::new();
     for &engine in &arguments.engines {
@@ -290,7 +298,7 @@ fn prepare_input(
 /// Returns the edits, and a report that describes them.
 fn create_edits(arguments: &Arguments) -> Result<(Edits, Value)> {
     if let Some(path) = &arguments.trace {
-        let runs = read_single_trace(path)?.to_runs()?;
+        let runs = read_single_trace::<Trace>(path)?.to_runs()?;
         let history = runs
             .setup
             .into_iter()

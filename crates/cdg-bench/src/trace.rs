@@ -10,6 +10,7 @@ use cdg_core::MAIN_BRANCH;
 use cdg_delta::{Role, Run, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId, Frontier, Graph};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::workload::ActorLog;
 
@@ -48,8 +49,8 @@ pub fn get_trace_directory() -> Option<PathBuf> {
 }
 
 /// Reads a `.json` or `.jsonl` file, which is gzip-compressed when its name ends in `.gz`.
-pub fn read_traces(path: &Path) -> Result<Vec<Trace>> {
-    let parse_file = || -> Result<Vec<Trace>> {
+pub fn read_traces<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let parse_file = || -> Result<Vec<T>> {
         let mut input: Box<dyn Read> = Box::new(File::open(path)?);
         if path.extension().is_some_and(|extension| extension == "gz") {
             input = Box::new(flate2::read::MultiGzDecoder::new(input));
@@ -61,8 +62,8 @@ pub fn read_traces(path: &Path) -> Result<Vec<Trace>> {
     parse_file().with_context(|| format!("cannot read trace file {}", path.display()))
 }
 
-pub fn read_single_trace(path: &Path) -> Result<Trace> {
-    let [trace] = <[Trace; 1]>::try_from(read_traces(path)?)
+pub fn read_single_trace<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let [trace] = <[T; 1]>::try_from(read_traces(path)?)
         .ok()
         .with_context(|| format!("{} must hold exactly one trace", path.display()))?;
     Ok(trace)

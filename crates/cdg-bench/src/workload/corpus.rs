@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 
-use crate::trace::{Patch, get_trace_directory, read_single_trace};
+use crate::trace::{Patch, Trace, get_trace_directory, read_single_trace};
 
 const MAX_PATCH_LENGTH: u32 = 1_000;
 const SYNTHETIC_PATCH_COUNT: usize = 40_000;
@@ -87,7 +87,7 @@ impl Corpus {
 }
 
 fn read_patches(directory: &Path, name: &str) -> Result<Vec<Patch>> {
-    let trace = read_single_trace(&directory.join(format!("{name}.json.gz")))?;
+    let trace: Trace = read_single_trace(&directory.join(format!("{name}.json.gz")))?;
     Ok(trace
         .transactions
         .into_iter()
