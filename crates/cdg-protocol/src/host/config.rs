@@ -19,10 +19,11 @@ pub struct HostConfig {
     pub checkpoint_interval_bytes: u64,
     /// The number of small entries that are repacked into one.
     pub repack_entry_count: usize,
-    /// A download may be delegated to a follower if it is at least this large...
+    /// The smallest download that is delegated to a follower.
     pub min_delegated_bytes: u64,
-    /// ...and its thread has at least this many sessions.
-    pub min_delegating_session_count: usize,
+    /// A download is delegated only if sending it to all other sessions of its thread would take at
+    /// least this much.
+    pub min_fan_out_bytes: u64,
 }
 
 impl Default for HostConfig {
@@ -36,8 +37,8 @@ impl Default for HostConfig {
             max_download_bytes: 1 << 30,
             checkpoint_interval_bytes: 64 << 10,
             repack_entry_count: 256,
-            min_delegated_bytes: 1 << 20,
-            min_delegating_session_count: 8,
+            min_delegated_bytes: 16 << 10,
+            min_fan_out_bytes: 4 << 20,
         }
     }
 }
@@ -55,7 +56,7 @@ impl HostConfig {
             checkpoint_interval_bytes: 256,
             repack_entry_count: 8,
             min_delegated_bytes: 512,
-            min_delegating_session_count: 1,
+            min_fan_out_bytes: 0,
         }
     }
 }

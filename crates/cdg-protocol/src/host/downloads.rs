@@ -37,6 +37,8 @@ pub(super) struct DownloadState {
     requested_offset: u64,
     is_subscribed: bool,
     is_queued: bool,
+    /// Set from an offer until its first acknowledgement.
+    pub expects_upload: bool,
     own_ranges: VecDeque<OwnRange>,
     /// The start of a fetch, until it is compared with the log.
     unverified_start: Option<Cursor>,
@@ -118,6 +120,33 @@ impl SessionContext<'_> {
         download.next_offset < self.get_target_offset()
             && download.delegated_offset.is_none()
             && self.outbox.has_credit(self.credit)
+    }
+
+    /// Returns whether the session lacks at least `min_bytes`, and sending as much to every other
+    /// session would take at least `min_fan_out_bytes`.
+    fn is_fan_out(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        min_bytes: u64,
+        min_fan_out_bytes: u64,
+    ) -> Result<bool, ReadError> {
+        if self.session.kind != SessionKind::Host {
+            return Ok(false);
+        }
+        let (thread, download) = (&mut *self.thread, &self.session.download);
+        let Some(entry) = thread.log.read_entry(reader, download.next_offset)? else {
+            return Ok(false);
+        };
+        let backlog_bytes =
+            thread.index.end_position - entry.end_position + entry.chunk.as_bytes().len() as u64;
+        // A follower cannot skip the session's own uploads, so they must be a small share.
+        let own_bytes: u64 = download
+            .own_ranges
+            .iter()
+            .map(|range| range.byte_count)
+            .sum();
+        Ok(backlog_bytes >= min_bytes.max(4 * own_bytes)
+            && backlog_bytes * (thread.sessions.len() as u64 - 1) >= min_fan_out_bytes)
     }
 
     fn send_entries(
@@ -245,6 +274,16 @@ impl Host {
         }
     }
 
+    /// Ends the hold that an offer put on the download. A waiting client pings, which bounds it.
+    pub(super) fn release_download(&mut self, connection: ConnectionId) {
+        if self
+            .find_session(connection)
+            .is_some_and(|context| std::mem::take(&mut context.session.download.expects_upload))
+        {
+            self.schedule_download(connection);
+        }
+    }
+
     /// Sends a newly committed entry to the subscribers at the end of the log, and queues the rest.
     pub(super) fn broadcast_entry(
         &mut self,
@@ -321,69 +360,59 @@ impl Host {
         reader: &mut dyn ShardReader,
         connection: ConnectionId,
     ) -> Result<Turn, Refusal> {
-        self.delegate_download(reader, connection)?;
+        let (min_bytes, min_fan_out_bytes) = (
+            self.config.min_delegated_bytes,
+            self.config.min_fan_out_bytes,
+        );
+        let Some(mut context) = self.find_session(connection) else {
+            return Ok(Turn::Blocked);
+        };
+        if context.is_fan_out(reader, min_bytes, min_fan_out_bytes)? {
+            // An acknowledgement would queue behind a window of entries on a saturated link.
+            let is_held = context.session.download.expects_upload;
+            if self.delegate_download(connection) || is_held {
+                return Ok(Turn::Blocked);
+            }
+        }
         self.find_session(connection)
             .map_or(Ok(Turn::Blocked), |mut context| {
                 context.send_entries(reader, connection)
             })
     }
 
-    /// Hands a large download of a busy thread to a follower, if it is that follower's turn.
-    fn delegate_download(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        connection: ConnectionId,
-    ) -> Result<(), ReadError> {
+    /// Assigns the session a source in round-robin order. Returns whether that is a follower.
+    fn delegate_download(&mut self, connection: ConnectionId) -> bool {
         let Some(session) = self
             .connections
             .get_mut(&connection)
             .and_then(|state| state.session.as_mut())
         else {
-            return Ok(());
+            return false;
         };
         let Some(thread) = self.threads.get_mut(session.thread) else {
-            return Ok(());
+            return false;
         };
-        let download = &mut session.download;
-        if session.kind != SessionKind::Host
-            || download.source_index == Some(0)
-            || thread.sessions.len() < self.config.min_delegating_session_count
-        {
-            return Ok(());
-        }
-        let Some(entry) = thread.log.read_entry(reader, download.next_offset)? else {
-            return Ok(());
-        };
-        let backlog_bytes = thread.index.end_position - entry.end_position;
-        // A follower cannot skip the session's own uploads, so they must be a small share.
-        let own_bytes: u64 = download
-            .own_ranges
-            .iter()
-            .map(|range| range.byte_count)
-            .sum();
-        if backlog_bytes < self.config.min_delegated_bytes.max(4 * own_bytes) {
-            return Ok(());
-        }
         let followers = &self.shards[thread.log.shard as usize].route.followers;
-        let source_index = *download.source_index.get_or_insert_with(|| {
+        let source_index = *session.download.source_index.get_or_insert_with(|| {
             self.assigned_source_count += 1;
             self.assigned_source_count % (followers.len() + 1)
         });
-        if let Some(address) = source_index
+        let Some(address) = source_index
             .checked_sub(1)
             .and_then(|index| followers.get(index))
-        {
-            let end_offset = thread.index.committed.offset;
-            download.delegated_offset = Some(end_offset);
-            self.outbox.metrics.delegation_count += 1;
-            self.outbox.send_frame(
-                connection,
-                ServerFrame::Delegate {
-                    address: address.clone(),
-                    end_offset,
-                },
-            );
-        }
-        Ok(())
+        else {
+            return false;
+        };
+        let end_offset = thread.index.committed.offset;
+        session.download.delegated_offset = Some(end_offset);
+        self.outbox.metrics.delegation_count += 1;
+        self.outbox.send_frame(
+            connection,
+            ServerFrame::Delegate {
+                address: address.clone(),
+                end_offset,
+            },
+        );
+        true
     }
 }

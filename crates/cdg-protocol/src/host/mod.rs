@@ -155,7 +155,10 @@ impl Host {
             return Ok(());
         };
         match frame {
-            ClientFrame::Ping => self.outbox.send_frame(connection, ServerFrame::Pong),
+            ClientFrame::Ping => {
+                self.outbox.send_frame(connection, ServerFrame::Pong);
+                self.release_download(connection);
+            }
             ClientFrame::Progress => {
                 if let Some(thread) = state
                     .session

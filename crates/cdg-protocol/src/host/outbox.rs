@@ -24,7 +24,7 @@ pub struct Outbox {
     pub metrics: HostMetrics,
     window_bytes: u64,
     max_total_bytes: u64,
-    /// The unconfirmed payload of all connections.
+    /// The payload of all connections that unanswered credit requests cover.
     total_bytes: u64,
 }
 
@@ -82,10 +82,9 @@ impl Outbox {
     ) {
         self.send_frame(connection, frame);
         self.metrics.downloaded_bytes += byte_count as u64;
-        let charged_bytes = (byte_count + ENTRY_OVERHEAD_BYTES) as u64;
-        self.total_bytes += charged_bytes;
-        credit.sent_bytes += charged_bytes;
+        credit.sent_bytes += (byte_count + ENTRY_OVERHEAD_BYTES) as u64;
         if credit.sent_bytes - credit.requested_bytes > self.window_bytes / MIN_WINDOW_DIVISOR {
+            self.total_bytes += credit.sent_bytes - credit.requested_bytes;
             credit.requested_bytes = credit.sent_bytes;
             self.send_frame(connection, ServerFrame::CreditRequest(credit.sent_bytes));
         }
@@ -93,7 +92,7 @@ impl Outbox {
 
     /// Records that the first `byte_count` payload bytes are no longer in transit.
     pub fn confirm_payload(&mut self, credit: &mut Credit, byte_count: u64) {
-        let byte_count = byte_count.clamp(credit.confirmed_bytes, credit.sent_bytes);
+        let byte_count = byte_count.clamp(credit.confirmed_bytes, credit.requested_bytes);
         self.total_bytes -= byte_count - credit.confirmed_bytes;
         credit.confirmed_bytes = byte_count;
     }
