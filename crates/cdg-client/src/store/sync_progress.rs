@@ -1,4 +1,7 @@
 //! The store as the durable state of the sync state machine.
+//!
+//! Nothing here is fsynced. A power loss can only drop the latest commits as a whole, cursor
+//! included, and the next sync then repeats them.
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
@@ -39,7 +42,7 @@ impl Store {
             batch
                 .metadata
                 .push((STATE_KEY.into(), Some(state.to_bytes())));
-            match self.commit(batch) {
+            match self.commit_unsynced(batch) {
                 Err(StoreError::MetadataChanged(_)) => {}
                 result => return Ok(result?.new_delta_count),
             }
@@ -129,7 +132,6 @@ impl ReplicaStore for Store {
                 None => batch.redacted_blobs.push(id),
             }
         }
-        // The commit of the deltas that need these blobs follows, and its fsync covers this one.
         self.commit_unsynced(batch)?;
         Ok(())
     }

@@ -122,6 +122,9 @@ impl Session {
         result: std::result::Result<SyncReport, SyncError>,
     ) {
         self.pending_sync_count -= 1;
+        self.has_unflushed_write |= result
+            .as_ref()
+            .is_ok_and(|report| report.downloaded_count > 0);
         self.last_activity_time = Instant::now();
         let result = result.map_err(RpcError::from).map(|report| {
             JsonObject::default()
