@@ -4,9 +4,13 @@
 //! concurrent merge would then produce a third. Replacing whole lines would give unchanged
 //! characters a new origin. Tokens avoid both.
 
+mod segments;
+
 use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
+
+use segments::diff_in_segments;
 
 /// `(offset, delete_count, text)` in Unicode scalar values. Splices apply in order.
 pub type Splice<'a> = (u64, u64, &'a str);
@@ -43,7 +47,7 @@ pub fn diff_text(old: &str, new: &str) -> Vec<Replacement> {
         let old_tokens = split_tokens(&old[block.old.clone()]);
         let new_tokens = split_tokens(&new[block.new.clone()]);
         replacements.extend(convert_to_bytes(
-            diff_tokens(&old_tokens, &new_tokens),
+            diff_in_segments(&old_tokens, &new_tokens, diff_token_segment),
             (block.old.start, &old_tokens),
             (block.new.start, &new_tokens),
         ));
@@ -53,6 +57,10 @@ pub fn diff_text(old: &str, new: &str) -> Vec<Replacement> {
 
 /// Returns the changed ranges of line indexes, in ascending order.
 pub fn diff_lines(old: &[&str], new: &[&str]) -> Vec<Replacement> {
+    diff_in_segments(old, new, diff_line_segment)
+}
+
+fn diff_line_segment(old: &[&str], new: &[&str]) -> Vec<Replacement> {
     let input = intern_items(old, new);
     let mut diff = Diff::compute(Algorithm::Histogram, &input);
     diff.postprocess_lines(&input);
@@ -61,7 +69,7 @@ pub fn diff_lines(old: &[&str], new: &[&str]) -> Vec<Replacement> {
 
 /// Aligns the tokens other than whitespace, and then keeps equal whitespace beside them.
 /// Aligning all tokens at once would match spaces in preference to words.
-fn diff_tokens(old: &[&str], new: &[&str]) -> Vec<Replacement> {
+fn diff_token_segment(old: &[&str], new: &[&str]) -> Vec<Replacement> {
     fn select_words<'a>(tokens: &[&'a str]) -> (Vec<usize>, Vec<&'a str>) {
         let indexed = tokens.iter().copied().enumerate();
         indexed
@@ -83,17 +91,27 @@ fn diff_tokens(old: &[&str], new: &[&str]) -> Vec<Replacement> {
     let matches = old_matches
         .zip(new_matches)
         .map(|(old, new)| (old.1, new.1));
-    let (mut old_start, mut new_start) = (0, 0);
-    let mut replacements = Vec::new();
-    for (old_end, new_end) in matches.chain([(old.len(), new.len())]) {
-        let gap = Replacement {
-            old: old_start..old_end,
-            new: new_start..new_end,
-        };
-        replacements.extend(trim_equal_ends(gap, old, new));
+    let whole = Replacement {
+        old: 0..old.len(),
+        new: 0..new.len(),
+    };
+    list_gaps(&whole, matches)
+        .filter_map(|gap| trim_equal_ends(gap, old, new))
+        .collect()
+}
+
+/// Lists the non-empty parts of `range` between ascending pairs of matching indexes.
+fn list_gaps(
+    range: &Replacement,
+    matches: impl IntoIterator<Item = (usize, usize)>,
+) -> impl Iterator<Item = Replacement> {
+    let (mut old_start, mut new_start) = (range.old.start, range.new.start);
+    let ends = matches.into_iter().chain([(range.old.end, range.new.end)]);
+    ends.filter_map(move |(old_end, new_end)| {
+        let (old, new) = (old_start..old_end, new_start..new_end);
         (old_start, new_start) = (old_end + 1, new_end + 1);
-    }
-    replacements
+        (!old.is_empty() || !new.is_empty()).then_some(Replacement { old, new })
+    })
 }
 
 fn trim_equal_ends(mut gap: Replacement, old: &[&str], new: &[&str]) -> Option<Replacement> {
@@ -208,6 +226,37 @@ mod tests {
         ];
         for (old, new, expected) in cases {
             assert_eq!(compute_splices(old, new), *expected, "{old:?} to {new:?}");
+        }
+    }
+
+    #[test]
+    fn large_texts_keep_their_unchanged_tokens() {
+        const COUNT: usize = 100_000;
+        for (seed, separator, vocabulary_size, change_probability) in [
+            (1, "\n", u32::MAX, 0.5),
+            (2, ",", 100, 0.01),
+            (3, "\n", 100, 0.01),
+            (4, ",\n", 1000, 1.0),
+        ] {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (mut old, mut new, mut changed_bytes) = (String::new(), String::new(), 0);
+            for _ in 0..COUNT {
+                let mut item = format!("{}{separator}", random.random_range(0..vocabulary_size));
+                old.push_str(&item);
+                if random.random_bool(change_probability) {
+                    changed_bytes += item.len();
+                    item = format!("x{item}").repeat(random.random_range(0..4));
+                }
+                new.push_str(&item);
+            }
+            let (mut result, mut offset, mut deleted_bytes) = (String::new(), 0, 0);
+            for replacement in diff_text(&old, &new) {
+                result.extend([&old[offset..replacement.old.start], &new[replacement.new]]);
+                deleted_bytes += replacement.old.len();
+                offset = replacement.old.end;
+            }
+            assert!(result + &old[offset..] == new, "seed {seed}");
+            assert!(deleted_bytes <= changed_bytes, "seed {seed}");
         }
     }
 
