@@ -115,20 +115,33 @@ function addPageButtons({ start, total_count, messages }) {
 export async function renderConversation(scope, { message, offset }) {
   const isNewSelection = hasSelectionChanged(scope.thread, message, offset);
   if (isNewSelection) requestedStart = undefined;
-  const [page, changes] = await Promise.all([
-    runCachedQuery("list_messages", { ...scope, start: requestedStart, around: message }),
-    message ? runCachedQuery("list_changes", { ...scope, message }) : undefined,
-  ]);
-  if (hasContentChanged(page, changes)) {
+  const page = await runCachedQuery("list_messages", {
+    ...scope,
+    start: requestedStart,
+    around: message,
+  });
+  if (hasContentChanged(page)) {
     const isAtEnd = panel.scrollTop + panel.clientHeight >= panel.scrollHeight - 1;
     const cards = page.messages.map((message) => createMessageCard(scope, message));
     const selectedCard = cards.find((card) => card.dataset.message === message);
     selectedCard?.setAttribute("aria-current", "true");
-    selectedCard?.append(...createChangeLinks(changes?.spans ?? []));
+
     panel.replaceChildren(...cards);
     addPageButtons(page);
     if (isAtEnd && !selectedCard) panel.scrollTop = panel.scrollHeight;
   }
   if (isNewSelection)
     panel.querySelector("[aria-current]")?.scrollIntoView({ block: offset ? "center" : "nearest" });
+}
+
+/**
+ * Lists the selected message's files. That can merge files, so the message is shown before it.
+ * @param {Scope} scope
+ * @param {import("./location.js").ViewLocation} location
+ */
+export async function renderChangeLinks(scope, { message }) {
+  const card = panel.querySelector("[aria-current]:not(:has(.change))");
+  if (!card) return;
+  const { spans } = await runCachedQuery("list_changes", { ...scope, message });
+  card.append(...createChangeLinks(spans));
 }

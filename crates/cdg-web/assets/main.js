@@ -7,7 +7,7 @@
 import { renderComments, renderConflicts } from "./annotations.js";
 import { ApiError, runCachedQuery, saveToken } from "./api.js";
 import { renderBranchGraph } from "./branch-graph.js";
-import { renderConversation } from "./conversation.js";
+import { renderChangeLinks, renderConversation } from "./conversation.js";
 import { createChangeDetector, getElement, getInput } from "./dom.js";
 import { renderFileList } from "./file-list.js";
 import { renderAnnotationMarks, renderChangeMarks, renderFile } from "./file-pane.js";
@@ -94,6 +94,7 @@ async function renderThread(thread, branch) {
     renderOrigin,
     tab === "conversation" && renderConversation,
     renderChangeMarks,
+    tab === "conversation" && renderChangeLinks,
     tab === "comments" && renderComments,
     tab === "conflicts" && renderConflicts,
     tab === "branches" && (() => renderBranchGraph(thread, status.delta_count)),

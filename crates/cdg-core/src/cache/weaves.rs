@@ -37,6 +37,8 @@ pub(crate) struct CachedWeave {
     merged_series_count: usize,
     /// The number of reads since then.
     deferral_count: u32,
+    /// The last version read. The weave has all of its runs.
+    last_clock: Clock,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
     replay_cost: u64,
 }
@@ -170,10 +172,15 @@ impl<S: Source> Document<S> {
                     weave,
                     merged_series_count: 0,
                     deferral_count: 0,
+                    last_clock: Clock::default(),
                     replay_cost: 0,
                 })
             }
         };
+        let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != cached.last_clock) else {
+            return Ok((cached, Vec::new()));
+        };
+        cached.last_clock = new_clock;
         let runs = self
             .index
             .files

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+use axum::serve::ListenerExt;
 use cdg_client::Store;
 use cdg_core::ErrorKind;
 use cdg_web::{Link, ThreadSource, WebError};
@@ -115,5 +116,6 @@ async fn serve_store(store: Store, address: SocketAddr) -> anyhow::Result<()> {
         store,
         token_hash: blake3::hash(token.as_bytes()),
     };
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
     Ok(axum::serve(listener, cdg_web::create_router(Arc::new(source))).await?)
 }
