@@ -4,7 +4,9 @@
 //! port, and the process that listens on the lock port owns the block. So a block stays reserved
 //! while a killed node's ports are closed, and is released when its owner dies.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use socket2::{Domain, Socket, Type};
 
 use crate::{Error, Result};
 
@@ -35,13 +37,21 @@ pub fn reserve_ports(count: u16) -> Result<PortRange> {
             let first_block = rand::random_range(0..=BLOCK_COUNT.checked_sub(block_count)?);
             let locks = bind_ports(FIRST_LOCK_PORT + first_block, block_count)?;
             let base = FIRST_PORT + first_block * BLOCK_SIZE;
-            bind_ports(base, count)?;
+            (base..base + count).try_for_each(probe_port).ok()?;
             Some(PortRange {
                 base,
                 _locks: locks,
             })
         })
         .ok_or(Error::NoFreePorts { count })
+}
+
+/// Binds without listening. A child that another thread is spawning holds a copy of the socket until
+/// its `exec`, and a listening copy would keep the port in use.
+fn probe_port(port: u16) -> std::io::Result<()> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
 }
 
 fn bind_ports(base: u16, count: u16) -> Option<Vec<TcpListener>> {
