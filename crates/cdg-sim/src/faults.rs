@@ -18,6 +18,7 @@ use crate::cluster::{Cluster, Conditions, LinkState, PacketFaults, StopMode, for
 use crate::workload::{Replica, StoreCopy, Workload};
 
 const MAX_NODE_ID: NodeId = 7;
+const FAILOVER_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -25,12 +26,17 @@ pub enum Fault {
     PacketLoss,
     PacketDuplication,
     PacketDelay,
+    /// A node's packets are delivered again later, possibly to other processes.
+    PacketReplay,
     Partition,
     OneWayPartition,
     LinkCut,
     Pause,
     ClockJump,
     ClockDrift,
+    StoppedClock,
+    /// Leaves a deposed leader that never resigns, and that clients can still reach.
+    PartitionWithStoppedClock,
     Kill,
     Shutdown,
     PowerLoss,
@@ -69,6 +75,7 @@ enum Repair {
     OpenLink(NodeId, NodeId),
     ResetConditions(NodeId),
     ResetPacketFaults,
+    ReplayPackets,
     FreeDisk(NodeId),
     ResetClient(usize),
 }
@@ -151,6 +158,7 @@ impl FaultInjector {
                         .update_conditions(node, |conditions| *conditions = Conditions::default());
                 }
                 Repair::ResetPacketFaults => *cluster.get_packet_faults() = PacketFaults::default(),
+                Repair::ReplayPackets => cluster.deliver_captured_packets(),
                 Repair::FreeDisk(node) => {
                     cluster.inject_disk_error(node, |disk| disk.set_full(false))
                 }
@@ -222,6 +230,13 @@ impl FaultInjector {
     fn inject_network_fault(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
         let probability = cluster.get_random().random_range(0.02..0.5);
         match fault {
+            Fault::PacketReplay => {
+                let peer = choose_node(cluster);
+                cluster.set_link(node, peer, LinkState::Mirrored);
+                self.schedule_repair(Repair::OpenLink(node, peer));
+                self.schedule_repair(Repair::ReplayPackets);
+                return peer != node;
+            }
             Fault::PacketLoss => cluster.get_packet_faults().loss = probability,
             Fault::PacketDuplication => cluster.get_packet_faults().duplication = probability,
             Fault::PacketDelay => cluster.get_packet_faults().long_delay = probability,
@@ -275,6 +290,15 @@ impl FaultInjector {
             Fault::ClockDrift => self.set_conditions(cluster, node, |conditions| {
                 conditions.clock_drift_factor = 9
             }),
+            Fault::StoppedClock | Fault::PartitionWithStoppedClock => {
+                if fault == Fault::PartitionWithStoppedClock {
+                    self.end_time += FAILOVER_TIME;
+                    self.cut_links(cluster, Fault::Partition, node);
+                }
+                self.set_conditions(cluster, node, |conditions| {
+                    conditions.is_clock_stopped = true
+                });
+            }
             Fault::SlowDisk => self.set_conditions(cluster, node, |conditions| {
                 conditions.extra_disk_latency = Duration::from_secs(2);
             }),
@@ -352,6 +376,12 @@ impl FaultInjector {
         });
         cluster.replace_disk(node, disk);
         self.schedule_repair(Repair::Start(node));
+        // The loss matters most while the other copy is unavailable.
+        if cluster.get_random().random() {
+            let other = choose_node(cluster);
+            self.end_time += FAILOVER_TIME;
+            self.stop_node(cluster, other, StopMode::Kill);
+        }
     }
 
     fn inject_administration(

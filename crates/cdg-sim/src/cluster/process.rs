@@ -34,6 +34,8 @@ pub struct Conditions {
     pub extra_disk_latency: Duration,
     /// The clock advances by `1 + clock_drift_factor` seconds a second.
     pub clock_drift_factor: u32,
+    /// The node handles inputs, but none of its timeouts expires.
+    pub is_clock_stopped: bool,
 }
 
 pub(super) struct Process {
@@ -190,7 +192,9 @@ impl Process {
             ..
         } = environment;
         let elapsed = scheduler.now - mem::replace(&mut self.last_advance_time, scheduler.now);
-        self.clock += elapsed * self.get_clock_rate();
+        if !self.conditions.is_clock_stopped {
+            self.clock += elapsed * self.get_clock_rate();
+        }
         if self.node.advance(self.clock) {
             self.schedule_advance(scheduler);
         }

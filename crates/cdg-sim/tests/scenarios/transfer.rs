@@ -96,3 +96,19 @@ fn transfer_resumes_from_another_leader_after_a_cut() {
     restart_node(&mut cluster, leader);
     assert_recovers_with_keys(&mut cluster, &["key000", "key999"]);
 }
+
+#[test]
+fn transfer_resumes_after_all_nodes_lose_power() {
+    let (mut cluster, nodes @ [leader, receiver, follower]) = start_transfer();
+    for node in nodes {
+        cluster.stop_node(node, StopMode::PowerLoss);
+    }
+    for node in nodes {
+        cluster.start_node(node);
+    }
+    // The sender has forgotten its commit index, and cannot commit without the receiver.
+    cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = true);
+    wait_for_leader(&mut cluster, &[leader]);
+    cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = false);
+    assert_recovers_with_keys(&mut cluster, &["key000", "key999"]);
+}
