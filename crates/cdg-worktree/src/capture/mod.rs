@@ -21,7 +21,7 @@ use crate::disk::scan::{Scan, Scope, scan_tree};
 use crate::disk::{is_reserved_name, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
-use crate::hooks::event::HookEvent;
+use crate::hooks::event::{EventKind, HookEvent};
 use crate::layout::{Layout, LockKind};
 use database::{Database, Observation};
 use imports::{GitState, extract_imports};
@@ -93,7 +93,7 @@ impl Capture {
         should_keep: impl FnOnce(&Scan) -> bool,
     ) -> Result<bool> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
-        let state = self.scan_disk(scope)?;
+        let state = self.scan_disk(scope, false)?;
         let is_kept = should_keep(&state.scan);
         if is_kept {
             self.save_disk_state(state, None)?;
@@ -105,9 +105,10 @@ impl Capture {
     pub fn observe_hook(&mut self, event: HookEvent, text: &str) -> Result<()> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         let scope = event.get_scope();
+        let names_moves = matches!(event.kind, EventKind::ToolEnd(_));
         let observation = Observation::Hook(event);
         let result = scope.map(|scope| {
-            let state = self.scan_disk(&scope)?;
+            let state = self.scan_disk(&scope, names_moves)?;
             self.save_disk_state(state, Some((&observation, text)))
         });
         // A later scan can find the files again, but nothing repeats the event.
@@ -119,8 +120,8 @@ impl Capture {
     }
 
     /// A creation or removal may be half of a move, and git may have written any file, so both
-    /// widen a partial scope.
-    fn scan_disk(&self, scope: &Scope) -> Result<DiskState> {
+    /// widen a partial scope. `names_moves` says that the scope has both halves of its own moves.
+    fn scan_disk(&self, scope: &Scope, names_moves: bool) -> Result<DiskState> {
         let scan_scope = |scope: &Scope| {
             scan_tree(
                 self.layout.get_root(),
@@ -133,7 +134,10 @@ impl Capture {
         if matches!(scope, Scope::Paths(_)) && new_git == old_git {
             let scan = scan_scope(scope)?;
             new_git = self.refresh_git_state(&old_git)?;
-            if !scan.has_tree_changes && new_git == old_git {
+            let mut paths = scan.changes.iter().map(|change| split_path(&change.path));
+            let is_expected =
+                names_moves && paths.all(|(directory, name)| scope.contains(directory, name));
+            if (is_expected || !scan.has_tree_changes) && new_git == old_git {
                 return Ok(DiskState {
                     scan,
                     is_complete: false,

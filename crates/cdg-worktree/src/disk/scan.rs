@@ -43,7 +43,7 @@ impl Scope {
         )
     }
 
-    fn contains(&self, directory: &str, name: &str) -> bool {
+    pub fn contains(&self, directory: &str, name: &str) -> bool {
         match self {
             Self::All => true,
             Self::Paths(paths) => paths.contains(&join_path(directory, name)),

@@ -97,8 +97,8 @@ impl HookEvent {
                 ToolEffect::WritesNamedPaths => Some(Scope::from_paths(&call.paths)),
                 ToolEffect::WritesAnyPath => Some(Scope::All),
             },
-            EventKind::Prompt | EventKind::Stop => Some(Scope::All),
-            EventKind::SubagentStart | EventKind::SessionEnd => None,
+            EventKind::Prompt => Some(Scope::All),
+            EventKind::SubagentStart | EventKind::Stop | EventKind::SessionEnd => None,
         }
     }
 
