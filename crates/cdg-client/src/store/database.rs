@@ -20,6 +20,10 @@ use super::sync_path;
 const DATABASE_FILE: &str = "store.db";
 const LOG_FILE: &str = "store.db-wal";
 const FORMAT_VERSION: u32 = 1;
+/// A keystroke rewrites four pages, and large payloads are in the pack file, so pages are small.
+const PAGE_BYTES: u32 = 1024;
+/// The log size at which a commit copies the log into the database.
+const CHECKPOINT_BYTES: u32 = 4 << 20;
 /// Bounds waits on SQLite's own locks, which only recovery, closing and erasure contend for.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -27,7 +31,6 @@ pub(super) struct Database {
     directory: PathBuf,
     /// Connections stay open until drop, which keeps SQLite from deleting the file behind `log`.
     idle_connections: Mutex<Vec<Connection>>,
-    queue_lock: LockableFile,
     write_lock: LockableFile,
     log: File,
     commit_count: AtomicU64,
@@ -57,6 +60,7 @@ impl Database {
         File::create(&temporary_path).describe("create", &temporary_path)?;
         let connection =
             open_connection(&std::path::absolute(&temporary_path).describe("resolve", directory)?)?;
+        connection.pragma_update(None, "page_size", PAGE_BYTES)?;
         connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
         connection.execute_batch(include_str!("schema.sql"))?;
         connection.execute("INSERT INTO state (thread) VALUES (?1)", [thread])?;
@@ -81,7 +85,6 @@ impl Database {
         let log_path = directory.join(LOG_FILE);
         let database = Self {
             directory: directory.to_owned(),
-            queue_lock: LockableFile::open(directory, "queue.lock")?,
             write_lock: LockableFile::open(directory, "write.lock")?,
             // SQLite holds no POSIX lock on this file, so closing a second descriptor is harmless.
             log: File::open(&log_path).describe("open", &log_path)?,
@@ -108,11 +111,9 @@ impl Database {
         result
     }
 
-    /// Takes the write lock. The next writer holds `queue_lock` while it waits, so a process that
-    /// writes in a loop cannot take the write lock again before that writer has woken.
+    /// Takes the write lock.
     pub fn lock(&self) -> Result<FileGuard<'_>> {
         self.check_poison()?;
-        let _queue_guard = self.queue_lock.lock()?;
         self.write_lock.lock()
     }
 
@@ -159,7 +160,9 @@ fn open_connection(path: &Path) -> Result<Connection> {
     let connection = Connection::open_with_flags(path, flags)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(48);
-    connection.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON; PRAGMA journal_size_limit = 8388608")?;
+    connection.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON")?;
+    connection.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_BYTES / PAGE_BYTES)?;
+    connection.pragma_update(None, "journal_size_limit", 2 * CHECKPOINT_BYTES)?;
     Ok(connection)
 }
 

@@ -37,7 +37,8 @@ CREATE TABLE actors (
     -- Increases in the order in which the actors were first stored.
     ordinal INTEGER NOT NULL
 );
-CREATE INDEX pending_actors ON actors (ordinal) WHERE acknowledged_length < length;
+CREATE INDEX pending_actors ON actors (ordinal, length, acknowledged_length)
+    WHERE acknowledged_length < length;
 
 -- The user who, according to the host, uploaded deltas start_sequence..end_sequence of an actor.
 CREATE TABLE uploaders (

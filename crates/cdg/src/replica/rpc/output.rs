@@ -32,6 +32,8 @@ impl JsonObject {
 
 #[derive(Default)]
 pub struct Output {
+    /// What precedes `buffer`. A large result is moved here instead of being copied.
+    segments: Vec<Vec<u8>>,
     buffer: Vec<u8>,
     first_push_time: Option<Instant>,
 }
@@ -56,13 +58,17 @@ impl Output {
 
     /// Returns whether the buffer should be printed even though further requests are ready.
     pub fn is_due(&self) -> bool {
-        self.buffer.len() >= MAX_BUFFERED_BYTES
+        !self.segments.is_empty()
+            || self.buffer.len() >= MAX_BUFFERED_BYTES
             || self
                 .first_push_time
                 .is_some_and(|time| time.elapsed() >= MAX_BUFFERED_TIME)
     }
 
     pub fn print(&mut self) -> io::Result<()> {
+        for segment in self.segments.drain(..) {
+            io::stdout().write_all(&segment)?;
+        }
         // The buffer ends with a newline, so the line-buffered stdout retains none of it.
         io::stdout().write_all(&self.buffer)?;
         self.buffer.clear();
@@ -78,12 +84,17 @@ impl Output {
     }
 
     fn finish_line(&mut self, name: &str, object: JsonObject) {
-        self.push_parts([b",\"", name.as_bytes(), b"\":{", &object.members, b"}}\n"]);
+        self.push_parts([b",\"", name.as_bytes(), b"\":{"]);
+        if object.members.len() < MAX_BUFFERED_BYTES {
+            self.buffer.extend(object.members);
+        } else {
+            self.segments
+                .extend([std::mem::take(&mut self.buffer), object.members]);
+        }
+        self.buffer.extend(b"}}\n");
     }
 
     fn push_parts<const COUNT: usize>(&mut self, parts: [&[u8]; COUNT]) {
-        self.buffer
-            .reserve(parts.iter().map(|part| part.len()).sum());
         for part in parts {
             self.buffer.extend_from_slice(part);
         }
