@@ -15,6 +15,8 @@ pub(crate) enum FileName {
     Manifest,
     TemporaryManifest,
     Log(u64),
+    /// An obsolete log file that the next one overwrites.
+    SpareLog,
     Segment(u64),
     /// A file of a corrupt directory that has not been repaired yet.
     Quarantined(String),
@@ -26,6 +28,7 @@ impl fmt::Display for FileName {
             Self::Manifest => formatter.write_str("manifest"),
             Self::TemporaryManifest => formatter.write_str("manifest.tmp"),
             Self::Log(number) => write!(formatter, "{number:010}.log"),
+            Self::SpareLog => formatter.write_str("log.spare"),
             Self::Segment(number) => write!(formatter, "{number:010}.segment"),
             Self::Quarantined(stem) => write!(formatter, "{stem}.quarantined"),
         }
@@ -38,6 +41,7 @@ impl FileName {
             None => Self::Manifest,
             Some((_, "tmp")) => Self::TemporaryManifest,
             Some((stem, "log")) => Self::Log(stem.parse().ok()?),
+            Some((_, "spare")) => Self::SpareLog,
             Some((stem, "segment")) => Self::Segment(stem.parse().ok()?),
             Some((stem, "quarantined")) => Self::Quarantined(stem.to_owned()),
             Some(_) => return None,
@@ -79,6 +83,14 @@ impl Directory {
         match self.0.open_file(&name.to_string()) {
             Ok(handle) => Ok(File { name, handle }),
             Err(error) => Err(StorageError::from_read(name, error)),
+        }
+    }
+
+    /// As [`Self::open_file`], but a failure, such as a full descriptor table, can be retried.
+    pub fn open_file_for_write(&self, name: FileName) -> Result<File> {
+        match self.0.open_file(&name.to_string()) {
+            Ok(handle) => Ok(File { name, handle }),
+            Err(error) => Err(StorageError::from_write(name, error)),
         }
     }
 

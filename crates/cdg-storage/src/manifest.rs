@@ -50,6 +50,8 @@ pub(crate) struct ManifestJob {
     /// Set if this is the first manifest that holds its checkpoint.
     pub checkpoint_id: Option<u64>,
     pub obsolete_files: Vec<FileName>,
+    /// Whether an obsolete log file becomes the spare file.
+    pub keeps_spare_log: bool,
     /// Freeing a memtable, or closing a removed file, takes too long for the node thread.
     pub flushed_memtable: Option<Arc<FrozenMemtable>>,
     pub obsolete_segments: Vec<Segment>,
@@ -61,7 +63,10 @@ impl ManifestJob {
         self.obsolete_segments.clear();
         self.manifest.write_to(directory)?;
         for name in &self.obsolete_files {
-            directory.remove_file(name)?;
+            let is_spare = self.keeps_spare_log && matches!(name, FileName::Log(_));
+            if !is_spare || directory.rename_file(name, &FileName::SpareLog).is_err() {
+                directory.remove_file(name)?;
+            }
         }
         Ok(())
     }

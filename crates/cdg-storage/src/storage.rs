@@ -18,7 +18,7 @@ use crate::disk::Disk;
 use crate::error::{Result, StorageError};
 use crate::file::{Directory, FileName};
 use crate::job::{Job, JobKind, JobResult, Task};
-use crate::log::NodeLog;
+use crate::log::{NextFile, NodeLog};
 use crate::manifest::{Checkpoint, Manifest, ManifestJob};
 use crate::segment::Segment;
 use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore};
@@ -89,6 +89,7 @@ pub struct StorageMetrics {
 struct PendingCheckpoint {
     id: u64,
     checkpoint: Checkpoint,
+    next_log_file: NextFile,
     /// Set until the flush starts.
     flush_job: Option<FlushJob>,
     /// Set between the end of the flush and the start of the manifest job.
@@ -180,13 +181,19 @@ impl Storage {
     /// appended so far. No other checkpoint may be running.
     pub fn begin_checkpoint(&mut self, id: u64, bytes: Bytes) {
         assert!(!self.is_checkpoint_running(), "a checkpoint is running");
-        let first_log_number = self.log.rotate_file();
+        let next_log_file = if self.store.has_new_tombstones() {
+            NextFile::Empty
+        } else {
+            NextFile::Reused
+        };
+        let first_log_number = self.log.rotate_file(next_log_file);
         self.pending_checkpoint = Some(PendingCheckpoint {
             id,
             checkpoint: Checkpoint {
                 bytes,
                 first_log_number,
             },
+            next_log_file,
             flush_job: Some(self.store.freeze_memtable()),
             flushed_memtable: None,
         });
@@ -314,6 +321,7 @@ impl Storage {
         let (checkpoint_id, flushed_memtable) = (self.pending_checkpoint.as_mut())
             .and_then(|pending| Some((pending.id, pending.flushed_memtable.take()?)))
             .unzip();
+        let pending = self.pending_checkpoint.as_ref();
         Some(Task::Manifest(ManifestJob {
             manifest: Manifest {
                 log_salt: self.log_salt,
@@ -321,6 +329,8 @@ impl Storage {
                 layout,
             },
             checkpoint_id,
+            keeps_spare_log: pending
+                .is_some_and(|pending| pending.next_log_file == NextFile::Reused),
             obsolete_files,
             flushed_memtable,
             obsolete_segments,
@@ -379,6 +389,9 @@ impl Storage {
         pending.flushed_memtable = Some(self.store.complete_flush(job));
         let log_numbers = self.checkpoint.first_log_number..pending.checkpoint.first_log_number;
         self.obsolete_files.extend(log_numbers.map(FileName::Log));
+        if pending.next_log_file == NextFile::Empty {
+            self.obsolete_files.push(FileName::SpareLog);
+        }
         self.checkpoint = pending.checkpoint.clone();
         self.workers[JobKind::Compaction as usize].delay_ticks = 0;
     }
@@ -425,7 +438,7 @@ fn remove_unreferenced_files(
     for name in names {
         let is_referenced = match name {
             FileName::Manifest | FileName::Quarantined(_) => true,
-            FileName::TemporaryManifest => false,
+            FileName::TemporaryManifest | FileName::SpareLog => false,
             FileName::Log(number) => *number >= checkpoint.first_log_number,
             FileName::Segment(_) => live_segments.contains(name),
         };

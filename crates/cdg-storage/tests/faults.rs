@@ -199,23 +199,31 @@ fn erased_values_leave_the_log_and_all_segments() {
     let (mut storage, _) = open_storage(&disk).unwrap();
     write_entries(&mut storage, 510);
     let files_before = disk.list_files().unwrap();
+    assert!(files_before.contains(&"log.spare".to_owned()));
     let store = storage.get_store();
-    store.erase_key(0, &create_key(509));
+    // These are in the unused part of the log file, in the spare log file and in the log.
+    for index in [470, 490, 509] {
+        store.erase_key(0, &create_key(index));
+    }
     store.erase_range(0, &create_key(10), Some(&create_key(20)));
     assert!(storage.is_checkpoint_required());
     assert_ne!(storage.get_metrics().pending_erasure_count, 0);
     run_checkpoint(&mut storage);
 
     assert_eq!(storage.get_metrics().pending_erasure_count, 0);
-    for index in (0..30).chain(500..510) {
-        let is_erased = index == 509 || (10..20).contains(&index);
+    for index in (0..30).chain(430..510) {
+        let is_erased = [470, 490, 509].contains(&index) || (10..20).contains(&index);
         assert_eq!(disk.contains_bytes(&create_value(index)), !is_erased);
     }
     let files_after = disk.list_files().unwrap();
-    let replaced = files_before
+    let segments = files_before
         .iter()
-        .filter(|name| !files_after.contains(name));
-    assert_eq!(replaced.count(), 2, "one log file and one segment");
+        .filter(|name| name.ends_with(".segment"));
+    let rewritten_count = segments
+        .clone()
+        .filter(|name| !files_after.contains(name))
+        .count();
+    assert!(rewritten_count <= 3 && segments.count() > 15);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The format of a log file. The manifest's format version covers it.
 //!
 //! ```text
-//! file    = frame* zero*
+//! file    = frame* unused_byte*
 //! frame   = offset:u64 payload_length:u32 payload_crc:u32 header_crc:u32 payload
 //! payload = (length:varint record)*
 //! ```

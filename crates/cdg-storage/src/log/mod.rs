@@ -2,6 +2,9 @@
 //!
 //! At most one write is in progress. Records that arrive in the meantime form the next batch, which
 //! is one frame and one sync. Each checkpoint starts a new file, so truncation removes whole files.
+//!
+//! The new file normally overwrites an obsolete one, because a sync that allocates no blocks does
+//! not wait for the file system's journal.
 
 mod frame;
 mod recovery;
@@ -11,6 +14,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use self::frame::FrameCodec;
 use self::writer::LogWriter;
 use crate::config::StorageConfig;
 use crate::error::Result;
@@ -35,7 +39,17 @@ struct Batch {
     records: Vec<Bytes>,
     byte_count: usize,
     last_sequence: Option<u64>,
-    is_last_of_file: bool,
+    /// Set if the batch is the last of its file.
+    next_file: Option<NextFile>,
+}
+
+/// How a rotation obtains its file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NextFile {
+    /// The spare file, if there is one. Old records remain after the end of the new ones.
+    Reused,
+    /// A new file, as an erasure requires.
+    Empty,
 }
 
 /// Writes and syncs one batch. It may run again after a write error.
@@ -52,7 +66,8 @@ impl NodeLog {
         salt: u64,
         file_number: u64,
     ) -> Result<()> {
-        LogWriter::create(directory, config.log_extension_bytes, salt, file_number, 0).map(drop)
+        let codec = FrameCodec { salt, file_number };
+        LogWriter::create(directory, codec, config.log_extension_bytes).map(drop)
     }
 
     /// Returns the log and all records from `first_file_number` on. They are durable on return.
@@ -82,8 +97,8 @@ impl NodeLog {
     }
 
     /// Directs later records to a new file, and returns the number of that file.
-    pub fn rotate_file(&mut self) -> u64 {
-        self.get_open_batch().is_last_of_file = true;
+    pub fn rotate_file(&mut self, next_file: NextFile) -> u64 {
+        self.get_open_batch().next_file = Some(next_file);
         self.bytes_since_rotation = 0;
         self.append_file_number += 1;
         self.append_file_number
@@ -112,7 +127,7 @@ impl NodeLog {
 
     fn get_open_batch(&mut self) -> &mut Batch {
         let is_closed =
-            |batch: &Batch| batch.is_last_of_file || batch.byte_count >= MAX_BATCH_BYTES;
+            |batch: &Batch| batch.next_file.is_some() || batch.byte_count >= MAX_BATCH_BYTES;
         if self.batches.back().is_none_or(is_closed) {
             self.batches.push_back(Batch::default());
         }
@@ -130,8 +145,8 @@ impl LogJob {
             self.writer.append_frame(&self.batch.records)?;
             self.batch.records.clear();
         }
-        if self.batch.is_last_of_file {
-            self.writer = self.writer.create_successor(directory)?;
+        if let Some(next_file) = self.batch.next_file {
+            self.writer = self.writer.create_successor(directory, next_file)?;
         }
         Ok(())
     }

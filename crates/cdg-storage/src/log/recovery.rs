@@ -104,7 +104,7 @@ fn resume_file(parsed: ParsedFile, config: &StorageConfig) -> Result<LogWriter> 
     file.write_at(end_offset - last_frame.len() as u64, &last_frame)?;
     file.set_length(end_offset)?;
     file.sync_data()?;
-    let mut writer = LogWriter::new(file, codec, end_offset, config.log_extension_bytes);
+    let mut writer = LogWriter::new(file, codec, end_offset, config.log_extension_bytes)?;
     writer.write_sync_marker();
     Ok(writer)
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::NextFile;
 use super::frame::{FrameCodec, HEADER_BYTES};
 use crate::error::Result;
 use crate::file::{Directory, File, FileName};
@@ -19,41 +20,60 @@ pub(super) struct LogWriter {
 }
 
 impl LogWriter {
-    /// Creates the file `file_number` durably. `previous_end_offset` links it to its predecessor.
+    /// Creates the file `codec.file_number` durably, as the first of a log.
     pub fn create(
         directory: &Directory,
+        codec: FrameCodec,
         extension_bytes: usize,
-        salt: u64,
-        file_number: u64,
-        previous_end_offset: u64,
     ) -> Result<Self> {
-        let file = directory.create_file(FileName::Log(file_number))?;
-        let mut writer = Self::new(file, FrameCodec { salt, file_number }, 0, extension_bytes);
-        writer.append_frame(&[Bytes::copy_from_slice(&previous_end_offset.to_le_bytes())])?;
-        directory.sync_names()?;
-        Ok(writer)
+        let file = directory.create_file(FileName::Log(codec.file_number))?;
+        Self::new(file, codec, 0, extension_bytes)?.write_first_frame(directory, 0)
     }
 
-    /// Continues `file`, which holds synced frames up to `end_offset` and nothing after them.
-    pub fn new(file: File, codec: FrameCodec, end_offset: u64, extension_bytes: usize) -> Self {
-        Self {
+    /// Continues `file`, which holds synced frames up to `end_offset`.
+    pub fn new(
+        file: File,
+        codec: FrameCodec,
+        end_offset: u64,
+        extension_bytes: usize,
+    ) -> Result<Self> {
+        Ok(Self {
+            file_length: file.get_length()?,
             file,
             codec,
             end_offset,
-            file_length: end_offset,
             extension_bytes,
             buffer: Vec::new(),
-        }
+        })
     }
 
-    pub fn create_successor(&self, directory: &Directory) -> Result<Self> {
-        Self::create(
-            directory,
-            self.extension_bytes,
-            self.codec.salt,
-            self.codec.file_number + 1,
-            self.end_offset,
-        )
+    /// Creates the next file durably. The old frames of a reused file are invalid under its new number.
+    pub fn create_successor(&self, directory: &Directory, next_file: NextFile) -> Result<Self> {
+        let file_number = self.codec.file_number + 1;
+        let name = FileName::Log(file_number);
+        let file = if next_file == NextFile::Reused
+            && directory.rename_file(&FileName::SpareLog, &name).is_ok()
+        {
+            directory.open_file_for_write(name)?
+        } else {
+            directory.create_file(name)?
+        };
+        let codec = FrameCodec {
+            file_number,
+            ..self.codec
+        };
+        Self::new(file, codec, 0, self.extension_bytes)?
+            .write_first_frame(directory, self.end_offset)
+    }
+
+    fn write_first_frame(
+        mut self,
+        directory: &Directory,
+        previous_end_offset: u64,
+    ) -> Result<Self> {
+        self.append_frame(&[Bytes::copy_from_slice(&previous_end_offset.to_le_bytes())])?;
+        directory.sync_names()?;
+        Ok(self)
     }
 
     pub fn get_file_number(&self) -> u64 {
