@@ -20,6 +20,8 @@ use crate::{Cursor, Refusal};
 const TURN_BYTES: usize = 256 << 10;
 /// The number of turns in one call of [`Host::run_deferred_work`].
 const TURN_COUNT: usize = 8;
+/// A larger entry reaches subscribers as deferred work, which reads it from the store again.
+const MAX_BROADCAST_BYTES: usize = 32 << 10;
 /// Beyond this many ranges, a session's own uploads are sent back to it like any others.
 const MAX_OWN_RANGE_COUNT: usize = 1024;
 
@@ -301,6 +303,9 @@ impl Host {
                 end: entry.end,
                 uploader: uploader.clone(),
                 runs,
+            })
+            .or_else(|| {
+                (entry.chunk.as_bytes().len() <= MAX_BROADCAST_BYTES).then(|| entry.to_frame())
             });
         for &connection in &thread.subscribers {
             let Some(state) = self.connections.get_mut(&connection) else {
