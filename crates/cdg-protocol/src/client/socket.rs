@@ -10,8 +10,10 @@ use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, ServerFrame};
 
 /// The silence after which the client pings, while it expects a reply.
 const BUSY_PING_INTERVAL_MS: u64 = 400;
-/// The same for an idle connection. A node may have tens of thousands of them.
-const IDLE_PING_INTERVAL_MS: u64 = 2000;
+/// The same for an idle connection. It doubles with each ping until other frames arrive, because a
+/// node may have tens of thousands of idle connections.
+const MIN_IDLE_PING_INTERVAL_MS: u64 = 2000;
+const MAX_IDLE_PING_INTERVAL_MS: u64 = 16_000;
 /// The time allowed for the reply to a ping, and for each of connecting and the first reply.
 pub const RESPONSE_TIMEOUT_MS: u64 = 1100;
 
@@ -70,6 +72,7 @@ pub struct Socket {
     has_new_input: bool,
     is_busy: bool,
     keepalive: Keepalive,
+    idle_ping_interval_ms: u64,
     timeout_ms: u64,
     pub is_timed_out: bool,
 }
@@ -95,6 +98,7 @@ impl Socket {
             has_new_input: false,
             is_busy: true,
             keepalive: Keepalive::Probing,
+            idle_ping_interval_ms: MIN_IDLE_PING_INTERVAL_MS,
             timeout_ms,
             is_timed_out: false,
         };
@@ -141,11 +145,17 @@ impl Socket {
                 .decode_frame(&mut self.input)
                 .map_err(SyncError::from_protocol_violation)?
             {
-                Some(ServerFrame::Pong) => {}
+                Some(ServerFrame::Pong) => {
+                    self.idle_ping_interval_ms =
+                        (2 * self.idle_ping_interval_ms).min(MAX_IDLE_PING_INTERVAL_MS);
+                }
                 Some(ServerFrame::CreditRequest(byte_count)) => {
                     self.send_frame(&ClientFrame::Credit(byte_count))
                 }
-                Some(frame) => return Ok(Some(frame)),
+                Some(frame) => {
+                    self.idle_ping_interval_ms = MIN_IDLE_PING_INTERVAL_MS;
+                    return Ok(Some(frame));
+                }
                 None => return self.error.clone().map_or(Ok(None), Err),
             }
         }
@@ -204,7 +214,7 @@ impl Socket {
     pub fn get_deadline_ms(&self, now_ms: u64) -> u64 {
         match self.keepalive {
             Keepalive::Quiet { since_ms } if self.is_busy => since_ms + BUSY_PING_INTERVAL_MS,
-            Keepalive::Quiet { since_ms } => since_ms + IDLE_PING_INTERVAL_MS,
+            Keepalive::Quiet { since_ms } => since_ms + self.idle_ping_interval_ms,
             Keepalive::Probing => now_ms,
             Keepalive::Waiting { deadline_ms } => deadline_ms,
         }
