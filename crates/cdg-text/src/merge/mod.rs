@@ -147,13 +147,15 @@ impl<'a> Scheduler<'a> {
     }
 
     fn merge_forks(&mut self, indexes: &[usize]) {
-        let forks: Vec<_> = indexes
+        let mut forks: Vec<_> = indexes
             .iter()
             .map(|&index| std::mem::take(&mut self.forks[index]))
             .collect();
         for (run, _) in forks.iter().flat_map(|fork| &fork.runs) {
             self.waiting.remove(&run.id.actor);
         }
+        // Forks arrive in any order. At similar depths, they start from similar versions.
+        forks.sort_by_cached_key(|fork| self.graph.get_depth(fork.runs[0].0.id));
         let Some(first) = forks.first() else { return };
         self.weave.select_version(self.graph, first.runs[0].1);
         let edit_count: usize = forks.iter().map(|fork| fork.edit_count).sum();
