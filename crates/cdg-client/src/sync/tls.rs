@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cdg_protocol::{compute_certificate_pin, split_token};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::crypto::ring::kx_group;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -65,7 +66,9 @@ fn build_tls_config(config: &ServerConfig) -> Result<ClientConfig, SyncError> {
         deprecated,
         reason = "ring is the provider that builds with only a C compiler"
     )]
-    let provider = rustls::crypto::ring::default_provider();
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The default prefers P-384, which takes about 1 ms of processor time on each side.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     let algorithms = provider.signature_verification_algorithms;
     let builder = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
