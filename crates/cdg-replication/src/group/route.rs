@@ -135,7 +135,8 @@ impl Group {
 
     fn get_route(&self, context: &Context) -> Option<&Route> {
         self.route.as_ref().filter(|route| {
-            route.term >= self.raft.term
+            // A removed replica may keep the term of a failed campaign, which no leader ever reaches.
+            (route.term >= self.raft.term || !self.is_replica())
                 && context.tick - route.received_tick < ROUTE_TIMEOUT_TICKS
                 && context.peers.is_reachable(route.leader)
         })

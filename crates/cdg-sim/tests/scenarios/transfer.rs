@@ -99,7 +99,7 @@ fn transfer_resumes_from_another_leader_after_a_cut() {
 
 #[test]
 fn transfer_resumes_after_all_nodes_lose_power() {
-    let (mut cluster, nodes @ [leader, receiver, follower]) = start_transfer();
+    let (mut cluster, nodes @ [leader, _, follower]) = start_transfer();
     for node in nodes {
         cluster.stop_node(node, StopMode::PowerLoss);
     }
