@@ -1,0 +1,32 @@
+# Online backup without a snapshot
+
+## Problem
+
+A backup must run under load, survive a failover, and not download the whole cluster every night.
+
+| Option | Why not |
+| --- | --- |
+| Copy segment files | Three copies of everything; compaction rewrites files, so increments stay large; restore needs the same placement |
+| Sync every thread as a client | Millions of sessions for each run; loses tokens and deletion markers |
+| **Scan each shard in pages, and skip pages whose digest is known** | Chosen. The network cost follows the changes, but both sides read everything. |
+
+An almost empty cluster of 256 shards takes 4.2 s at a 2 ms round trip: 768 serial scans.
+
+## Two wrong first versions
+
+A scan is not one instant, and both mistakes were found by reading the host's key layout.
+
+1. The first order was ascending keys, then blobs. A thread created during the scan then had log
+   entries but no catalog record. After a restore, the host would have started an empty log on top of
+   those entries. Logs are now copied first, then the catalog, then blobs: whatever is referenced is
+   copied after its reference.
+2. To keep digests stable, each page first began at the previous generation's boundary. After a
+   restore, a log can be shorter than that boundary and grow past it between two scans, which leaves a
+   gap. A page now ends at the old boundary, but the next begins at the key that followed when the
+   page was read. `log_that_regrows_past_an_old_page_boundary_has_no_gap` keeps the case.
+
+## Restore creates a new cluster
+
+Restoring in place would let a forgotten node return with higher terms and different history. A restore
+generates a new cluster secret, so no old node can connect, and keeps the certificate authority, so
+every token still works.
