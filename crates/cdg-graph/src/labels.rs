@@ -63,6 +63,15 @@ impl LabelArena {
         &self.nodes[(label.0 >> HEIGHT_BITS) as usize]
     }
 
+    /// Returns the children of `label`, whose position in the tree has `height`.
+    #[inline]
+    fn get_children(&self, label: Label, height: u32) -> Node {
+        if label.get_height() == height {
+            return *self.get_node(label);
+        }
+        std::array::from_fn(|slot| self.get_child(label, height, slot).0)
+    }
+
     /// Returns the child at `slot` of `label`, whose position in the tree has `height`.
     #[inline]
     fn get_child(&self, label: Label, height: u32, slot: usize) -> Label {
@@ -112,9 +121,15 @@ impl LabelArena {
     ) -> Label {
         // Ascending order makes the oldest of several equal nodes win, so duplicates die out.
         labels.sort_unstable();
+        let mut label_count = 0;
+        for index in 0..labels.len() {
+            labels[label_count] = labels[index];
+            label_count += usize::from(labels.get(index + 1) != Some(&labels[index]));
+        }
+        let labels = &labels[..label_count];
         let mut node = [0; RADIX];
         if height == 0 {
-            for &label in &*labels {
+            for &label in labels {
                 let other = self.get_node(label);
                 node = std::array::from_fn(|slot| node[slot].max(other[slot]));
             }
@@ -123,29 +138,36 @@ impl LabelArena {
                 *value = count.max(*value);
             }
         } else {
+            // Most slots have one child in all labels, or none, and no count.
+            let mut max_children = [0; RADIX];
+            node = [u32::MAX; RADIX];
+            for &label in labels {
+                let children = self.get_children(label, height);
+                for slot in 0..RADIX {
+                    node[slot] = node[slot].min(children[slot].wrapping_sub(1));
+                    max_children[slot] = max_children[slot].max(children[slot]);
+                }
+            }
             let mut children = SmallVec::<[Label; 32]>::new();
             for (slot, value) in node.iter_mut().enumerate() {
+                *value = value.wrapping_add(1);
                 let child_counts;
                 let length = counts
                     .iter()
                     .take_while(|(actor, _)| get_slot(*actor, height) == slot)
                     .count();
                 (child_counts, counts) = counts.split_at(length);
-                children.clear();
-                for &label in &*labels {
-                    let child = self.get_child(label, height, slot);
-                    if child != Label::default() && children.last() != Some(&child) {
-                        children.push(child);
-                    }
+                if *value != max_children[slot] || !child_counts.is_empty() {
+                    children.clear();
+                    children.extend(
+                        labels
+                            .iter()
+                            .map(|&label| self.get_child(label, height, slot)),
+                    );
+                    *value = self
+                        .join_subtrees(&mut children, child_counts, height - 1)
+                        .0;
                 }
-                *value = match (&children[..], child_counts) {
-                    ([], []) => 0,
-                    ([child], []) => child.0,
-                    _ => {
-                        self.join_subtrees(&mut children, child_counts, height - 1)
-                            .0
-                    }
-                };
             }
         }
         let is_equal =

@@ -36,11 +36,21 @@ impl Content {
     /// Appends `text` and returns its scalar range.
     pub fn append_text(&mut self, text: &str) -> Range<u32> {
         let start = self.get_length();
-        if text.is_ascii() {
-            self.bytes.extend_from_slice(text.as_bytes());
-        } else {
-            text.chars()
+        let mut remaining = text;
+        while !remaining.is_empty() {
+            let chunks = remaining.as_bytes().chunks(32);
+            let ascii_length = chunks
+                .take_while(|chunk| chunk.is_ascii())
+                .map(<[u8]>::len)
+                .sum();
+            self.bytes
+                .extend_from_slice(&remaining.as_bytes()[..ascii_length]);
+            let mut characters = remaining[ascii_length..].chars();
+            characters
+                .by_ref()
+                .take(32)
                 .for_each(|character| self.append_character(character));
+            remaining = characters.as_str();
         }
         start..self.get_length()
     }

@@ -16,6 +16,7 @@ mod read;
 mod snapshot;
 mod stretches;
 mod tree;
+mod view;
 mod weave;
 
 pub use read::{Deleter, Fragment, Span, TextChange};

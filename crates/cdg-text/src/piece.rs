@@ -35,6 +35,18 @@ impl Stamp {
         }
     }
 
+    /// Returns those of the first `length` characters whose deltas are included in `counts`.
+    #[inline]
+    pub fn get_included_range(self, length: u16, counts: &[u16]) -> Range<u16> {
+        let mut excluded = 0..length.into();
+        self.exclude_from(&mut excluded, counts);
+        if self.step > 0 {
+            0..excluded.start.min(length.into()) as u16
+        } else {
+            excluded.end.max(0) as u16..length
+        }
+    }
+
     /// Removes from `range` the characters whose deltas are included in `counts`.
     #[inline]
     fn exclude_from(self, range: &mut Range<i32>, counts: &[u16]) {
@@ -139,7 +151,7 @@ impl Piece {
     pub fn get_inserted_length(&self, counts: &[u16]) -> u16 {
         let included_count =
             counts[self.insertion_stretch as usize].saturating_sub(self.insertion_index);
-        let shift = if self.insertion_step == 0 { 16 } else { 0 };
+        let shift = (1 - self.insertion_step as u32) * 16;
         (u32::from(included_count) << shift).min(self.length.into()) as u16
     }
 
@@ -201,7 +213,7 @@ impl DeletionRange {
 ///
 /// The lists are immutable, and the parts of a split piece share their tails. A list may therefore
 /// hold deletions that end before its piece.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DeletionLists {
     /// A deletion and the next node. Nodes are numbered from 1.
     nodes: Vec<(DeletionRange, u32)>,
@@ -252,31 +264,31 @@ impl DeletionLists {
         first.into_iter().chain(self.list_later_deletions(piece))
     }
 
-    /// As [`Self::get_visible_range`], without branches for a piece with at most one deletion.
-    #[inline(always)]
-    pub fn get_visible_length(&self, piece: &Piece, counts: &[u16]) -> u16 {
-        let mut range = 0..piece.get_inserted_length(counts).into();
-        piece.get_first_deletion().exclude_from(&mut range, counts);
-        let length = (range.end - range.start).max(0) as u16;
-        if u64::from(piece.later_deletions) * u64::from(length) != 0 {
-            return self.get_visible_range(piece, counts).len() as u16;
-        }
-        length
-    }
-
     /// Returns the visible characters, which are adjacent because each stamp is monotonic.
+    #[inline(always)]
     pub fn get_visible_range(&self, piece: &Piece, counts: &[u16]) -> Range<u16> {
         let mut range = 0..piece.get_inserted_length(counts).into();
         piece.get_first_deletion().exclude_from(&mut range, counts);
-        if (piece.later_deletions != 0) & (range.start < range.end) {
-            for deletion in self.list_later_deletions(piece) {
-                deletion.exclude_from(&mut range, counts);
-                if range.is_empty() {
-                    break;
-                }
-            }
+        if select_unpredictable(range.start < range.end, piece.later_deletions, 0) != 0 {
+            range = self.exclude_later_deletions(piece, range, counts);
         }
         let end = range.end.max(0);
         range.start.min(end) as u16..end as u16
+    }
+
+    #[inline(never)]
+    fn exclude_later_deletions(
+        &self,
+        piece: &Piece,
+        mut range: Range<i32>,
+        counts: &[u16],
+    ) -> Range<i32> {
+        for deletion in self.list_later_deletions(piece) {
+            deletion.exclude_from(&mut range, counts);
+            if range.is_empty() {
+                break;
+            }
+        }
+        range
     }
 }

@@ -5,10 +5,12 @@ use std::ops::Range;
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::Weave;
-use crate::content::convert_to_string;
+use crate::content::{Content, convert_to_string};
 use crate::piece::{Piece, Stamp};
 use crate::stretches::BASE_STRETCH;
 use crate::tree::PieceTree;
+use crate::view::Slice;
+use crate::weave::Deferred;
 
 /// Adjacent characters and the deltas that inserted them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,15 +50,15 @@ pub struct TextChange {
 }
 
 #[inline]
-fn get_span(tree: &PieceTree, piece: &Piece, range: Range<u16>) -> Span {
+fn get_span(tree: &PieceTree, slice: Slice) -> Span {
     let Stamp {
         stretch,
         index,
         step,
-    } = piece.get_insertion().shift_by(range.start);
+    } = slice.get_insertion();
     Span {
-        length: (range.end - range.start).into(),
-        origin: (stretch != BASE_STRETCH).then(|| tree.stretches.get_delta(stretch, index)),
+        length: slice.get_length(),
+        origin: (stretch != BASE_STRETCH).then_some(tree.stretches.get_delta(stretch, index)),
         is_typed: step != 0,
     }
 }
@@ -64,22 +66,20 @@ fn get_span(tree: &PieceTree, piece: &Piece, range: Range<u16>) -> Span {
 impl Weave {
     /// Returns the number of Unicode scalar values at `clock`.
     pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> u32 {
-        self.select_version(graph, clock);
-        self.tree.get_text_length()
+        self.prepare_read(graph, clock);
+        self.view
+            .as_ref()
+            .map_or_else(|| self.tree.get_text_length(), |view| view.length)
     }
 
     pub fn read_text(&mut self, graph: &Graph, clock: Clock) -> String {
-        self.tree.select_version(graph, clock);
-        if let Some(encoded) = &self.encoded {
-            return encoded.read_text(&self.tree.stretches);
+        if let (Some(Deferred::Snapshot(pieces)), None) = (&self.deferred, &self.view) {
+            self.tree.stretches.select_version(graph, clock, |_| {});
+            return pieces.read_text(&self.tree.stretches);
         }
-        let mut text = Vec::with_capacity(self.tree.get_text_length() as usize + 32);
-        self.visit_visible_pieces(0..u32::MAX, |weave, piece, range| {
-            weave.content.copy_text(
-                piece.content_start + u32::from(range.start),
-                range.len() as u32,
-                &mut text,
-            );
+        let mut text = Vec::with_capacity(self.get_length(graph, clock) as usize + 32);
+        self.visit_slices(graph, clock, 0..u32::MAX, |_, content, slice| {
+            content.copy_text(slice.content_start, slice.get_length(), &mut text);
         });
         convert_to_string(text)
     }
@@ -92,51 +92,26 @@ impl Weave {
         range: Range<u32>,
         mut visit: impl FnMut(Span),
     ) {
-        self.select_version(graph, clock);
-        self.visit_visible_pieces(range, |weave, piece, range| {
-            visit(get_span(&weave.tree, piece, range))
+        self.visit_slices(graph, clock, range, |tree, _, slice| {
+            visit(get_span(tree, slice))
         });
     }
 
     #[inline]
-    fn visit_visible_pieces(
+    fn visit_slices(
         &mut self,
+        graph: &Graph,
+        clock: Clock,
         range: Range<u32>,
-        mut visit: impl FnMut(&Self, &Piece, Range<u16>),
+        mut visit: impl FnMut(&PieceTree, &Content, Slice),
     ) {
-        let mut remaining_count = range
-            .end
-            .min(self.tree.get_text_length())
-            .saturating_sub(range.start);
-        if remaining_count == 0 {
-            return;
-        }
-        let (position, mut skipped_count) = self.tree.seek_offset(range.start + 1);
-        for (pieces, visible_lengths) in self.tree.list_leaves(position) {
-            // A bit mask replaces one unpredictable branch for each piece.
-            let mut mask = visible_lengths
-                .iter()
-                .rev()
-                .fold(0u64, |mask, &length| mask << 1 | u64::from(length != 0));
-            while mask != 0 {
-                let index = mask.trailing_zeros() as usize;
-                mask &= mask - 1;
-                let (piece, visible_length) = (&pieces[index], visible_lengths[index]);
-                let length = remaining_count.min((visible_length - skipped_count).into()) as u16;
-                let mut start = std::mem::take(&mut skipped_count);
-                if visible_length != piece.length {
-                    start += self
-                        .tree
-                        .deletions
-                        .get_visible_range(piece, &self.tree.stretches.counts)
-                        .start;
-                }
-                visit(self, piece, start..start + length);
-                remaining_count -= u32::from(length);
-                if remaining_count == 0 {
-                    return;
-                }
-            }
+        let range = range.start..range.end.min(self.get_length(graph, clock));
+        match &self.view {
+            _ if range.is_empty() => {}
+            Some(view) => view.visit_slices(range, |slice| visit(&self.tree, &self.content, slice)),
+            None => self
+                .tree
+                .visit_slices(range, |tree, slice| visit(tree, &self.content, slice)),
         }
     }
 
@@ -167,7 +142,7 @@ impl Weave {
         let leaves = self
             .tree
             .expand_leaves(changed_leaves, |tree, piece, range| {
-                is_boundary(get_span(tree, piece, range))
+                is_boundary(get_span(tree, Slice::from_piece(piece, range)))
             });
         for (leaf, offset) in leaves {
             self.visit_piece_fragments(offset, self.tree.list_leaf_pieces(leaf), &mut visit);
@@ -210,7 +185,7 @@ impl Weave {
                         _ => {}
                     }
                 }
-                let span = get_span(&self.tree, piece, start..start + length);
+                let span = get_span(&self.tree, Slice::from_piece(piece, start..start + length));
                 visit(Fragment {
                     offset,
                     span,

@@ -23,6 +23,14 @@ pub struct Stretch {
     pub length: u16,
 }
 
+/// A leaf that has stamps of a stretch.
+#[derive(Clone, Copy)]
+pub struct Touch {
+    pub leaf: u32,
+    /// The pieces with those stamps, until the leaf is edited.
+    pub piece_mask: u32,
+}
+
 #[derive(Default)]
 struct ActorStretches {
     /// In ascending sequence order.
@@ -35,8 +43,7 @@ pub struct Stretches {
     stretches: Vec<Stretch>,
     /// For each stretch, the number of its deltas in the selected version.
     pub counts: Vec<u16>,
-    touched_leaves: Vec<SmallVec<[u32; 4]>>,
-    last_touched_leaves: Vec<u32>,
+    touches: Vec<SmallVec<[Touch; 2]>>,
     actors: FxHashMap<ActorId, ActorStretches>,
     clock: Clock,
 }
@@ -52,8 +59,7 @@ impl Default for Stretches {
                 RESERVED_STRETCH_COUNT
             ],
             counts: vec![0, 1],
-            touched_leaves: vec![SmallVec::new(); RESERVED_STRETCH_COUNT],
-            last_touched_leaves: vec![u32::MAX; RESERVED_STRETCH_COUNT],
+            touches: vec![SmallVec::new(); RESERVED_STRETCH_COUNT],
             actors: FxHashMap::default(),
             clock: Clock::default(),
         }
@@ -97,8 +103,8 @@ impl Stretches {
         let number = self.stretches.len() as u32;
         self.stretches.push(stretch);
         self.counts.push(0);
-        self.touched_leaves.push(SmallVec::new());
-        self.last_touched_leaves.push(u32::MAX);
+        self.touches.push(SmallVec::new());
+
         self.actors
             .entry(stretch.start.actor)
             .or_default()
@@ -121,7 +127,7 @@ impl Stretches {
         let mut index = id.sequence - self.stretches[*stretch as usize].start.sequence;
         if *stretch == NO_STRETCH
             || index + count > MAX_STRETCH_LENGTH
-            || self.touched_leaves[*stretch as usize].len() > max_leaf_count
+            || self.touches[*stretch as usize].len() > max_leaf_count
         {
             *stretch = self.start_stretch(id);
             index = 0;
@@ -147,15 +153,17 @@ impl Stretches {
     }
 
     pub fn clear_touches(&mut self) {
-        self.touched_leaves.fill(SmallVec::new());
-        self.last_touched_leaves.fill(u32::MAX);
+        self.touches.fill(SmallVec::new());
     }
 
     #[inline]
-    pub fn record_touch(&mut self, stretch: u32, leaf: u32) {
-        let last_leaf = std::mem::replace(&mut self.last_touched_leaves[stretch as usize], leaf);
-        if (last_leaf != leaf) & (stretch > BASE_STRETCH) {
-            self.touched_leaves[stretch as usize].push(leaf);
+    pub fn record_touch(&mut self, stretch: u32, leaf: u32, piece_mask: u32) {
+        if stretch > BASE_STRETCH {
+            let touches = &mut self.touches[stretch as usize];
+            match touches.last_mut() {
+                Some(touch) if touch.leaf == leaf => touch.piece_mask |= piece_mask,
+                _ => touches.push(Touch { leaf, piece_mask }),
+            }
         }
     }
 
@@ -165,7 +173,7 @@ impl Stretches {
         &mut self,
         graph: &Graph,
         clock: Clock,
-        mut invalidate: impl FnMut(&[u32]),
+        mut invalidate: impl FnMut(&[Touch]),
     ) {
         let previous_clock = std::mem::replace(&mut self.clock, clock);
         if previous_clock == clock {
@@ -190,7 +198,7 @@ impl Stretches {
                     .saturating_sub(stretch.start.sequence)
                     .min(stretch.length.into()) as u16;
                 if std::mem::replace(&mut self.counts[number as usize], count) != count {
-                    invalidate(&self.touched_leaves[number as usize]);
+                    invalidate(&self.touches[number as usize]);
                 }
             }
         };

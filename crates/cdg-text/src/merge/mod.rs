@@ -7,10 +7,13 @@
 mod apply;
 mod bulk;
 mod deletion_sweep;
+mod resolved;
 
-use cdg_graph::{ActorId, Clock, Graph};
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
+pub use self::resolved::ResolvedForks;
+use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
 
 /// Fewer edits are merged at once, because a private tree would cost more than it saves.
@@ -21,6 +24,9 @@ const MAX_BULK_LEAVES_PER_EDIT: usize = if cfg!(test) { 20 } else { 1 };
 
 /// A fork is not continued at a version that differs in more actors from the last checked one.
 const MAX_CONTINUATION_ACTOR_COUNT: usize = 256;
+
+/// Up to this many waiting actors are tested one by one. More are found from a version difference.
+const MAX_SCANNED_ACTOR_COUNT: usize = if cfg!(test) { 3 } else { 384 };
 
 /// A run and the clock of its parents.
 type OrderedRun<'a> = (&'a SpliceRun, Clock);
@@ -81,7 +87,7 @@ impl<'a> Scheduler<'a> {
     fn add_segment(&mut self, runs: &[OrderedRun<'a>]) {
         let ((first, clock), (last, _)) = (runs[0], runs[runs.len() - 1]);
         let edit_count: usize = runs.iter().map(|(run, _)| run.body.get_edit_count()).sum();
-        let required = self.list_included_forks(clock);
+        let required = self.list_included_forks(clock, edit_count);
         let index = match required[..] {
             [index] if self.is_continuation(index, clock) => index,
             _ => {
@@ -103,11 +109,23 @@ impl<'a> Scheduler<'a> {
         range.end = last.id.sequence + last.count;
     }
 
-    /// Lists the waiting forks that have a delta in the version `clock`.
+    /// Lists the waiting forks that have a delta in `clock`, the parents of `edit_count` edits.
     #[inline]
-    fn list_included_forks(&self, clock: Clock) -> Vec<usize> {
+    fn list_included_forks(&self, clock: Clock, edit_count: usize) -> Vec<usize> {
         let mut indexes = Vec::new();
-        if !self.waiting.is_empty() {
+        if self.waiting.is_empty() {
+            return indexes;
+        }
+        if self.waiting.len() <= MAX_SCANNED_ACTOR_COUNT.min(4 * edit_count) {
+            let is_included = |actor: ActorId, sequence| {
+                self.graph.includes(clock, DeltaId::new(actor, sequence))
+            };
+            let included = self
+                .waiting
+                .iter()
+                .filter(|(actor, (_, range))| is_included(**actor, range.start));
+            indexes.extend(included.map(|(_, (index, _))| index));
+        } else {
             self.graph
                 .diff_clocks(self.checked_clock, clock, |actor, _, included_count| {
                     let fork = self
@@ -116,9 +134,9 @@ impl<'a> Scheduler<'a> {
                         .filter(|(_, range)| range.start < included_count);
                     indexes.extend(fork.map(|(index, _)| index));
                 });
-            indexes.sort_unstable();
-            indexes.dedup();
         }
+        indexes.sort_unstable();
+        indexes.dedup();
         indexes
     }
 
@@ -162,7 +180,8 @@ impl<'a> Scheduler<'a> {
         if forks.len() >= MIN_BULK_FORK_COUNT
             && self.weave.tree.get_leaf_count() <= edit_count * MAX_BULK_LEAVES_PER_EDIT
         {
-            bulk::merge_forks(self.weave, self.graph, &forks, edit_count);
+            let resolved = bulk::resolve_forks(self.weave, self.graph, &forks, edit_count);
+            self.weave.deferred = Some(Deferred::Forks(resolved));
         } else {
             forks
                 .iter()

@@ -25,7 +25,6 @@ use super::finish_block;
 use crate::content::Content;
 use crate::piece::{DeletionLists, DeletionRange, Piece, Stamp};
 use crate::stretches::NO_STRETCH;
-use crate::tree::PieceTree;
 
 pub const COMPRESSION_LEVEL: i32 = 1;
 const MEAN_BLOCK_PIECE_COUNT: u64 = if cfg!(test) { 6 } else { 8192 };
@@ -240,15 +239,34 @@ impl BlockWriter {
     }
 }
 
-pub fn encode_blocks(tree: &PieceTree, content: &Content, blocks: &mut Vec<Bytes>) {
-    let mut writer = BlockWriter::default();
-    let mut predictor = IndexPredictor::new(tree.stretches.counts.len());
-    tree.list_pieces().for_each(|piece| {
-        if writer.is_boundary_before(piece) {
-            blocks.push(writer.take_block());
-            predictor.start_block();
+/// Cuts a sequence of pieces into blocks.
+pub struct BlockEncoder {
+    writer: BlockWriter,
+    predictor: IndexPredictor,
+    blocks: Vec<Bytes>,
+}
+
+impl BlockEncoder {
+    pub fn new(stretch_count: usize) -> Self {
+        Self {
+            writer: BlockWriter::default(),
+            predictor: IndexPredictor::new(stretch_count),
+            blocks: Vec::new(),
         }
-        writer.write_piece(piece, content, &tree.deletions, &mut predictor);
-    });
-    blocks.push(writer.take_block());
+    }
+
+    #[inline]
+    pub fn add_piece(&mut self, piece: &Piece, content: &Content, deletions: &DeletionLists) {
+        if self.writer.is_boundary_before(piece) {
+            self.blocks.push(self.writer.take_block());
+            self.predictor.start_block();
+        }
+        self.writer
+            .write_piece(piece, content, deletions, &mut self.predictor);
+    }
+
+    pub fn finish(mut self) -> Vec<Bytes> {
+        self.blocks.push(self.writer.take_block());
+        self.blocks
+    }
 }

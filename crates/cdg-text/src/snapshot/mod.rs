@@ -18,40 +18,63 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_compressed, write_varint};
 use cdg_graph::{ActorId, DeltaId};
 
-use self::block::{COMPRESSION_LEVEL, encode_blocks};
+use self::block::{BlockEncoder, COMPRESSION_LEVEL};
 use self::block_reader::BlockReader;
 use crate::Weave;
 use crate::content::{Content, convert_to_string};
-use crate::piece::DeletionLists;
+use crate::piece::{DeletionLists, Piece};
 use crate::stretches::{RESERVED_STRETCH_COUNT, Stretch, Stretches};
-use crate::tree::{PieceTree, TreeBuilder};
+use crate::view::{Slice, push_slice};
+use crate::weave::Deferred;
 
 const FORMAT_VERSION: u8 = 2;
 const BLOCK_STRETCH_COUNT: usize = if cfg!(test) { 4 } else { 4096 };
 
 /// Piece blocks with verified checksums.
-pub struct EncodedPieces(Vec<Bytes>);
+pub struct EncodedPieces {
+    blocks: Vec<Bytes>,
+    stretch_count: usize,
+}
 
 impl EncodedPieces {
     pub fn get_byte_count(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+        self.blocks.iter().map(Bytes::len).sum()
     }
 
-    pub fn build_tree(&self, stretches: Stretches, content: &mut Content) -> PieceTree {
-        let mut reader = BlockReader::new(stretches.counts.len());
-        let mut builder = TreeBuilder::new(stretches, DeletionLists::default());
-        for block in &self.0 {
-            let pieces = reader.decode_pieces(block, content, builder.get_deletions());
-            builder.push_pieces(pieces);
+    /// Visits the pieces in order and returns their content. Their later deletions go to `lists`.
+    pub fn visit_pieces(
+        &self,
+        lists: &mut DeletionLists,
+        mut visit: impl FnMut(&[Piece], &DeletionLists),
+    ) -> Content {
+        let mut reader = BlockReader::new(self.stretch_count);
+        let mut content = Content::default();
+        for block in &self.blocks {
+            visit(reader.decode_pieces(block, &mut content, lists), lists);
         }
-        builder.finish()
+        content
+    }
+
+    /// Returns the content, and the characters that are visible at the selected version.
+    pub fn list_slices(&self, stretches: &Stretches) -> (Content, Vec<Slice>) {
+        let mut slices = Vec::new();
+        let content = self.visit_pieces(&mut DeletionLists::default(), |pieces, lists| {
+            for piece in pieces {
+                push_slice(
+                    &mut slices,
+                    piece,
+                    lists.get_visible_range(piece, &stretches.counts),
+                );
+            }
+        });
+        (content, slices)
     }
 
     /// Returns the text at the selected version without building a tree.
     pub fn read_text(&self, stretches: &Stretches) -> String {
-        let mut reader = BlockReader::new(stretches.counts.len());
+        let mut reader = BlockReader::new(self.stretch_count);
         let mut text = Vec::new();
-        self.0
+        self.blocks
             .iter()
             .for_each(|block| reader.copy_visible_text(block, stretches, &mut text));
         convert_to_string(text)
@@ -100,10 +123,30 @@ pub fn encode_weave(weave: &Weave) -> Vec<Bytes> {
         .map(encode_stretches)
         .collect();
     let stretch_block_count = blocks.len();
-    match &weave.encoded {
-        Some(encoded) => blocks.extend_from_slice(&encoded.0),
-        None => encode_blocks(&weave.tree, &weave.content, &mut blocks),
-    }
+    let stretch_count = weave.tree.stretches.counts.len();
+    let mut encoder = BlockEncoder::new(stretch_count);
+    blocks.extend(match &weave.deferred {
+        Some(Deferred::Snapshot(pieces)) => pieces.blocks.clone(),
+        Some(Deferred::Forks(forks)) => {
+            forks.visit_merged_pieces(
+                &weave.tree,
+                &mut weave.tree.deletions.clone(),
+                |pieces, lists| {
+                    pieces
+                        .iter()
+                        .for_each(|piece| encoder.add_piece(piece, &weave.content, lists));
+                },
+            );
+            encoder.finish()
+        }
+        None => {
+            weave
+                .tree
+                .list_pieces()
+                .for_each(|piece| encoder.add_piece(piece, &weave.content, &weave.tree.deletions));
+            encoder.finish()
+        }
+    });
 
     let mut root = vec![FORMAT_VERSION];
     root.extend(hash_checksums(&blocks));
@@ -157,6 +200,9 @@ pub fn decode_weave(mut blocks: Vec<Bytes>) -> Result<Weave, DecodeError> {
             });
         }
     }
-    weave.encoded = Some(EncodedPieces(blocks.split_off(1 + stretch_block_count)));
+    weave.deferred = Some(Deferred::Snapshot(EncodedPieces {
+        blocks: blocks.split_off(1 + stretch_block_count),
+        stretch_count: weave.tree.stretches.counts.len(),
+    }));
     Ok(weave)
 }

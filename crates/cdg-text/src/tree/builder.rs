@@ -7,7 +7,7 @@ use crate::stretches::Stretches;
 pub struct TreeBuilder(PieceTree);
 
 impl TreeBuilder {
-    pub fn new(mut stretches: Stretches, deletions: DeletionLists) -> Self {
+    pub fn new(mut stretches: Stretches) -> Self {
         stretches.clear_touches();
         let mut builder = Self(PieceTree {
             leaves: vec![Leaf::new(ParentLink { branch: 0, slot: 0 }, NO_NODE)],
@@ -19,14 +19,10 @@ impl TreeBuilder {
             is_counted: false,
             has_touch_index: false,
             stretches,
-            deletions,
+            deletions: DeletionLists::default(),
         });
         builder.push_piece(Piece::new(Stamp::BASE, 0, 1));
         builder
-    }
-
-    pub fn get_deletions(&mut self) -> &mut DeletionLists {
-        &mut self.0.deletions
     }
 
     /// Returns the last leaf, which has room for at least one piece.
@@ -52,7 +48,8 @@ impl TreeBuilder {
     }
 
     /// Returns the tree. Its lengths are unset until a version is selected.
-    pub fn finish(mut self) -> PieceTree {
+    pub fn finish(mut self, deletions: DeletionLists) -> PieceTree {
+        self.0.deletions = deletions;
         self.push_piece(Piece::new(Stamp::BASE, 0, 0));
         self.0
     }
@@ -61,7 +58,7 @@ impl TreeBuilder {
 impl PieceTree {
     /// Returns a tree of the first `length` characters of the content, at the empty version.
     pub fn with_base_text(length: u32) -> Self {
-        let mut builder = TreeBuilder::new(Stretches::default(), DeletionLists::default());
+        let mut builder = TreeBuilder::new(Stretches::default());
         for start in (0..length).step_by(MAX_PIECE_LENGTH as usize) {
             let mut piece = Piece::new(
                 Stamp::BASE,
@@ -71,7 +68,7 @@ impl PieceTree {
             piece.right_depth = start + 1;
             builder.push_piece(piece);
         }
-        let mut tree = builder.finish();
+        let mut tree = builder.finish(DeletionLists::default());
         tree.count_all_leaves();
         tree
     }

@@ -15,7 +15,8 @@ use std::ops::Range;
 pub use self::builder::TreeBuilder;
 use self::search::Summary;
 use crate::piece::{DeletionLists, Piece, Stamp};
-use crate::stretches::Stretches;
+use crate::stretches::{NO_STRETCH, Stretches};
+use crate::view::Slice;
 
 const LEAF_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 const BRANCH_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
@@ -46,7 +47,10 @@ struct Leaf {
     parent: ParentLink,
     next: u32,
     piece_count: u8,
-    needs_recount: bool,
+    /// Whether the piece masks of the leaf's touches are outdated.
+    is_edited: bool,
+    /// The pieces whose visible lengths are outdated.
+    recount_mask: u32,
 }
 
 struct Branch {
@@ -70,8 +74,8 @@ struct Cursor {
     leaf_length: u32,
     index: usize,
     piece_start: u32,
-    /// Whether the ancestors of the leaf still have to be updated.
-    is_modified: bool,
+    /// The stretch of the last edit, or `NO_STRETCH` if the ancestors of the leaf are up to date.
+    stretch: u32,
 }
 
 pub struct PieceTree {
@@ -89,6 +93,15 @@ pub struct PieceTree {
     pub deletions: DeletionLists,
 }
 
+#[inline]
+fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = std::num::NonZero::new(mask)?.trailing_zeros();
+        mask &= mask - 1;
+        Some(index as usize)
+    })
+}
+
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
         let data = LeafPieces {
@@ -100,7 +113,8 @@ impl Leaf {
             parent,
             next,
             piece_count: 0,
-            needs_recount: false,
+            is_edited: false,
+            recount_mask: 0,
         }
     }
 
@@ -146,6 +160,7 @@ impl Leaf {
         self.data.pieces[index] = piece;
 
         self.piece_count += 1;
+        self.is_edited = true;
     }
 }
 
@@ -235,6 +250,36 @@ impl PieceTree {
         })
     }
 
+    /// Visits the non-empty `range` of text offsets, which is within the text.
+    #[inline]
+    pub fn visit_slices(&mut self, range: Range<u32>, mut visit: impl FnMut(&Self, Slice)) {
+        let mut remaining_count = range.end - range.start;
+        let (position, mut skipped_count) = self.seek_offset(range.start + 1);
+        for (pieces, visible_lengths) in self.list_leaves(position) {
+            // A bit mask replaces one unpredictable branch for each piece.
+            let mask = visible_lengths
+                .iter()
+                .rev()
+                .fold(0, |mask, &length| mask << 1 | u32::from(length != 0));
+            for index in list_set_bits(mask) {
+                let (piece, visible_length) = (&pieces[index], visible_lengths[index]);
+                let length = remaining_count.min((visible_length - skipped_count).into()) as u16;
+                let mut start = std::mem::take(&mut skipped_count);
+                if visible_length != piece.length {
+                    start += self
+                        .deletions
+                        .get_visible_range(piece, &self.stretches.counts)
+                        .start;
+                }
+                visit(self, Slice::from_piece(piece, start..start + length));
+                remaining_count -= u32::from(length);
+                if remaining_count == 0 {
+                    return;
+                }
+            }
+        }
+    }
+
     /// Lists all pieces of text in order.
     pub fn list_pieces(&self) -> impl Iterator<Item = &Piece> {
         let pieces = self
@@ -291,7 +336,7 @@ impl PieceTree {
     #[inline]
     fn release_cursor(&mut self) {
         let cursor = std::mem::take(&mut self.cursor);
-        if cursor.is_modified {
+        if cursor.stretch != NO_STRETCH {
             self.update_ancestors(cursor.leaf, cursor.leaf_length);
         }
     }
@@ -351,7 +396,7 @@ impl PieceTree {
                     leaf_length,
                     index: 0,
                     piece_start: start,
-                    is_modified: false,
+                    stretch: NO_STRETCH,
                 };
                 return;
             }
@@ -391,7 +436,7 @@ impl PieceTree {
             range.end
         });
         leaf.insert_piece(position.index + 1, suffix, 0);
-        self.recount_leaf(position.leaf);
+        self.recount_leaf(position.leaf, u32::MAX);
     }
 
     /// Splits the wholly visible piece at the cursor after `length` characters.
@@ -430,7 +475,7 @@ impl PieceTree {
         }
         self.leaves[position.leaf as usize].insert_piece(position.index, piece, piece.length);
         self.stretches
-            .record_touch(piece.get_insertion().stretch, position.leaf);
+            .record_touch(piece.get_insertion().stretch, position.leaf, u32::MAX);
         self.publish_leaf_length(position.leaf);
     }
 
@@ -460,9 +505,11 @@ impl PieceTree {
 
     #[inline]
     fn record_edit(&mut self, stretch: u32, length_change: i32) {
-        self.cursor.is_modified = true;
         self.cursor.leaf_length = self.cursor.leaf_length.wrapping_add_signed(length_change);
         self.visible_length = self.visible_length.wrapping_add_signed(length_change);
-        self.stretches.record_touch(stretch, self.cursor.leaf);
+        if std::mem::replace(&mut self.cursor.stretch, stretch) != stretch {
+            self.stretches
+                .record_touch(stretch, self.cursor.leaf, u32::MAX);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Node splits. They move lengths between siblings and leave the ancestors' totals unchanged.
 
 use super::{BRANCH_CAPACITY, Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree};
+use crate::stretches::NO_STRETCH;
 
 impl PieceTree {
     /// Splits the cursor's leaf, and moves the cursor to the start of the half that has its piece.
@@ -26,7 +27,7 @@ impl PieceTree {
             leaf_length,
             index: 0,
             piece_start: leaf_start,
-            is_modified: false,
+            stretch: NO_STRETCH,
         };
     }
 
@@ -54,16 +55,20 @@ impl PieceTree {
             return;
         }
         let mut previous_head = 0;
-        for piece in self.leaves[leaf as usize].get_pieces() {
+        self.leaves[leaf as usize].is_edited = false;
+        for (index, piece) in self.leaves[leaf as usize].get_pieces().iter().enumerate() {
             self.stretches
-                .record_touch(piece.get_insertion().stretch, leaf);
+                .record_touch(piece.get_insertion().stretch, leaf, 1 << index);
             self.stretches
-                .record_touch(piece.get_first_deletion().stretch, leaf);
+                .record_touch(piece.get_first_deletion().stretch, leaf, 1 << index);
             if piece.later_deletions != 0 {
                 let nodes = self.deletions.list_nodes(piece.later_deletions);
                 for (_, deletion) in nodes.take_while(|(node, _)| *node != previous_head) {
-                    self.stretches
-                        .record_touch(deletion.get_stamp(0).stretch, leaf);
+                    self.stretches.record_touch(
+                        deletion.get_stamp(0).stretch,
+                        leaf,
+                        u32::MAX << index,
+                    );
                 }
                 previous_head = piece.later_deletions;
             }

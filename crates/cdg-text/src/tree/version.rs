@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cdg_graph::{Clock, Graph};
 
-use super::{LeafPieces, PieceTree, Position};
+use super::{LeafPieces, PieceTree, Position, list_set_bits};
 use crate::piece::Piece;
 
 /// A leaf that a change of version may have affected.
@@ -27,7 +27,7 @@ impl PieceTree {
             self.release_cursor();
         }
         while let Some(leaf) = self.recount_queue.pop() {
-            self.recount_leaf(leaf);
+            self.recount_leaf(leaf, self.leaves[leaf as usize].recount_mask);
         }
     }
 
@@ -93,37 +93,39 @@ impl PieceTree {
             return;
         }
         if !std::mem::replace(&mut self.has_touch_index, true) {
+            self.release_cursor();
             self.stretches.clear_touches();
             (0..self.leaves.len() as u32).for_each(|leaf| self.record_touches(leaf));
         }
-        self.stretches.select_version(graph, clock, |leaves| {
-            for &leaf in leaves {
-                if !std::mem::replace(&mut self.leaves[leaf as usize].needs_recount, true) {
-                    self.recount_queue.push(leaf);
+        self.stretches.select_version(graph, clock, |touches| {
+            for touch in touches {
+                let mask = &mut self.leaves[touch.leaf as usize].recount_mask;
+                if *mask == 0 {
+                    self.recount_queue.push(touch.leaf);
                 }
+                *mask |= touch.piece_mask;
             }
         });
     }
 
     pub(super) fn count_all_leaves(&mut self) {
         self.is_counted = true;
-        (0..self.leaves.len() as u32).for_each(|leaf| self.recount_leaf(leaf));
+        (0..self.leaves.len() as u32).for_each(|leaf| self.recount_leaf(leaf, u32::MAX));
     }
 
-    pub(super) fn recount_leaf(&mut self, number: u32) {
+    pub(super) fn recount_leaf(&mut self, number: u32, piece_mask: u32) {
         let leaf = &mut self.leaves[number as usize];
-        leaf.needs_recount = false;
+        leaf.recount_mask = 0;
+        let piece_mask = if leaf.is_edited { u32::MAX } else { piece_mask };
         let LeafPieces {
             visible_lengths,
             pieces,
         } = &mut *leaf.data;
-        for (piece, visible_length) in pieces[..leaf.piece_count.into()]
-            .iter()
-            .zip(visible_lengths)
-        {
-            *visible_length = self
+        for index in list_set_bits(piece_mask & u32::MAX >> (32 - leaf.piece_count)) {
+            let range = self
                 .deletions
-                .get_visible_length(piece, &self.stretches.counts);
+                .get_visible_range(&pieces[index], &self.stretches.counts);
+            visible_lengths[index] = range.end - range.start;
         }
         self.publish_leaf_length(number);
     }
