@@ -342,6 +342,20 @@ impl Graph {
         })
     }
 
+    /// Returns a key that is close for deltas whose actors last merged similar versions.
+    pub fn get_fork_key(&self, id: DeltaId) -> Option<impl Ord + use<>> {
+        let chain = &self.chains[self.locate_delta(id)?.clock.actor as usize];
+        let segment = chain.segments[chain.find_segment(id.sequence)];
+        Some((
+            segment.start_depth,
+            self.segment_graph
+                .get_parents(segment.number as usize)
+                .iter()
+                .max()
+                .copied(),
+        ))
+    }
+
     /// Sorts `ids` so that ancestors come first and branches stay together. Returns the index in
     /// `ids` and the parent clock of each. Unknown IDs are omitted.
     pub fn sort_for_replay(&self, ids: impl Iterator<Item = DeltaId>) -> Vec<(u32, Clock)> {

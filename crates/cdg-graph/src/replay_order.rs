@@ -37,6 +37,13 @@ impl SegmentGraph {
         self.parent_ends.len() as u32 - 1
     }
 
+    pub fn get_parents(&self, segment: usize) -> &[u32] {
+        let start = segment
+            .checked_sub(1)
+            .map_or(0, |previous| self.parent_ends[previous]);
+        &self.parents[start as usize..self.parent_ends[segment] as usize]
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.parents[..]) + size_of_val(&self.parent_ends[..])
     }
@@ -61,12 +68,7 @@ impl SegmentGraph {
     fn compute_order(&self, first_segment: u32) -> ReplayOrder {
         let count = self.parent_ends.len() - first_segment as usize;
         let list_parents = |index: usize| {
-            let segment = first_segment as usize + index;
-            let start = segment
-                .checked_sub(1)
-                .map_or(0, |previous| self.parent_ends[previous]);
-            let parents = &self.parents[start as usize..self.parent_ends[segment] as usize];
-            parents
+            self.get_parents(first_segment as usize + index)
                 .iter()
                 .filter_map(|parent| Some(parent.checked_sub(first_segment)? as usize))
         };

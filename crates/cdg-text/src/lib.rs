@@ -12,6 +12,7 @@
 mod content;
 mod merge;
 mod piece;
+mod prefetch;
 mod read;
 mod snapshot;
 mod stretches;

@@ -172,8 +172,8 @@ impl<'a> Scheduler<'a> {
         for (run, _) in forks.iter().flat_map(|fork| &fork.runs) {
             self.waiting.remove(&run.id.actor);
         }
-        // Forks arrive in any order. At similar depths, they start from similar versions.
-        forks.sort_by_cached_key(|fork| self.graph.get_depth(fork.runs[0].0.id));
+        // Forks arrive in any order, and selecting a distant version recounts most of the tree.
+        forks.sort_by_cached_key(|fork| self.graph.get_fork_key(fork.runs[0].0.id));
         let Some(first) = forks.first() else { return };
         self.weave.select_version(self.graph, first.runs[0].1);
         let edit_count: usize = forks.iter().map(|fork| fork.edit_count).sum();

@@ -8,6 +8,7 @@ use cdg_graph::ActorId;
 
 use super::deletion_sweep::DeletionSweep;
 use crate::piece::{DeletionLists, Piece, Stamp};
+use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 use crate::tree::{PieceTree, Position};
 use crate::view::{Slice, push_slice};
 
@@ -126,6 +127,7 @@ impl ResolvedForks {
         deleted.sort_by_key(|range| range.start);
         let mut deleted = deleted.into_iter().peekable();
         let mut subtrees = self.subtrees.iter().peekable();
+        let mut upcoming_subtrees = self.subtrees.iter().skip(PREFETCH_DISTANCE);
         let mut slices = Vec::with_capacity(self.pieces.len());
         visit_tree_pieces(tree, |piece_point, piece| {
             let visible = tree.deletions.get_visible_range(piece, counts);
@@ -146,6 +148,10 @@ impl ResolvedForks {
                 let end = end.clamp(start, visible.end);
                 push_slice(&mut slices, piece, std::mem::replace(&mut start, end)..end);
                 let Some(subtree) = subtree else { return };
+                if let Some(upcoming) = upcoming_subtrees.next() {
+                    prefetch_value(&self.pieces[upcoming.pieces.start as usize]);
+                    prefetch_value(&self.pieces[upcoming.pieces.end as usize - 1]);
+                }
                 for piece in self.get_pieces(subtree) {
                     push_slice(
                         &mut slices,

@@ -6,6 +6,7 @@ use cdg_graph::{Clock, Graph};
 
 use super::{LeafPieces, PieceTree, Position, list_set_bits};
 use crate::piece::Piece;
+use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 
 /// A leaf that a change of version may have affected.
 pub struct ChangedLeaf {
@@ -27,6 +28,13 @@ impl PieceTree {
             self.release_cursor();
         }
         while let Some(leaf) = self.recount_queue.pop() {
+            if let Some(&upcoming) = self.recount_queue.iter().nth_back(PREFETCH_DISTANCE) {
+                let upcoming = &self.leaves[upcoming as usize];
+                prefetch_value(&upcoming.data.visible_lengths);
+                let pieces = list_set_bits(upcoming.recount_mask)
+                    .map_while(|index| upcoming.data.pieces.get(index));
+                pieces.for_each(prefetch_value);
+            }
             self.recount_leaf(leaf, self.leaves[leaf as usize].recount_mask);
         }
     }
