@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod durability;
+mod formats;
 mod framing;
 mod methods;
 mod redaction;

@@ -3,6 +3,7 @@
 //! Files that requests have merged anyway are only encoded, one at a time. Files that nobody
 //! has read, as after a large download, are merged by a worker thread with a replica of its own.
 
+use std::fs::File;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -89,6 +90,14 @@ impl SnapshotScheduler {
 }
 
 fn merge_all_files(store: Store) -> Result<(), Error> {
+    // Every idle process on the store gets here at about the same time, and one is enough.
+    let directory = File::open(store.get_directory());
+    if directory
+        .as_ref()
+        .is_ok_and(|directory| directory.try_lock().is_err())
+    {
+        return Ok(());
+    }
     // On Linux, this lowers the priority of the calling thread only.
     #[cfg(target_os = "linux")]
     // SAFETY: `nice` takes no pointer.

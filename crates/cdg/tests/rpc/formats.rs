@@ -1,0 +1,123 @@
+//! Stores and node directories of every released format must still open.
+//!
+//! Never regenerate a released fixture. To add one for a new format, run
+//! `cargo test -p cdg --test rpc -- --ignored write_fixture`, and rename `tests/fixtures/formats/new`.
+//! The token and the cluster secret in a fixture protect nothing but that fixture.
+
+use cdg_client::Replica;
+use cdg_delta::{BlobId, FileMode, ManifestEntry};
+use cdg_testkit::{Cluster, ClusterOptions, run_command, run_json_command};
+
+use super::*;
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/formats");
+
+fn start_cluster(directory: &Path) -> Cluster {
+    let options = ClusterOptions {
+        node_count: 1,
+        data_directory: Some(directory.join("cluster")),
+        base_port: None,
+        extra_arguments: vec!["--shards=2".into()],
+    };
+    Cluster::start_with(BINARY, options).unwrap()
+}
+
+#[test]
+fn released_formats_open_and_sync() {
+    for entry in fs::read_dir(FIXTURES).unwrap() {
+        let fixture = copy_store(&entry.unwrap().path());
+        let expected: Value =
+            serde_json::from_slice(&fs::read(fixture.path().join("expected.json")).unwrap())
+                .unwrap();
+        let cluster = start_cluster(fixture.path());
+        let mut newcomer = cluster.start_replica("newcomer", THREAD).unwrap();
+        newcomer.sync();
+        assert_eq!(newcomer.get_state_hash(), expected["acknowledged"]);
+
+        let store = fixture.path().join("store");
+        let mut replica = start_replica(&store, Some(&cluster.get_endpoint()));
+        assert_eq!(replica.get_state_hash(), expected["saved"]);
+        assert_eq!(replica.sync()["uploaded_count"], 1);
+        newcomer.sync();
+        assert_eq!(newcomer.get_state_hash(), expected["saved"]);
+        let report = run_json_command(create_command("verify", &store).arg("--json")).unwrap();
+        assert_eq!(report["hash"], expected["saved"]["hash"]);
+    }
+}
+
+/// Saves the operations that `cdg rpc` has no method for. The large blob goes to the pack file.
+fn write_blob_operations(store: &Path) {
+    let content = "imported\n".repeat(7500);
+    let blob = BlobId::compute(content.as_bytes());
+    let entry = ManifestEntry {
+        path: "imported.txt".into(),
+        mode: FileMode::Regular,
+        blob,
+        scalar_count: Some(content.len() as u32),
+    };
+    let mut replica = Replica::open(store, THREAD, "joelle").unwrap();
+    let import = replica.write_with(|transaction, batch| {
+        batch.blobs.push((blob, content.into()));
+        transaction
+            .import_tree("commit", vec![entry])
+            .map_err(cdg_client::Error::from)
+    });
+    let binary_file = replica.write(|transaction| {
+        transaction.create_binary_file("tool", vec![0xff].into(), FileMode::Regular)?;
+        transaction.set_blob("tool", Some(vec![0xfe].into()))?;
+        transaction.set_mode("tool", FileMode::Executable)
+    });
+    import.and(binary_file).unwrap();
+}
+
+#[test]
+#[ignore = "writes to the source tree"]
+fn write_fixture() {
+    let directory = Path::new(FIXTURES).join("new");
+    assert!(!directory.exists());
+    let store = directory.join("store");
+    write_blob_operations(&store);
+    let cluster = start_cluster(&directory);
+    let mut replica = start_replica(&store, Some(&cluster.get_endpoint()));
+    let prompt = replica.append_prompt("The password is hunter2");
+    run_command(create_command("redact", &store).arg("--text=hunter2")).unwrap();
+    replica.create_file("\u{feff}n=1 😀\r\n");
+    let keystrokes: Value = (0..2000).map(|offset| json!([offset, 0, "k"])).collect();
+    for (method, parameters) in [
+        ("extend_message", json!({"message": prompt, "text": "."})),
+        (
+            "add_comment",
+            json!({"path": PATH, "offset": 1, "length": 3, "text": "note"}),
+        ),
+        ("create_branch", json!({"branch": "fork"})),
+        (
+            "edit_file",
+            json!({"path": "imported.txt", "splices": [[8, 60_000, ""]], "cause": prompt}),
+        ),
+        (
+            "rename_file",
+            json!({"path": "imported.txt", "to": "src/renamed.txt"}),
+        ),
+        ("switch_branch", json!({"branch": "main"})),
+        ("edit_file", json!({"path": PATH, "splices": keystrokes})),
+        ("remove_file", json!({"path": "imported.txt"})),
+        ("merge_branch", json!({"branch": "fork"})),
+        ("resolve_conflicts", json!({"path": "src/renamed.txt"})),
+    ] {
+        replica.request(method, parameters);
+    }
+    replica.sync();
+    // A clean stop leaves the history in segments, and the kill leaves the last delta in the log.
+    cluster.stop_node(0).unwrap();
+    cluster.restart_node(0).unwrap();
+    replica.splice_text(0, 1, "acknowledged");
+    replica.sync();
+    let acknowledged = replica.get_state_hash();
+    cluster.kill_node(0).unwrap();
+    replica.splice_text(0, 0, "saved ");
+    let expected = json!({"acknowledged": acknowledged, "saved": replica.get_state_hash()});
+    replica.close().unwrap();
+    fs::write(directory.join("expected.json"), format!("{expected:#}\n")).unwrap();
+    fs::remove_file(cluster.get_node(0).log_file).unwrap();
+    fs::remove_file(directory.join("cluster/cluster.json")).unwrap();
+}
