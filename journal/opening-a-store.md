@@ -1,0 +1,51 @@
+# Opening a store without reading its history
+
+## Problem
+
+Every hook, subagent and `cdg blame` is a new process, and the first design rebuilt the index from all run
+headers at each start. Two histories made that slow:
+
+- An editor saves each keystroke as a run of its own, so a store can hold a million runs.
+- The deep thread has only 13,000 runs, but its 3,000 forks have about 20 parents each. The largest item
+  in its profile was joining their ancestry labels.
+
+## Options
+
+Each figure is one run of 30 or 100 process starts on a shared 32-core VM, at a load average of 90 to 240.
+They are several times those of an idle machine, so only large ratios mean anything. The four keystroke
+runs (`cdg-bench local-store`) ran at the same time, and the two deep-thread runs (`cdg-bench everyday`) one
+after the other.
+
+| Variant | 1M keystrokes: start, p50 ms | Peak MiB | On disk, MB | Deep thread: start and fork, p50 ms |
+| --- | --- | --- | --- | --- |
+| All headers | 731 | 123 | 3.7 | not measured |
+| Series only | 44 | 27 | 3.5 | 59 |
+| Checkpoint only | 164 | 159 | 33.7 | not measured |
+| Both | 45 | 27 | 3.5 | 20 |
+
+**Series (86aa614).** Adjacent runs of one actor that differ only in ID and time share one index record, and
+one entry in their chunk's stored summary. Merging the runs themselves was not an option: a saved run is
+immutable, because the host deduplicates by run and a redaction names one. Series do nothing for forks, or
+for live co-editing, where most runs have a parent from another actor.
+
+**Checkpoint (0903fae).** The whole index is serialized as one cache file, 1.3 MB on the deep thread. Alone
+it is still linear in the number of runs, and makes the keystroke store nine times larger. The two fix
+different histories, so both stayed.
+
+The checkpoint uses derived serialization instead of a designed format, so the index's structures remain
+free to change. Two guards make that safe. A digest of their source files, computed at build time, rejects
+another build's checkpoint. A running hash of the run IDs in each chunk's row rejects the checkpoint of
+another history, as after the database alone was restored.
+
+## What did not help
+
+Zeroing huge pages was a third of the CPU profile of a short process. Turning them off in the allocator
+lowered peak memory on the deep thread from 31 to 17 MB, but not the start time: 14.0 ms against 13.0 at p50.
+
+## When snapshots are written
+
+- Encoding all due snapshots in one step would hold up the next request, so `cdg rpc` encodes one file at a
+  time and then pauses twenty times as long.
+- Files that nobody has read are merged on a low-priority thread, once the process is idle.
+- `sync` does not wait for snapshots. That keeps them out of storm rejoin and subagent start. The price is
+  that a process which starts in the moment after a large download must replay what it reads.
