@@ -120,7 +120,10 @@ fn apply_random_write(
                 .append_message(Role::Tool, &text, message, external_id)
                 .map(drop)
         }
-        4..6 => message.map_or(Ok(()), |message| transaction.extend_message(message, &text)),
+        4..6 => message.map_or(Ok(()), |message| {
+            text.split_inclusive(' ')
+                .try_for_each(|chunk| transaction.extend_message(message, chunk))
+        }),
         6..8 => transaction.create_file(new_path, &text, FileMode::Regular),
         8 => transaction.create_binary_file(new_path, binary, FileMode::Executable),
         9 => transaction.set_blob(path, rng.random_bool(0.6).then_some(binary)),
@@ -140,6 +143,11 @@ fn apply_random_write(
         }
         20 => transaction.resolve_conflicts(path),
         21 => transaction.redact(context.redaction.clone()),
+        // One run for each keystroke, which the index joins into a series.
+        22..26 => generate_splices(rng, *length)
+            .chunks(1)
+            .try_for_each(|splice| transaction.edit_file(path, splice, Unit::Scalar).map(drop))
+            .or(Ok(())),
         _ => transaction
             .edit_file(path, &generate_splices(rng, *length), Unit::Scalar)
             .map(drop),

@@ -229,11 +229,9 @@ fn check_seed(seed: u64) -> Vec<ConflictKind> {
     }
     let mut conflict_kinds = Vec::new();
     for version in &versions {
-        conflict_kinds.extend(check_version(
-            &mut document,
-            version,
-            &history.model.open_version(version),
-        ));
+        let expected = history.model.open_version(version);
+        conflict_kinds.extend(check_version(&mut document, version, &expected));
+        check_version(&mut bulk_document, version, &expected);
         assert_eq!(
             document.compute_state_hash(version).unwrap(),
             bulk_document.compute_state_hash(version).unwrap()
