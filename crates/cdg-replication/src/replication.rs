@@ -447,7 +447,8 @@ impl Replication {
         }
     }
 
-    /// Truncates the largest logs: first the entries that no reachable replica needs, then any.
+    /// Evicts first the entries that no reachable replica needs, then any. Each affected shard costs
+    /// a transfer, so the shards that are affected already go first, then the largest logs.
     fn enforce_retention_budget(&mut self) {
         let budget = self.context.config.max_retained_bytes;
         let mut total_bytes: usize = self.groups.iter().map(Group::get_retained_bytes).sum();
@@ -455,7 +456,9 @@ impl Replication {
             return;
         }
         let mut groups: Vec<&mut Group> = self.groups.iter_mut().collect();
-        groups.sort_by_key(|group| Reverse(group.get_retained_bytes()));
+        groups.sort_by_key(|group| {
+            Reverse((group.has_evicted_entries(), group.get_retained_bytes()))
+        });
         let catch_up_budget = budget.saturating_mul(CATCH_UP_RETENTION_FACTOR);
         for (limit, protects_reachable) in [(budget, true), (catch_up_budget, false)] {
             for group in &mut groups {
@@ -465,7 +468,7 @@ impl Replication {
                 let is_protected =
                     |node| protects_reachable && self.context.peers.is_reachable(node);
                 total_bytes -= group.get_retained_bytes();
-                group.truncate_log(group.get_replicated_index(is_protected).unwrap_or(u64::MAX));
+                group.evict_entries(group.get_replicated_index(is_protected).unwrap_or(u64::MAX));
                 total_bytes += group.get_retained_bytes();
             }
         }

@@ -20,6 +20,8 @@ pub(super) struct Persistence {
     last_sequence: u64,
     /// For each unsynced record with entries: its sequence number and the end of the log.
     unsynced_positions: VecDeque<(u64, LogPosition)>,
+    /// The last evicted entry; 0 once every replica has it.
+    evicted_index: u64,
     /// The end of the fsynced log.
     pub synced_position: LogPosition,
 }
@@ -29,6 +31,7 @@ impl Persistence {
         Self {
             recorded_vote: (hard_state.term, hard_state.vote),
             last_sequence: 0,
+            evicted_index: 0,
             unsynced_positions: VecDeque::new(),
             synced_position,
         }
@@ -52,10 +55,28 @@ impl Group {
         self.raft.store().get_memory_bytes()
     }
 
-    /// Drops the applied entries up to `index` from memory.
-    pub fn truncate_log(&mut self, index: u64) {
-        let index = index.min(self.raft.raft_log.applied);
-        self.raft.mut_store().truncate_prefix(index);
+    /// Whether a lagging replica probably needs a transfer already, whatever else is retained.
+    pub fn has_evicted_entries(&self) -> bool {
+        self.persistence.evicted_index > 0
+    }
+
+    /// Drops the applied entries up to `index` from memory, although a replica may lack them.
+    pub fn evict_entries(&mut self, index: u64) {
+        let log = &mut self.raft.raft_log;
+        let index = index.min(log.applied);
+        if index >= log.first_index() {
+            log.store.truncate_prefix(index);
+            self.persistence.evicted_index = index;
+        }
+    }
+
+    /// Drops the applied entries up to `replicated_index`, which every replica has.
+    pub(super) fn truncate_log(&mut self, replicated_index: u64) {
+        let log = &mut self.raft.raft_log;
+        log.store.truncate_prefix(replicated_index.min(log.applied));
+        if replicated_index >= self.persistence.evicted_index {
+            self.persistence.evicted_index = 0;
+        }
     }
 
     /// Adds the group to checkpoint `id`. The group must be flushed.

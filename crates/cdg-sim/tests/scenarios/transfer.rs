@@ -1,7 +1,8 @@
 //! Log truncation and shard transfer.
 
-use cdg_node::NodeId;
-use cdg_sim::cluster::{Cluster, LinkState, StopMode};
+use cdg_node::{NodeId, ShardRequest};
+use cdg_protocol::store::WriteBatch;
+use cdg_sim::cluster::{Cluster, ClusterOptions, LinkState, StopMode};
 use cdg_storage::SimulatedDisk;
 
 use crate::support::*;
@@ -111,4 +112,35 @@ fn transfer_resumes_after_all_nodes_lose_power() {
     wait_for_leader(&mut cluster, &[leader]);
     cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = false);
     assert_recovers_with_keys(&mut cluster, &["key000", "key999"]);
+}
+
+#[test]
+fn outage_of_twice_the_retention_budget_transfers_about_half_of_the_shards() {
+    const SHARD_COUNT: u32 = 32;
+    const VALUE_BYTES: usize = 2000;
+    let max_retained_bytes = 1 << 20;
+    let mut cluster = start_cluster(ClusterOptions {
+        shard_count: SHARD_COUNT,
+        max_retained_bytes,
+        transfer_bytes_per_tick: 1 << 20,
+        ..ClusterOptions::default()
+    });
+    cluster.stop_node(3, StopMode::Kill);
+    cluster.run_for(2 * SECOND);
+    for shard in (0..SHARD_COUNT)
+        .cycle()
+        .take(2 * max_retained_bytes / VALUE_BYTES)
+    {
+        let mut batch = WriteBatch::default();
+        batch.put("key", vec![0; VALUE_BYTES]);
+        let leader = cluster.get_node(1).unwrap().get_leader(shard).unwrap();
+        cluster.send_request(leader, ShardRequest::Write { shard, batch });
+        cluster.run_for(SECOND / 20);
+    }
+    assert_recovers_with_keys(&mut cluster, &["key"]);
+    let transfer_count = get_metrics(&mut cluster, 3).transfer_count;
+    assert!(
+        (12..=20).contains(&transfer_count),
+        "{transfer_count} transfers"
+    );
 }
