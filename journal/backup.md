@@ -10,11 +10,12 @@ A backup must run under load, survive a failover, and not download the whole clu
 | Sync every thread as a client | Millions of sessions for each run; loses tokens and deletion markers |
 | **Scan each shard in pages, and skip pages whose digest is known** | Chosen. The network cost follows the changes, but both sides read everything. |
 
-An almost empty cluster of 256 shards takes 4.2 s at a 2 ms round trip: 768 serial scans.
+An almost empty cluster of 256 shards took 4.2 s at a 2 ms round trip, for 768 serial scans. The third
+fix below has since doubled that count.
 
-## Two wrong first versions
+## Three wrong first versions
 
-A scan is not one instant, and both mistakes were found by reading the host's key layout.
+A scan is not one instant, and these mistakes were found by reading the host's key layout.
 
 1. The first order was ascending keys, then blobs. A thread created during the scan then had log
    entries but no catalog record. After a restore, the host would have started an empty log on top of
@@ -24,6 +25,9 @@ A scan is not one instant, and both mistakes were found by reading the host's ke
    restore, a log can be shorter than that boundary and grow past it between two scans, which leaves a
    gap. A page now ends at the old boundary, but the next begins at the key that followed when the
    page was read. `log_that_regrows_past_an_old_page_boundary_has_no_gap` keeps the case.
+3. A redaction that committed between two pages left the old text beside its redaction delta. No replica
+   would upload that delta again, so a restored cluster kept the text. Every erasure now changes one key
+   of its shard, and the backup repeats a section during which that key changed.
 
 ## Restore creates a new cluster
 

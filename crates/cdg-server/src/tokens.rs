@@ -5,7 +5,7 @@
 //! "uv"                random bytes that change with every write, so that nodes poll only this key
 //! ```
 //!
-//! These keys sort after the host's, so a scan of them reads no thread data.
+//! These keys sort after all thread data, so a scan of them reads none of it.
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};

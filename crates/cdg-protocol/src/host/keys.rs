@@ -7,6 +7,7 @@
 //! 't' thread 0 'h' slot             reported state hash
 //! 'b' project 0 'm' blob_id         marker: the blob is stored or was redacted
 //! 'b' project 0 'v' blob_id         compressed blob
+//! 'z'                               erasure version
 //! ```
 //!
 //! Checkpoints and markers sort before the data that they describe, so a backup that scans a
@@ -15,6 +16,22 @@
 use cdg_delta::BlobId;
 
 use crate::ThreadName;
+use crate::store::{WriteBatch, WriteOperation};
+
+/// Its value changes with every erasure in the shard. A backup compares it before and after a scan,
+/// so that it never holds a redaction together with the text that the redaction replaced.
+pub const ERASURE_VERSION_KEY: &[u8] = b"z";
+
+/// Adds the erasure version to a purging batch. The keys that the batch puts identify the erasure.
+pub fn write_erasure_version(batch: &mut WriteBatch) {
+    let mut hasher = blake3::Hasher::new();
+    for operation in &batch.operations {
+        if let WriteOperation::Put { key, .. } = operation {
+            hasher.update(key);
+        }
+    }
+    batch.put(ERASURE_VERSION_KEY, hasher.finalize().as_bytes().to_vec());
+}
 
 pub fn build_catalog_key(name: &str) -> Vec<u8> {
     [b"n", name.as_bytes()].concat()

@@ -27,6 +27,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 pub use self::config::{HostConfig, HostMetrics};
+pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::log::read_thread_chunks;
 use self::outbox::{Credit, Outbox};
 use self::repack::RepackQueue;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
+use super::keys::write_erasure_version;
 use super::log::ENTRY_OVERHEAD_BYTES;
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, HostOutput};
@@ -201,9 +202,12 @@ impl Host {
     pub(super) fn propose_batch(
         &mut self,
         shard: ShardId,
-        batch: WriteBatch,
+        mut batch: WriteBatch,
         completion: Completion,
     ) {
+        if batch.purge {
+            write_erasure_version(&mut batch);
+        }
         let state = &mut self.shards[shard as usize];
         let byte_count = batch.get_byte_count() + 2 * ENTRY_OVERHEAD_BYTES;
         match completion {

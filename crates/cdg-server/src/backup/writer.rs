@@ -1,10 +1,13 @@
 //! Copies the changed pages of a running cluster into a new generation.
 
+use std::borrow::Cow;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
+use bytes::Bytes;
 use cdg_node::ShardId;
 use cdg_protocol::client::SyncError;
+use cdg_protocol::host::ERASURE_VERSION_KEY;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::Serialize;
 
@@ -116,11 +119,45 @@ fn write_generation(
 }
 
 impl BackupWriter<'_> {
+    /// Repeats the copy if an erasure committed between two of its scans.
+    fn copy_section(
+        &mut self,
+        shard: ShardId,
+        section: &Section,
+        previous_pages: &[PageReference],
+    ) -> Result<(), ServerError> {
+        let (first_index, unchanged_page_count) = (
+            self.shards[shard as usize].len(),
+            self.report.unchanged_page_count,
+        );
+        let mut known_pages = Cow::Borrowed(previous_pages);
+        loop {
+            let erasure_version = self.read_erasure_version(shard)?;
+            self.copy_pages(shard, section, &known_pages)?;
+            let is_single_scan = self.shards[shard as usize].len() == first_index + 1;
+            if is_single_scan || self.read_erasure_version(shard)? == erasure_version {
+                return Ok(());
+            }
+            known_pages = self.shards[shard as usize].split_off(first_index).into();
+            self.report.unchanged_page_count = unchanged_page_count;
+        }
+    }
+
+    fn read_erasure_version(&mut self, shard: ShardId) -> Result<Option<Bytes>, SyncError> {
+        let request = ScanRequest {
+            shard,
+            start: ERASURE_VERSION_KEY.to_vec(),
+            end: None,
+            known_digest: None,
+        };
+        Ok((self.scan_shard)(request)?.entries)
+    }
+
     /// Ends each page where the previous generation did, so that unchanged pages keep their digests.
     ///
     /// Each scan continues at the key that followed the previous page when that page was read. If it
     /// continued at the old boundary instead, a log that grew past the boundary would get a gap.
-    fn copy_section(
+    fn copy_pages(
         &mut self,
         shard: ShardId,
         section: &Section,
@@ -193,7 +230,6 @@ impl BackupWriter<'_> {
 mod tests {
     use std::collections::BTreeMap;
 
-    use bytes::Bytes;
     use cdg_node::Page;
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
@@ -245,7 +281,7 @@ mod tests {
     fn insert_random_entries(model: &mut Model, entry_count: usize, random: &mut StdRng) {
         for _ in 0..entry_count {
             let key = vec![
-                random.random_range(b'a'..=b'z'),
+                random.random_range(b'a'..=b'y'),
                 random.random(),
                 random.random(),
             ];
@@ -324,27 +360,47 @@ mod tests {
             Ok(scan_model(&Model::new(), &request))
         };
         write_generation(&mut scan_shard, &Repository::new(directory.path()), 2).unwrap();
+        start_keys.retain(|key| key.as_bytes() != ERASURE_VERSION_KEY);
         assert_eq!(start_keys, ["t", "t", "c", "c", "", ""]);
+    }
+
+    fn create_log(length: u8) -> Model {
+        (0..length)
+            .map(|offset| (vec![b't', offset].into(), vec![0; 50_000].into()))
+            .collect()
+    }
+
+    /// Backs up a shard that changes from `before` to `after` once its first log page is read, and
+    /// returns the restored content.
+    fn back_up_changing_model(before: &Model, after: &Model, directory: &Path) -> Model {
+        let mut model = before;
+        let mut scan_shard = |request: ScanRequest| {
+            let page = scan_model(model, &request);
+            if request.start == b"t" {
+                model = after;
+            }
+            Ok(page)
+        };
+        let report = write_generation(&mut scan_shard, &Repository::new(directory), 1).unwrap();
+        restore_model(directory, report.generation).unwrap()
     }
 
     #[test]
     fn log_that_regrows_past_an_old_page_boundary_has_no_gap() {
         let directory = tempfile::tempdir().unwrap();
-        let create_log = |length| {
-            (0..length)
-                .map(|offset| (vec![b't', offset].into(), vec![0; 50_000].into()))
-                .collect::<Model>()
-        };
         back_up_model(&create_log(100), directory.path());
+        assert!(
+            back_up_changing_model(&create_log(2), &create_log(100), directory.path())
+                == create_log(2)
+        );
+    }
 
-        let mut model = create_log(2);
-        let mut scan_shard = |request: ScanRequest| {
-            Ok(scan_model(
-                &std::mem::replace(&mut model, create_log(100)),
-                &request,
-            ))
-        };
-        write_generation(&mut scan_shard, &Repository::new(directory.path()), 1).unwrap();
-        assert!(restore_model(directory.path(), 2).unwrap() == create_log(2));
+    #[test]
+    fn redaction_between_two_pages_is_copied_completely() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut redacted = create_log(101);
+        redacted.insert(vec![b't', 0].into(), "***".into());
+        redacted.insert(ERASURE_VERSION_KEY.into(), "1".into());
+        assert!(back_up_changing_model(&create_log(100), &redacted, directory.path()) == redacted);
     }
 }

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::process::Command;
 
+use cdg_client::{Replica, Store};
+use cdg_delta::{BlobId, FileMode};
 use cdg_testkit::{Cluster, run_command, run_json_command};
 use serde_json::Value;
 
@@ -107,4 +109,57 @@ fn backup_under_load_restores_a_prefix_to_a_larger_cluster() {
     let restored = restore_cluster(&cluster, &backup_directory, 4);
     let messages = download_messages(&restored.get_endpoint(), THREAD);
     assert!(messages.starts_with(&earlier_messages) && all_messages.starts_with(&messages));
+}
+
+#[test]
+fn restore_keeps_blobs_and_later_redactions_are_applied_again() {
+    let cluster = start_cluster();
+    let backup_directory = cluster.get_scratch_path("backup");
+    let mut client = Client::start(&cluster.get_endpoint(), THREAD);
+    client.append_message("password hunter2");
+    let files: [(_, &[u8]); 2] = [("logo.bin", b"\xff logo"), ("key.bin", b"\xff key")];
+    let [logo_blob, key_blob] = files.map(|(_, content)| BlobId::compute(content));
+    for (path, content) in files {
+        let mut replica = Replica::open(client.store.path(), THREAD, "alice").unwrap();
+        replica
+            .write(|transaction| {
+                transaction.create_binary_file(path, content.into(), FileMode::Regular)
+            })
+            .unwrap();
+    }
+    client.sync_thread().unwrap();
+    client.process.close().unwrap();
+    back_up_cluster(&cluster, &backup_directory);
+    for target in ["--text hunter2", &format!("--blob {key_blob}")] {
+        run_command(
+            create_command(&cluster.get_endpoint(), &format!("redact {target} --store"))
+                .arg(client.store.path()),
+        )
+        .unwrap();
+    }
+
+    let restored = restore_cluster(&cluster, &backup_directory, 3);
+    Client::open_store(client.store, &restored.get_endpoint(), THREAD)
+        .sync_thread()
+        .unwrap();
+    let mut reader = Client::start(&restored.get_endpoint(), THREAD);
+    reader.sync_thread().unwrap();
+    assert_eq!(reader.list_messages()[0], "password *******");
+    let store = Store::open_existing(reader.store.path()).unwrap();
+    assert_eq!(store.read_blob(logo_blob).unwrap().unwrap(), files[0].1);
+
+    // Values this short are not compressed, so the pages show what the nodes hold.
+    let directory = restored.get_scratch_path("backup");
+    back_up_cluster(&restored, &directory);
+    let list_paths =
+        |path: std::path::PathBuf| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let pages: Vec<u8> = list_paths(directory.join("pages"))
+        .flat_map(list_paths)
+        .flat_map(|path| std::fs::read(path).unwrap())
+        .collect();
+    let pages = String::from_utf8_lossy(&pages);
+    assert_eq!(
+        ["password", " logo", "hunter2", " key"].map(|text| pages.contains(text)),
+        [true, true, false, false]
+    );
 }
