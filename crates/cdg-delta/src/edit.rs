@@ -11,6 +11,8 @@
 //!
 //! `length` is the deleted length, or the inserted length of an edit that deletes nothing.
 
+use std::hint::select_unpredictable;
+
 use crate::binary::{Reader, write_signed, write_varint};
 
 const HAS_JUMP: u8 = 8;
@@ -61,12 +63,13 @@ impl Edit {
 
     #[inline]
     pub fn get_delta_count(&self) -> u32 {
-        match self.kind {
-            EditKind::Type | EditKind::Backspace | EditKind::ForwardDelete => {
-                self.insert_count | self.delete_count
-            }
-            _ => 1,
-        }
+        use EditKind::{Backspace, ForwardDelete, Type};
+        let has_delta_per_character = matches!(self.kind, Type | Backspace | ForwardDelete);
+        select_unpredictable(
+            has_delta_per_character,
+            self.insert_count | self.delete_count,
+            1,
+        )
     }
 
     /// Absorbs the single splice `next` if it continues this edit.
@@ -159,11 +162,11 @@ impl Iterator for Edits<'_> {
                 .ok()?
                 .checked_add(length)?;
         }
-        let (delete_count, insert_count) = match kind {
-            Type | Insert => (0, length),
-            Replace => (length, self.operands.take_varint()?.try_into().ok()?),
-            _ => (length, 0),
-        };
+        let delete_count = select_unpredictable(matches!(kind, Type | Insert), 0, length);
+        let mut insert_count = length - delete_count;
+        if kind == Replace {
+            insert_count = self.operands.take_varint()?.try_into().ok()?;
+        }
         if tag & HAS_JUMP != 0 {
             self.cursor = self
                 .cursor

@@ -135,12 +135,12 @@ impl RunWriter<'_> {
 
     #[inline(always)]
     fn apply_valid_edit(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
-        let index = self.append_deltas(id, edit.get_delta_count());
-        let (index, step) = match edit.kind {
-            EditKind::Type | EditKind::ForwardDelete => (index, 1),
-            EditKind::Backspace => (index + (edit.delete_count - 1) as u16, -1),
-            _ => (index, 0),
-        };
+        let delta_count = edit.get_delta_count();
+        let index = self.append_deltas(id, delta_count);
+        let is_backward = edit.kind == EditKind::Backspace;
+        let is_forward = matches!(edit.kind, EditKind::Type | EditKind::ForwardDelete);
+        let step = i8::from(is_forward) - i8::from(is_backward);
+        let index = index + u16::from(is_backward) * (delta_count - 1) as u16;
         let stamp = Stamp {
             stretch: self.stretch,
             index,

@@ -70,11 +70,10 @@ impl Resolver {
             if piece.get_insertion().stretch != BASE_STRETCH {
                 return self.output.pieces.push(piece);
             }
-            self.resolve_subtree(
-                tree,
-                offset,
-                std::mem::replace(&mut subtree_start, self.output.pieces.len()),
-            );
+            if subtree_start < self.output.pieces.len() {
+                self.resolve_subtree(tree, offset, subtree_start);
+                subtree_start = self.output.pieces.len();
+            }
             if piece.has_deletion() {
                 self.resolve_deletion(tree, offset, piece.length, piece.get_first_deletion());
             }
@@ -84,7 +83,7 @@ impl Resolver {
     }
 
     /// Resolves `self.output.pieces[start..]`, which the fork inserted at the text offset `offset`.
-    #[inline]
+    #[inline(never)]
     fn resolve_subtree(&mut self, tree: &mut PieceTree, offset: u32, start: usize) {
         // In the placeholder, a character's right depth is its tree offset. Left children precede their parent.
         let private_depth = offset + 1;
@@ -122,7 +121,7 @@ impl Resolver {
         });
     }
 
-    #[inline]
+    #[inline(never)]
     fn resolve_deletion(
         &mut self,
         tree: &mut PieceTree,

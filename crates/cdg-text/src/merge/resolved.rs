@@ -9,6 +9,7 @@ use cdg_graph::ActorId;
 use super::deletion_sweep::DeletionSweep;
 use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
+use crate::stretches::RESERVED_STRETCH_COUNT;
 use crate::tree::{PieceTree, Position};
 use crate::view::{Slice, push_slice};
 
@@ -16,6 +17,7 @@ use crate::view::{Slice, push_slice};
 pub(super) type Point = u64;
 
 /// What one fork inserted after one character of the tree.
+#[derive(Clone)]
 pub(super) struct Subtree {
     pub point: Point,
     /// The depths and the actor of the root.
@@ -26,6 +28,7 @@ pub(super) struct Subtree {
 }
 
 /// A deleted range within one piece of the tree.
+#[derive(Clone)]
 pub(super) struct Deletion {
     pub point: Point,
     pub length: u16,
@@ -51,6 +54,32 @@ fn visit_tree_pieces(tree: &PieceTree, mut visit: impl FnMut(Point, &Piece)) {
     }
 }
 
+/// Distributes `items` over about as many ranges of points, then sorts each range.
+fn sort_by_point<T: Clone, K: Ord>(items: &mut Vec<T>, get_key: impl Fn(&T) -> (Point, K)) {
+    let Some(max_point) = items.iter().map(|item| get_key(item).0).max() else {
+        return;
+    };
+    let shift = (max_point / items.len() as u64 + 1).ilog2() + 2;
+    let get_bucket = |item: &T| (get_key(item).0 >> shift) as usize;
+    let mut bucket_ends = vec![0u32; (max_point >> shift) as usize + 2];
+    items
+        .iter()
+        .for_each(|item| bucket_ends[get_bucket(item) + 1] += 1);
+    (1..bucket_ends.len()).for_each(|bucket| bucket_ends[bucket] += bucket_ends[bucket - 1]);
+    let mut sorted = vec![items[0].clone(); items.len()];
+    for item in std::mem::take(items) {
+        let end = &mut bucket_ends[get_bucket(&item)];
+        sorted[*end as usize] = item;
+        *end += 1;
+    }
+    let mut start = 0;
+    for end in bucket_ends {
+        sorted[start..end as usize].sort_unstable_by_key(&get_key);
+        start = end as usize;
+    }
+    *items = sorted;
+}
+
 impl ResolvedForks {
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.pieces[..])
@@ -60,21 +89,17 @@ impl ResolvedForks {
 
     pub(super) fn sort_by_point(&mut self) {
         // At one point, a deeper subtree belongs to the preceding character's own descendants.
-        self.subtrees.sort_unstable_by_key(|subtree| subtree.point);
-        for subtrees in self
-            .subtrees
-            .chunk_by_mut(|left, right| left.point == right.point)
-        {
-            subtrees.sort_unstable_by_key(|subtree| {
+        sort_by_point(&mut self.subtrees, |subtree| {
+            (
+                subtree.point,
                 (
                     Reverse(subtree.right_depth),
                     subtree.left_depth,
                     subtree.actor,
-                )
-            });
-        }
-        self.deletions
-            .sort_unstable_by_key(|deletion| deletion.point);
+                ),
+            )
+        });
+        sort_by_point(&mut self.deletions, |deletion| (deletion.point, ()));
     }
 
     fn get_pieces(&self, subtree: &Subtree) -> &[Piece] {
@@ -119,11 +144,26 @@ impl ResolvedForks {
     /// Lists the characters of the merged weave that are visible at the selected version.
     pub fn list_slices(&self, tree: &PieceTree) -> Vec<Slice> {
         let counts = &tree.stretches.counts[..];
+        let includes_all = tree
+            .stretches
+            .list_stretches()
+            .iter()
+            .zip(counts)
+            .skip(RESERVED_STRETCH_COUNT)
+            .all(|(stretch, &count)| count == stretch.length);
         let get_deleted_range = |deletion: &Deletion| {
             let range = deletion.stamp.get_included_range(deletion.length, counts);
             deletion.point + u64::from(range.start)..deletion.point + u64::from(range.end)
         };
-        let mut deleted: Vec<_> = self.deletions.iter().map(get_deleted_range).collect();
+        let mut deleted = Vec::<Range<Point>>::new();
+        for range in self.deletions.iter().map(get_deleted_range) {
+            match deleted.last_mut() {
+                Some(last) if (last.start..=last.end).contains(&range.start) => {
+                    last.end = last.end.max(range.end)
+                }
+                _ => deleted.push(range),
+            }
+        }
         deleted.sort_by_key(|range| range.start);
         let mut deleted = deleted.into_iter().peekable();
         let mut subtrees = self.subtrees.iter().peekable();
@@ -153,11 +193,12 @@ impl ResolvedForks {
                     prefetch_value(&self.pieces[upcoming.pieces.end as usize - 1]);
                 }
                 for piece in self.get_pieces(subtree) {
-                    push_slice(
-                        &mut slices,
-                        piece,
-                        tree.deletions.get_visible_range(piece, counts),
-                    );
+                    let visible = if includes_all {
+                        0..u16::from(!piece.has_deletion()) * piece.length
+                    } else {
+                        tree.deletions.get_visible_range(piece, counts)
+                    };
+                    push_slice(&mut slices, piece, visible);
                 }
             }
         });

@@ -15,6 +15,7 @@ use std::ops::Range;
 pub use self::builder::TreeBuilder;
 use self::search::Summary;
 use crate::piece::{DeletionLists, Piece, Stamp};
+use crate::prefetch::prefetch_value;
 use crate::stretches::{NO_STRETCH, Stretches};
 use crate::view::Slice;
 
@@ -38,8 +39,9 @@ struct ParentLink {
 
 #[repr(C, align(64))]
 struct LeafPieces {
-    visible_lengths: [u16; LEAF_CAPACITY],
     pieces: [Piece; LEAF_CAPACITY],
+    /// Zero after the last piece. The padding lets an insertion move a fixed number of entries.
+    visible_lengths: [u16; 2 * LEAF_CAPACITY],
 }
 
 struct Leaf {
@@ -105,7 +107,7 @@ fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
         let data = LeafPieces {
-            visible_lengths: [0; LEAF_CAPACITY],
+            visible_lengths: [0; 2 * LEAF_CAPACITY],
             pieces: [Piece::default(); LEAF_CAPACITY],
         };
         Self {
@@ -130,8 +132,7 @@ impl Leaf {
 
     #[inline]
     fn sum_visible_lengths(&self) -> u32 {
-        self.data
-            .visible_lengths
+        self.data.visible_lengths[..LEAF_CAPACITY]
             .iter()
             .map(|&length| u32::from(length))
             .sum()
@@ -141,22 +142,10 @@ impl Leaf {
     fn insert_piece(&mut self, index: usize, piece: Piece, visible_length: u16) {
         let moved = index..self.piece_count.into();
         self.data.pieces.copy_within(moved, index + 1);
-        // A blend of the whole array is cheaper than a second move of variable length.
-        let lengths = self.data.visible_lengths;
-        let mut shifted = [0; LEAF_CAPACITY];
-        shifted[1..].copy_from_slice(&lengths[..LEAF_CAPACITY - 1]);
-        for slot in 0..LEAF_CAPACITY {
-            let moved_length = if slot as i16 > index as i16 {
-                shifted[slot]
-            } else {
-                lengths[slot]
-            };
-            self.data.visible_lengths[slot] = if slot as i16 == index as i16 {
-                visible_length
-            } else {
-                moved_length
-            };
-        }
+        self.data
+            .visible_lengths
+            .copy_within(index..index + LEAF_CAPACITY, index + 1);
+        self.data.visible_lengths[index] = visible_length;
         self.data.pieces[index] = piece;
 
         self.piece_count += 1;
@@ -370,6 +359,15 @@ impl PieceTree {
     /// As [`Self::seek_offset`], but returns the piece's visible characters from that one on.
     #[inline(always)]
     pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
+        if offset.wrapping_sub(self.cursor.leaf_start) >= self.cursor.leaf_length {
+            // Callers seek ascending offsets in leaves that are not in the CPU cache.
+            self.seek_leaf(offset);
+            let leaf = &self.leaves[self.cursor.leaf as usize];
+            for leaf in std::iter::once(leaf).chain(self.leaves.get(leaf.next as usize)) {
+                prefetch_value(&leaf.data.visible_lengths);
+                leaf.data.pieces.iter().step_by(2).for_each(prefetch_value);
+            }
+        }
         let (position, skipped_count) = self.seek_offset(offset);
         let leaf = &self.leaves[position.leaf as usize].data;
         let mut range = 0..leaf.visible_lengths[position.index];
