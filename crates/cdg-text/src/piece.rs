@@ -126,13 +126,22 @@ impl Piece {
         self.deletion_stretch != NO_STRETCH
     }
 
-    /// Adds `shift` to the stretch numbers that are not reserved.
     #[inline]
-    pub fn renumber_stretches(mut self, shift: u32) -> Self {
-        for stretch in [&mut self.insertion_stretch, &mut self.deletion_stretch] {
-            *stretch += if *stretch > BASE_STRETCH { shift } else { 0 };
-        }
-        self
+    pub fn set_first_deletion(&mut self, stamp: Stamp) {
+        self.deletion_stretch = stamp.stretch;
+        self.deletion_index = stamp.index;
+        self.deletion_step = stamp.step;
+    }
+
+    /// Makes this piece the left child of `next`, the following piece in its version, if both have
+    /// the same left neighbor. Otherwise it is that neighbor's right child.
+    #[inline]
+    pub fn set_left_depth(&mut self, next: &Self) {
+        self.left_depth = select_unpredictable(
+            next.right_depth == self.right_depth,
+            next.left_depth.wrapping_add(1),
+            0,
+        );
     }
 
     /// Returns the `right_depth` of a character whose left neighbor at insertion was the last one.
@@ -158,10 +167,14 @@ impl Piece {
     /// Absorbs `next` if it continues this piece's typing.
     #[inline]
     pub fn try_append(&mut self, next: &Self) -> bool {
-        let is_continuation = (self.get_insertion().shift_by(self.length) == next.get_insertion())
-            & (self.content_start + u32::from(self.length) == next.content_start)
-            & (self.deletion_stretch == NO_STRETCH)
-            & (u32::from(self.length + next.length) <= MAX_PIECE_LENGTH);
+        let end_index = self.get_insertion().shift_by(self.length).index;
+        let is_continuation = (end_index == next.insertion_index)
+            & (self.insertion_step == next.insertion_step)
+            && self.insertion_stretch == next.insertion_stretch
+            && self.content_start + u32::from(self.length) == next.content_start
+            && next.left_depth == 0
+            && !self.has_deletion()
+            && u32::from(self.length + next.length) <= MAX_PIECE_LENGTH;
         if is_continuation {
             self.length += next.length;
         }
@@ -183,6 +196,20 @@ impl Piece {
         self.length = length;
         suffix
     }
+}
+
+/// Lists the pieces of a base text that is the first `length` characters of the content.
+pub fn list_base_pieces(length: u32) -> impl Iterator<Item = Piece> {
+    (0..length)
+        .step_by(MAX_PIECE_LENGTH as usize)
+        .map(move |start| Piece {
+            right_depth: start + 1,
+            ..Piece::new(
+                Stamp::BASE,
+                start,
+                (length - start).min(MAX_PIECE_LENGTH) as u16,
+            )
+        })
 }
 
 /// A deletion addressed by right depth, which rises by 1 along a piece and survives its splits.
@@ -237,9 +264,7 @@ impl DeletionLists {
             let deletion = DeletionRange::new(piece.right_depth, piece.length.into(), stamp);
             piece.later_deletions = self.push_node(piece.later_deletions, deletion);
         } else {
-            piece.deletion_stretch = stamp.stretch;
-            piece.deletion_index = stamp.index;
-            piece.deletion_step = stamp.step;
+            piece.set_first_deletion(stamp);
         }
     }
 

@@ -14,7 +14,7 @@ pub const NO_STRETCH: u32 = 0;
 pub const BASE_STRETCH: u32 = 1;
 pub const RESERVED_STRETCH_COUNT: usize = 2;
 
-const MAX_STRETCH_LENGTH: u32 = if cfg!(test) { 12 } else { u16::MAX as u32 };
+pub const MAX_STRETCH_LENGTH: u32 = if cfg!(test) { 12 } else { u16::MAX as u32 };
 
 /// The persistent part of a stretch.
 #[derive(Clone, Copy)]

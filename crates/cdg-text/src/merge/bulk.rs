@@ -1,7 +1,7 @@
 //! Merges many concurrent forks at once: compose, resolve, sort.
 //!
-//! 1. Each fork is applied to a private tree that holds only a placeholder for the file, so it
-//!    stays in the CPU cache. Everything that the fork inserted after one character of the file is
+//! 1. Each fork is applied to a placeholder for the file, in a [`Composer`], so it stays in the
+//!    CPU cache. Everything that the fork inserted after one character of the file is
 //!    one Fugue subtree, whose root is the character that it inserted there first.
 //! 2. The offsets of those subtrees and of the deleted ranges are resolved to points in the
 //!    weave, which does not change during this step.
@@ -11,11 +11,13 @@
 use cdg_graph::Graph;
 
 use super::Fork;
-use super::apply::{Successor, apply_run, place_piece};
+use super::apply::{Successor, place_piece};
+use super::compose::Composer;
+use super::edits::apply_run;
 use super::resolved::{Deletion, Point, ResolvedForks, Subtree};
 use crate::Weave;
 use crate::piece::Stamp;
-use crate::stretches::{BASE_STRETCH, RESERVED_STRETCH_COUNT};
+use crate::stretches::BASE_STRETCH;
 use crate::tree::{PieceTree, Position};
 
 struct Resolver {
@@ -40,14 +42,15 @@ pub(super) fn resolve_forks(
         leaf_ordinals: tree.compute_leaf_ordinals(),
         output: ResolvedForks::default(),
     };
-    resolver.output.pieces.reserve(edit_count * 3 / 2);
+    resolver.output.pieces.reserve(edit_count * 5 / 4);
+    let mut composer = Composer::default();
     for fork in forks {
         tree.select_version(graph, fork.runs[0].1);
-        let mut private_tree = PieceTree::with_base_text(tree.get_text_length());
+        composer.reset(tree.get_text_length(), tree.stretches.counts.len() as u32);
         fork.runs
             .iter()
-            .for_each(|(run, _)| apply_run(&mut private_tree, run, content, invalid_deltas));
-        resolver.resolve_fork(tree, &private_tree);
+            .for_each(|(run, _)| apply_run(&mut composer, run, content, invalid_deltas));
+        resolver.resolve_fork(tree, &composer);
     }
     resolver.output.sort_by_point();
     resolver.output
@@ -59,16 +62,14 @@ impl Resolver {
             | u64::from(offset)
     }
 
-    fn resolve_fork(&mut self, tree: &mut PieceTree, private_tree: &PieceTree) {
-        let stretch_shift = (tree.stretches.counts.len() - RESERVED_STRETCH_COUNT) as u32;
-        for &stretch in &private_tree.stretches.list_stretches()[RESERVED_STRETCH_COUNT..] {
+    fn resolve_fork(&mut self, tree: &mut PieceTree, composer: &Composer) {
+        for &stretch in &composer.stretches {
             tree.stretches.add_stretch(stretch);
         }
         let (mut offset, mut subtree_start) = (0, self.output.pieces.len());
-        private_tree.list_pieces().for_each(|piece| {
-            let piece = piece.renumber_stretches(stretch_shift);
+        composer.list_pieces().for_each(|piece| {
             if piece.get_insertion().stretch != BASE_STRETCH {
-                return self.output.pieces.push(piece);
+                return self.output.pieces.push(*piece);
             }
             if subtree_start < self.output.pieces.len() {
                 self.resolve_subtree(tree, offset, subtree_start);

@@ -6,19 +6,24 @@
 
 mod apply;
 mod bulk;
+mod compose;
 mod deletion_sweep;
+mod edits;
 mod resolved;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
+use self::apply::TreeWriter;
 pub use self::resolved::ResolvedForks;
 use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
 
-/// Fewer edits are merged at once, because a private tree would cost more than it saves.
+/// Fewer edits are merged at once, because composing them would cost more than it saves.
 const MIN_FORK_EDIT_COUNT: usize = if cfg!(test) { 3 } else { 12 };
 const MIN_BULK_FORK_COUNT: usize = if cfg!(test) { 2 } else { 4 };
+/// A composer's seeks take linear time, with a small factor, so longer forks merge in place.
+const MAX_MEAN_FORK_EDIT_COUNT: usize = 1 << 19;
 /// A bulk merge rebuilds the tree, so it needs at least one edit for this many leaves.
 const MAX_BULK_LEAVES_PER_EDIT: usize = if cfg!(test) { 20 } else { 1 };
 
@@ -178,6 +183,7 @@ impl<'a> Scheduler<'a> {
         self.weave.select_version(self.graph, first.runs[0].1);
         let edit_count: usize = forks.iter().map(|fork| fork.edit_count).sum();
         if forks.len() >= MIN_BULK_FORK_COUNT
+            && edit_count / forks.len() <= MAX_MEAN_FORK_EDIT_COUNT
             && self.weave.tree.get_leaf_count() <= edit_count * MAX_BULK_LEAVES_PER_EDIT
         {
             let resolved = bulk::resolve_forks(self.weave, self.graph, &forks, edit_count);
@@ -198,7 +204,12 @@ impl<'a> Scheduler<'a> {
                 invalid_deltas,
                 ..
             } = self.weave;
-            apply::apply_run(tree, run, content, invalid_deltas);
+            edits::apply_run(
+                &mut TreeWriter::new(tree, run.id.actor),
+                run,
+                content,
+                invalid_deltas,
+            );
             tree.stretches.set_clock(parent_clock.advance_by(run.count));
         }
     }

@@ -1,7 +1,7 @@
 //! Builds a tree from pieces in order.
 
 use super::{Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree};
-use crate::piece::{DeletionLists, MAX_PIECE_LENGTH, Piece, Stamp};
+use crate::piece::{DeletionLists, Piece, Stamp, list_base_pieces};
 use crate::stretches::Stretches;
 
 pub struct TreeBuilder(PieceTree);
@@ -59,15 +59,7 @@ impl PieceTree {
     /// Returns a tree of the first `length` characters of the content, at the empty version.
     pub fn with_base_text(length: u32) -> Self {
         let mut builder = TreeBuilder::new(Stretches::default());
-        for start in (0..length).step_by(MAX_PIECE_LENGTH as usize) {
-            let mut piece = Piece::new(
-                Stamp::BASE,
-                start,
-                (length - start).min(MAX_PIECE_LENGTH) as u16,
-            );
-            piece.right_depth = start + 1;
-            builder.push_piece(piece);
-        }
+        list_base_pieces(length).for_each(|piece| builder.push_piece(piece));
         let mut tree = builder.finish(DeletionLists::default());
         tree.count_all_leaves();
         tree

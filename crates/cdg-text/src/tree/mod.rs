@@ -452,7 +452,7 @@ impl PieceTree {
     pub fn insert_after_cursor(&mut self, piece: Piece) {
         let Cursor { leaf, index, .. } = self.cursor;
         let leaf = &mut self.leaves[leaf as usize];
-        if piece.left_depth == 0 && leaf.data.pieces[index].try_append(&piece) {
+        if leaf.data.pieces[index].try_append(&piece) {
             leaf.data.visible_lengths[index] += piece.length;
         } else {
             self.cursor.piece_start += u32::from(leaf.data.visible_lengths[index]);

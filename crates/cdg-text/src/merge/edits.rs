@@ -1,0 +1,150 @@
+//! The meaning of a run's edits, including which of its deltas are out of range.
+
+use cdg_delta::{Edit, EditKind};
+use cdg_graph::DeltaId;
+
+use crate::SpliceRun;
+use crate::content::Content;
+use crate::piece::{MAX_PIECE_LENGTH, Piece, Stamp};
+
+/// The text at the parents of a run. Offsets are text offsets, and are in range.
+pub trait EditTarget {
+    fn get_text_length(&self) -> u32;
+    /// Adds `count` deltas from `id` to the version. Returns their stretch and the first one's index.
+    fn append_deltas(&mut self, id: DeltaId, count: u32, is_run_start: bool) -> (u32, u16);
+    fn delete_range(&mut self, offset: u32, count: u32, deletion: Stamp);
+    /// Sets the depths of `piece` and inserts it.
+    fn insert_piece(&mut self, offset: u32, piece: Piece);
+}
+
+/// Applies `run`, whose text goes to `content` and whose out-of-range deltas go to `invalid_deltas`.
+pub fn apply_run(
+    target: &mut impl EditTarget,
+    run: &SpliceRun,
+    content: &mut Content,
+    invalid_deltas: &mut Vec<DeltaId>,
+) {
+    let mut content = content.append_text(run.body.get_text());
+    let mut writer = RunWriter {
+        target,
+        is_run_start: true,
+        invalid_deltas,
+    };
+    let mut applied_count = 0;
+    for edit in run.body.list_edits() {
+        let delta_count = edit.get_delta_count();
+        if delta_count > run.count - applied_count
+            || edit.insert_count > content.end - content.start
+        {
+            break;
+        }
+        writer.apply_edit(run.id.advance_by(applied_count), edit, content.start);
+        applied_count += delta_count;
+        content.start += edit.insert_count;
+    }
+    writer.report_invalid(run.id.advance_by(applied_count), run.count - applied_count);
+    if writer.is_run_start {
+        // Every delta was invalid, and the run must still be recorded as merged.
+        writer.target.append_deltas(run.id, 1, true);
+    }
+}
+
+struct RunWriter<'a, T> {
+    target: &'a mut T,
+    is_run_start: bool,
+    invalid_deltas: &'a mut Vec<DeltaId>,
+}
+
+impl<T: EditTarget> RunWriter<'_, T> {
+    /// A few bytes can encode 2^31 invalid deltas, so only the start of each range is listed.
+    fn report_invalid(&mut self, id: DeltaId, count: u32) {
+        self.invalid_deltas
+            .extend((0..count.min(64)).map(|index| id.advance_by(index)));
+    }
+
+    #[inline]
+    fn apply_edit(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
+        let is_in_range = u64::from(edit.offset) + u64::from(edit.delete_count)
+            <= self.target.get_text_length().into();
+        if is_in_range && edit.get_delta_count() <= MAX_PIECE_LENGTH {
+            self.apply_valid_edit(id, edit, content_start);
+        } else {
+            self.apply_in_parts(id, edit, content_start);
+        }
+    }
+
+    /// Drops the deltas of `edit` that are out of range, and applies the others in short edits.
+    #[cold]
+    fn apply_in_parts(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
+        let delta_count = edit.get_delta_count();
+        let valid_count = match (
+            edit.kind,
+            self.target.get_text_length().checked_sub(edit.offset),
+        ) {
+            (EditKind::Type, Some(_)) => delta_count,
+            (EditKind::Backspace | EditKind::ForwardDelete, Some(available_count)) => {
+                delta_count.min(available_count)
+            }
+            _ => 0,
+        };
+        let invalid_count = delta_count - valid_count;
+        let (first_valid, first_invalid) = if edit.kind == EditKind::Backspace {
+            (invalid_count, 0)
+        } else {
+            (0, valid_count)
+        };
+        self.report_invalid(id.advance_by(first_invalid), invalid_count);
+        for start in (0..valid_count).step_by(MAX_PIECE_LENGTH as usize) {
+            let count = (valid_count - start).min(MAX_PIECE_LENGTH);
+            let part = match edit.kind {
+                EditKind::Type => Edit {
+                    offset: edit.offset + start,
+                    insert_count: count,
+                    ..edit
+                },
+                EditKind::Backspace => Edit {
+                    offset: edit.offset + valid_count - start - count,
+                    delete_count: count,
+                    ..edit
+                },
+                _ => Edit {
+                    delete_count: count,
+                    ..edit
+                },
+            };
+            self.apply_valid_edit(
+                id.advance_by(first_valid + start),
+                part,
+                content_start.wrapping_add(start),
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn apply_valid_edit(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
+        let delta_count = edit.get_delta_count();
+        let (stretch, index) =
+            self.target
+                .append_deltas(id, delta_count, std::mem::take(&mut self.is_run_start));
+        let is_backward = edit.kind == EditKind::Backspace;
+        let is_forward = matches!(edit.kind, EditKind::Type | EditKind::ForwardDelete);
+        let step = i8::from(is_forward) - i8::from(is_backward);
+        let index = index + u16::from(is_backward) * (delta_count - 1) as u16;
+        let stamp = Stamp {
+            stretch,
+            index,
+            step,
+        };
+        self.target
+            .delete_range(edit.offset, edit.delete_count, stamp);
+        let mut start = 0;
+        while start < edit.insert_count {
+            let length = (edit.insert_count - start).min(MAX_PIECE_LENGTH);
+            self.target.insert_piece(
+                edit.offset + start,
+                Piece::new(stamp, content_start + start, length as u16),
+            );
+            start += length;
+        }
+    }
+}
