@@ -99,7 +99,7 @@ impl Weave {
     }
 
     #[cold]
-    fn build_tree(&mut self) {
+    pub(crate) fn build_tree(&mut self) {
         self.view = None;
         let mut builder = TreeBuilder::new(std::mem::take(&mut self.tree.stretches));
         let mut lists = std::mem::take(&mut self.tree.deletions);

@@ -43,6 +43,8 @@ pub(super) fn resolve_forks(
         output: ResolvedForks::default(),
     };
     resolver.output.pieces.reserve(edit_count * 5 / 4);
+    resolver.output.subtrees.reserve(edit_count / 4);
+    resolver.output.deletions.reserve(edit_count * 3 / 4);
     let mut composer = Composer::default();
     for fork in forks {
         tree.select_version(graph, fork.runs[0].1);
@@ -134,11 +136,11 @@ impl Resolver {
         while start < total_length {
             let (position, visible_range) = tree.seek_character(offset + u32::from(start) + 1);
             let length = (total_length - start).min(visible_range.end - visible_range.start);
-            self.output.deletions.push(Deletion {
-                point: self.get_point(position, visible_range.start),
+            self.output.deletions.push(Deletion::new(
+                self.get_point(position, visible_range.start),
                 length,
-                stamp: stamp.shift_by(start),
-            });
+                stamp.shift_by(start),
+            ));
             start += length;
         }
     }

@@ -62,6 +62,12 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
         .collect();
     order.retain(|(run, _)| !weave.contains_run(run.id));
     order.dedup_by_key(|(run, _)| run.id);
+    if order.is_empty() {
+        return;
+    }
+    if weave.deferred.is_some() {
+        weave.build_tree();
+    }
     weave
         .content
         .reserve_bytes(order.iter().map(|(run, _)| run.body.get_text().len()).sum());

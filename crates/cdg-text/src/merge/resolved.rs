@@ -30,9 +30,26 @@ pub(super) struct Subtree {
 /// A deleted range within one piece of the tree.
 #[derive(Clone)]
 pub(super) struct Deletion {
-    pub point: Point,
-    pub length: u16,
-    pub stamp: Stamp,
+    /// The point, then 16 bits of length.
+    packed_range: u64,
+    stamp: Stamp,
+}
+
+impl Deletion {
+    pub fn new(point: Point, length: u16, stamp: Stamp) -> Self {
+        Self {
+            packed_range: point << 16 | u64::from(length),
+            stamp,
+        }
+    }
+
+    fn get_point(&self) -> Point {
+        self.packed_range >> 16
+    }
+
+    fn get_length(&self) -> u16 {
+        self.packed_range as u16
+    }
 }
 
 #[derive(Default)]
@@ -99,7 +116,7 @@ impl ResolvedForks {
                 ),
             )
         });
-        sort_by_point(&mut self.deletions, |deletion| (deletion.point, ()));
+        sort_by_point(&mut self.deletions, |deletion| (deletion.get_point(), ()));
     }
 
     fn get_pieces(&self, subtree: &Subtree) -> &[Piece] {
@@ -125,13 +142,15 @@ impl ResolvedForks {
                 if remainder.length == 0 {
                     return;
                 }
-                while let Some(deletion) = deletions.next_if(|deletion| deletion.point == point) {
-                    sweep.start_deletion(&remainder, deletion.length, deletion.stamp, lists);
+                while let Some(deletion) =
+                    deletions.next_if(|deletion| deletion.get_point() == point)
+                {
+                    sweep.start_deletion(&remainder, deletion.get_length(), deletion.stamp, lists);
                 }
                 let subtree_point = subtrees.peek().map_or(Point::MAX, |subtree| subtree.point);
                 let deletion_point = deletions
                     .peek()
-                    .map_or(Point::MAX, |deletion| deletion.point);
+                    .map_or(Point::MAX, |deletion| deletion.get_point());
                 let max_length =
                     (subtree_point.min(deletion_point) - point).min(remainder.length.into());
                 let piece = sweep.take_prefix(&mut remainder, max_length as u16, lists);
@@ -152,8 +171,11 @@ impl ResolvedForks {
             .skip(RESERVED_STRETCH_COUNT)
             .all(|(stretch, &count)| count == stretch.length);
         let get_deleted_range = |deletion: &Deletion| {
-            let range = deletion.stamp.get_included_range(deletion.length, counts);
-            deletion.point + u64::from(range.start)..deletion.point + u64::from(range.end)
+            let range = deletion
+                .stamp
+                .get_included_range(deletion.get_length(), counts);
+            deletion.get_point() + u64::from(range.start)
+                ..deletion.get_point() + u64::from(range.end)
         };
         let mut deleted = Vec::<Range<Point>>::new();
         for range in self.deletions.iter().map(get_deleted_range) {
