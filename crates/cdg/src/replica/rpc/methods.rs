@@ -24,7 +24,7 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
     let (handler, names): (Handler, &[&str]) = match method {
         "append_message" => (
             Write(writes::append_message),
-            &["role", "text", "parent", "external_id"],
+            &["role", "text", "parent", "external_id", "version"],
         ),
         "extend_message" => (Write(writes::extend_message), &["message", "text"]),
         "get_message" => (Read(reads::get_message), &["message"]),
