@@ -32,3 +32,6 @@ Medians of 100 clicks in headless Chromium with software rendering, alternating,
 
 The server was the suspect, and was not the cause. At a load of 28, most clicks took 52 to 81 ms, of
 which the two queries took about 8 ms. The rest is layout, painting and waiting for frames.
+
+Keeping unchanged code rows in place, together with pages of 24 messages instead of 50, then took the
+medians from 115, 141 and 144 ms to 100, 112 and 83 ms, at a load of about 50.

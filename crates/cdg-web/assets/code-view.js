@@ -36,6 +36,16 @@ function findCharacterIndex(row, x) {
   return index - 1;
 }
 
+/**
+ * Returns those of `ranges` that overlap the string indexes from `start` to `end`.
+ * @param {StyledRange[]} ranges
+ * @param {number} start
+ * @param {number} end
+ */
+function selectRanges(ranges, start, end) {
+  return ranges.filter((range) => range.start < end && range.end > start);
+}
+
 export class CodeView {
   #viewport = getElement("code");
   #rows = getElement("code-rows");
@@ -43,6 +53,8 @@ export class CodeView {
   #layout = new TextLayout("");
   /** @type {Map<string, StyledRange[]>} */
   #marks = new Map();
+  /** @type {Map<string, HTMLElement>} The rendered rows, by row number and marks. */
+  #elements = new Map();
 
   /** @param {(offset: number) => void} selectCharacter */
   constructor(selectCharacter) {
@@ -76,6 +88,8 @@ export class CodeView {
     this.#path = path;
     this.#layout = new TextLayout(text);
     this.#marks.clear();
+    this.#elements.clear();
+    this.#rows.replaceChildren();
     this.#rows.style.paddingTop = "0";
     this.#rows.style.height = `${this.#layout.rowStarts.length * ROW_HEIGHT_PX}px`;
     this.#renderRows();
@@ -94,8 +108,6 @@ export class CodeView {
       className: `mark-${kind}`,
       title,
     }));
-    // Rendering again would discard the text that the user has selected for copying.
-    if (JSON.stringify(ranges) === JSON.stringify(this.#marks.get(kind) ?? [])) return;
     this.#marks.set(kind, ranges);
     this.#renderRows();
   }
@@ -140,14 +152,22 @@ export class CodeView {
       Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT_PX) + EXTRA_ROW_COUNT,
     );
     const [start, end] = [rowStarts[firstRow], this.#layout.getRowEnd(endRow - 1)];
-    const marks = [...this.#marks.values()].flatMap((marks) =>
-      marks.filter((mark) => mark.start < end && mark.end > start),
-    );
-    const rows = Array.from({ length: endRow - firstRow }, (_, index) =>
-      this.#createRow(firstRow + index, marks),
-    );
+    const marks = [...this.#marks.values()].flatMap((marks) => selectRanges(marks, start, end));
+    // Unchanged rows stay in place, which saves their layout and keeps the user's text selection.
+    const elements = new Map();
+    for (let row = firstRow; row < endRow; row++) {
+      const rowMarks = selectRanges(marks, rowStarts[row], this.#layout.getRowEnd(row));
+      const key = JSON.stringify([row, rowMarks]);
+      elements.set(key, this.#elements.get(key) ?? this.#createRow(row, rowMarks));
+    }
+    for (const [key, element] of this.#elements) if (!elements.has(key)) element.remove();
+    let next = this.#rows.firstChild;
+    for (const element of elements.values()) {
+      if (element === next) next = element.nextSibling;
+      else this.#rows.insertBefore(element, next);
+    }
+    this.#elements = elements;
     this.#rows.style.paddingTop = `${firstRow * ROW_HEIGHT_PX}px`;
-    this.#rows.replaceChildren(...rows);
   }
 
   /**
@@ -157,9 +177,7 @@ export class CodeView {
   #createRow(row, marks) {
     const { text, rowStarts, lineNumbers } = this.#layout;
     const [start, end] = [rowStarts[row], this.#layout.getRowEnd(row)];
-    const ranges = listTokens(this.#path, text.slice(start, end), start).concat(
-      marks.filter((mark) => mark.start < end && mark.end > start),
-    );
+    const ranges = listTokens(this.#path, text.slice(start, end), start).concat(marks);
     const clippedBounds = ranges.flatMap((range) => [
       Math.max(range.start, start),
       Math.min(range.end, end),

@@ -159,8 +159,8 @@ test("large files and transcripts render only a part", async (context) => {
   await clickText(page, "last");
   await waitForText(page, SELECTED_MESSAGE, "no originating message");
   assert.ok((await page.locator(".row, .message").count()) < 200);
-  await page.getByText("74 later").click();
-  await waitForText(page, "#conversation", "reply 90");
+  await page.getByText("100 later").click();
+  await waitForText(page, "#conversation", "reply 40");
 });
 
 test("the viewer needs a token, and reports a bad link", async (context) => {

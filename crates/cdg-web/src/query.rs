@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::WebError;
 
-const MESSAGE_PAGE_SIZE: usize = 50;
+const MESSAGE_PAGE_SIZE: usize = 24;
 /// Longer messages are cut in lists, and loaded in full on request.
 const MAX_PREVIEW_LENGTH: usize = 2000;
 const MAX_CONFLICT_COUNT: usize = 500;
