@@ -31,6 +31,7 @@ mod server;
 mod tls;
 pub mod tokens;
 mod transport;
+mod turn_pacer;
 mod write_buffer;
 
 pub use address::{AddressError, NodeAddress, Service};

@@ -17,6 +17,7 @@ use crate::ServerError;
 use crate::client::Outbox;
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
+use crate::turn_pacer::TurnPacer;
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
 /// the node thread starts one task that wakes the others.
@@ -87,6 +88,7 @@ impl NodeThread {
         let start_time = Instant::now();
         let mut events = Vec::new();
         let mut timeout = Duration::ZERO;
+        let mut pacer = TurnPacer::default();
         loop {
             self.inbox.take_events(&mut events, timeout);
             for event in events.drain(..) {
@@ -104,6 +106,9 @@ impl NodeThread {
                 self.handle_output(output)?;
             }
             self.wake_writers();
+            if !has_more_work {
+                thread::sleep(pacer.record_turn(start_time.elapsed()));
+            }
         }
     }
 
