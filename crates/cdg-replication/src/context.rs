@@ -1,12 +1,12 @@
 //! Node-wide state that every group reads or writes: outputs, peers and the shared log.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::Arc;
 
 use crate::format::packet::Message;
 use crate::format::record::{Change, write_change};
 use crate::membership::Membership;
+use crate::output::take_bytes;
 use crate::peers::Peers;
 use crate::{Config, GroupId, Metrics, NodeId, Output};
 
@@ -155,12 +155,9 @@ impl Context {
         if self.record.is_empty() {
             return;
         }
-        let (sequence, record) = (self.get_next_sequence(), mem::take(&mut self.record));
+        let (sequence, record) = (self.get_next_sequence(), take_bytes(&mut self.record));
         self.unsynced_sizes.push_back(record.len());
         self.unsynced_bytes += record.len();
-        self.outputs.push_back(Output::Persist {
-            sequence,
-            record: record.into(),
-        });
+        self.outputs.push_back(Output::Persist { sequence, record });
     }
 }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 
 use crate::{NodeId, ShardId};
 
+const MAX_REUSED_BUFFER_BYTES: usize = 256 << 10;
+
 /// The driver must handle outputs in the order in which it polls them.
 #[derive(Debug)]
 pub enum Output {
@@ -71,4 +73,15 @@ pub struct ChunkRequest {
 pub struct Checkpoint {
     pub id: u64,
     pub bytes: Bytes,
+}
+
+/// Empties `buffer` and returns its content. A small buffer is copied and kept, because growing a
+/// new one would copy its content several times.
+pub(crate) fn take_bytes(buffer: &mut Vec<u8>) -> Bytes {
+    if buffer.len() > MAX_REUSED_BUFFER_BYTES {
+        return std::mem::take(buffer).into();
+    }
+    let bytes = Bytes::copy_from_slice(buffer);
+    buffer.clear();
+    bytes
 }

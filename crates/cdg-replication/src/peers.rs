@@ -13,6 +13,7 @@ use std::mem;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_MEMBER_COUNT};
 use crate::format::packet::{Header, Message, SessionToken, write_header, write_message};
 use crate::membership::Membership;
+use crate::output::take_bytes;
 use crate::{Config, GroupId, Lane, NodeId, Output};
 
 const TARGET_PACKET_BYTES: usize = 1 << 20;
@@ -197,7 +198,7 @@ impl Peers {
         };
         write_message(packet, group, message);
         if packet.len() >= TARGET_PACKET_BYTES {
-            let packet = mem::take(packet).into();
+            let packet = take_bytes(packet);
             self.finished_packets.push(Output::Send {
                 peer: node,
                 lane,
@@ -223,7 +224,7 @@ impl Peers {
         for (&node, peer) in &mut self.peers {
             for (lane, packet) in Lane::ALL.into_iter().zip(&mut peer.packets) {
                 if !packet.is_empty() {
-                    let packet = mem::take(packet).into();
+                    let packet = take_bytes(packet);
                     outputs.push_back(Output::Send {
                         peer: node,
                         lane,
@@ -246,7 +247,7 @@ impl Peers {
             .then(|| self.create_packet(node, peer.challenge, peer.session.unwrap_or_default()));
         let packet = &mut self.peers.get_mut(&node)?.packets[lane as usize];
         if let Some(new_packet) = new_packet {
-            *packet = new_packet;
+            packet.extend(new_packet);
             self.has_open_packets = true;
         }
         Some(packet)

@@ -28,6 +28,8 @@ pub(super) enum SessionKind {
 pub(super) struct Session {
     pub thread: ThreadId,
     pub kind: SessionKind,
+    /// Cached, because every upload checks it.
+    has_write_role: bool,
     pub upload: UploadState,
     pub download: DownloadState,
 }
@@ -49,6 +51,9 @@ pub(super) struct SessionContext<'a> {
 
 impl SessionContext<'_> {
     pub fn check_write_role(&self) -> Result<(), Refusal> {
+        if self.session.has_write_role {
+            return Ok(());
+        }
         self.identity
             .check_role(self.thread.log.name.get_project(), AccessRole::Write)
     }
@@ -135,6 +140,9 @@ impl Host {
         state.session = Some(Session {
             thread,
             kind,
+            has_write_role: state
+                .identity
+                .has_role(name.get_project(), AccessRole::Write),
             upload: UploadState::default(),
             download: DownloadState::default(),
         });
