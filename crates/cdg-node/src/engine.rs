@@ -11,14 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_protocol::Refusal;
-use cdg_protocol::host::{Host, HostOutput};
+use cdg_protocol::host::{ConnectionId, Host, HostOutput};
 use cdg_protocol::store::WriteBatch;
+use cdg_protocol::wire::ClientFrame;
+use cdg_protocol::{Refusal, get_thread_shard};
 use cdg_replication::{
     ChunkRequest, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
 use cdg_storage::{Disk, JobResult, Storage, StorageEvent};
 
+use crate::deferred_sessions::DeferredSessions;
 use crate::routes::RouteTable;
 use crate::shard_store::ShardStore;
 use crate::{
@@ -28,6 +30,8 @@ use crate::{
 
 const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
 const RETRY_DELAY_MS: u32 = 100;
+/// For each host tick. A session may have to load its thread, and other work must not wait long.
+const MAX_RESUMED_SESSION_COUNT: usize = 256;
 
 pub(crate) struct Engine {
     pub host: Host,
@@ -36,6 +40,7 @@ pub(crate) struct Engine {
     pub outputs: VecDeque<NodeOutput>,
     pub commit_latency: LatencyHistogram,
     routes: RouteTable,
+    deferred_sessions: DeferredSessions,
     /// Indexed by shard ID. Empty unless this node leads the shard.
     pending: Vec<PendingOperations>,
     next_read_id: u64,
@@ -104,6 +109,7 @@ impl Engine {
             outputs: VecDeque::new(),
             commit_latency: LatencyHistogram::default(),
             routes: RouteTable::new(&config.replication),
+            deferred_sessions: DeferredSessions::default(),
             pending: shards.map(|_| PendingOperations::default()).collect(),
             next_read_id: 0,
             is_checkpoint_requested: false,
@@ -111,6 +117,27 @@ impl Engine {
             next_tick_time: Duration::ZERO,
             next_host_tick_time: Duration::ZERO,
         })
+    }
+
+    pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
+        if let ClientFrame::Open { thread, .. } = &frame {
+            let shard = get_thread_shard(thread, self.pending.len() as u32);
+            self.routes
+                .update_leader(&self.replication, shard, &mut self.host);
+            if !self.routes.has_leader(shard) {
+                self.deferred_sessions
+                    .add_session(connection, shard, self.now);
+            }
+        }
+        self.deferred_sessions
+            .filter_frame(connection, frame, |frame| {
+                self.host.handle_frame(&mut self.store, connection, frame);
+            });
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.deferred_sessions.remove_session(connection);
+        self.host.handle_disconnect(connection);
     }
 
     pub fn handle_job_result(&mut self, result: JobResult) -> Result<(), NodeError> {
@@ -156,6 +183,7 @@ impl Engine {
                     .update_leader(&self.replication, shard, &mut self.host);
             }
             self.host.handle_tick(now.as_millis() as u64);
+            self.resume_sessions();
         }
         let has_deferred_work = self.host.run_deferred_work(&mut self.store);
         self.process_outputs()?;
@@ -396,6 +424,18 @@ impl Engine {
         self.replication
             .handle_chunk_read(request, batch.encode(), page.next_key);
         Ok(())
+    }
+
+    fn resume_sessions(&mut self) {
+        let has_leader = |shard| self.routes.has_leader(shard);
+        let sessions = self
+            .deferred_sessions
+            .take_ready_sessions(self.now, has_leader);
+        for (connection, frames) in sessions.take(MAX_RESUMED_SESSION_COUNT) {
+            for frame in frames {
+                self.host.handle_frame(&mut self.store, connection, frame);
+            }
+        }
     }
 
     fn apply_cluster_status(&mut self) {

@@ -12,6 +12,7 @@
 
 mod builder;
 mod config;
+mod deferred_sessions;
 mod engine;
 mod error;
 mod message;

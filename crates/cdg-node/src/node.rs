@@ -119,14 +119,13 @@ impl Node {
 
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
         if self.is_running() {
-            let Engine { host, store, .. } = &mut self.engine;
-            host.handle_frame(store, connection, frame);
+            self.engine.handle_frame(connection, frame);
         }
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if self.connections.remove(&connection) {
-            self.engine.host.handle_disconnect(connection);
+            self.engine.handle_disconnect(connection);
         }
     }
 

@@ -25,6 +25,11 @@ impl RouteTable {
         }
     }
 
+    /// Returns whether the host can serve or redirect a session of `shard`.
+    pub fn has_leader(&self, shard: ShardId) -> bool {
+        self.routes[shard as usize].leader.is_some()
+    }
+
     /// Returns the address of the leader of `shard`, unless it is unknown or this node.
     pub fn get_leader_address(&self, replication: &Replication, shard: ShardId) -> Option<String> {
         self.get_peer_address(replication, replication.get_leader(shard)?)
