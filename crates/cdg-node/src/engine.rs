@@ -30,6 +30,8 @@ use crate::{
 
 const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
 const RETRY_DELAY_MS: u32 = 100;
+/// The rate at which planned handovers move clients. All at once, their handshakes would time out.
+const REDIRECTED_CONNECTIONS_PER_TICK: u64 = 250;
 /// For each host tick. A session may have to load its thread, and other work must not wait long.
 const MAX_RESUMED_SESSION_COUNT: usize = 256;
 
@@ -176,6 +178,7 @@ impl Engine {
 
         if is_tick_due {
             self.apply_cluster_status();
+            self.limit_handovers();
         }
         if poll_timer(&mut self.next_host_tick_time, MAX_ADVANCE_INTERVAL, now) {
             for shard in 0..self.pending.len() as ShardId {
@@ -447,6 +450,13 @@ impl Engine {
             self.routes
                 .update_route(&self.replication, shard_status, &mut self.host);
         }
+    }
+
+    fn limit_handovers(&mut self) {
+        let led_shard_count = self.replication.get_metrics().led_shard_count;
+        let connection_count = self.host.get_metrics().connection_count.max(1);
+        let shard_count = REDIRECTED_CONNECTIONS_PER_TICK * led_shard_count / connection_count;
+        self.replication.set_handover_limit(shard_count as usize);
     }
 
     fn begin_required_checkpoint(&mut self) {

@@ -36,6 +36,8 @@ pub(crate) struct Context {
     /// Ticks since the disk was last idle or made progress.
     pub stalled_ticks: u64,
     pub is_shutting_down: bool,
+    /// Planned handovers that may still start before the next tick.
+    pub handover_budget: usize,
     /// Only the counters are maintained here.
     pub metrics: Metrics,
     record: Vec<u8>,
@@ -59,6 +61,7 @@ impl Context {
             is_store_stalled: false,
             stalled_ticks: 0,
             is_shutting_down: false,
+            handover_budget: usize::MAX,
             metrics: Metrics::default(),
             record: Vec::new(),
             persisted_sequence: 0,

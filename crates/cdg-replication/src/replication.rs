@@ -70,6 +70,7 @@ pub struct Replication {
     transfer_scheduler: TransferScheduler,
     needs_transfer_scheduling: bool,
     last_checkpoint_id: u64,
+    max_handovers_per_tick: usize,
 }
 
 impl Replication {
@@ -104,6 +105,7 @@ impl Replication {
             transfer_scheduler: TransferScheduler::new(&context.config),
             needs_transfer_scheduling: false,
             last_checkpoint_id: 0,
+            max_handovers_per_tick: usize::MAX,
             context,
         };
         replication.update_groups(|_, _| {});
@@ -115,6 +117,7 @@ impl Replication {
     pub fn handle_tick(&mut self) {
         let context = &mut self.context;
         context.tick += 1;
+        context.handover_budget = self.max_handovers_per_tick;
         let is_waiting_for_disk = context.get_unsynced_bytes() > 0 || context.is_store_stalled;
         context.stalled_ticks = if is_waiting_for_disk {
             context.stalled_ticks + 1
@@ -318,6 +321,12 @@ impl Replication {
         self.context.is_shutting_down = true;
         self.context.peers.accepts_leadership = false;
         self.update_groups(|group, context| group.balance_leader(context));
+    }
+
+    /// Limits the rate of handovers for balancing and shutdown, because each one makes the clients
+    /// of its shard reconnect. There is no limit by default.
+    pub fn set_handover_limit(&mut self, max_handovers_per_tick: usize) {
+        self.max_handovers_per_tick = max_handovers_per_tick.max(1);
     }
 
     /// Whether this node leads no group that another node could lead.

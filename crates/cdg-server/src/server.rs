@@ -29,7 +29,7 @@ use crate::{ServerError, Service};
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
 const PEER_WORKER_COUNT: usize = 2;
 const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(1);
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs a node until `stop_signal` completes or its storage fails.

@@ -57,18 +57,20 @@ impl Group {
     }
 
     /// Hands leadership to the preferred leader, or to any voter when this node must not lead.
-    pub fn balance_leader(&mut self, context: &Context) {
+    pub fn balance_leader(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| self.is_serving()) else {
             return;
         };
         if context.tick < leadership.next_handover_tick && !context.is_shutting_down {
             return;
         }
+        let is_stalled = context.stalled_ticks >= HANDOVER_STALLED_TICKS;
+        if context.handover_budget == 0 && !is_stalled {
+            return;
+        }
         let target = context.membership.get_target(self.id);
         let is_successor = |node: &NodeId| self.is_successor(context, *node);
-        let successor = if context.is_shutting_down
-            || context.stalled_ticks >= HANDOVER_STALLED_TICKS
-        {
+        let successor = if context.is_shutting_down || is_stalled {
             let successors = self.replicas.voters.iter().copied().filter(is_successor);
             successors
                 .max_by_key(|&node| (self.get_matched_index(node), target.get(1) == Some(&node)))
@@ -81,6 +83,7 @@ impl Group {
         };
         if let (Some(from), Some(leadership)) = (successor, &mut self.leadership) {
             leadership.next_handover_tick = context.tick + HANDOVER_RETRY_TICKS;
+            context.handover_budget = context.handover_budget.saturating_sub(1);
             self.step(RaftMessage {
                 msg_type: MessageType::MsgTransferLeader,
                 from,
@@ -89,7 +92,7 @@ impl Group {
         }
     }
 
-    pub(super) fn balance_replicas(&mut self, context: &Context, move_budget: &mut usize) {
+    pub(super) fn balance_replicas(&mut self, context: &mut Context, move_budget: &mut usize) {
         if !self.matches_target(context)
             && self.can_propose_replicas()
             && let Some(replicas) = self.plan_change(context, move_budget)
