@@ -11,6 +11,7 @@ mod ports;
 mod process;
 mod proxy;
 mod rpc;
+mod search;
 mod wait;
 
 pub use cluster::{Cluster, ClusterDescription, ClusterOptions, NodeDescription};
@@ -23,4 +24,5 @@ pub use process::{
 };
 pub use proxy::{LinkState, Network, Proxy};
 pub use rpc::{RequestId, RpcProcess};
+pub use search::search_files;
 pub use wait::{DEFAULT_TIMEOUT, wait_until};

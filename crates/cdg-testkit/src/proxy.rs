@@ -20,6 +20,14 @@ pub enum LinkState {
     Refusing,
     /// Connections stay open, but neither data nor end-of-stream is forwarded.
     Silent,
+    /// As `Silent`, but only for what the target sends.
+    RequestsOnly,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Request,
+    Response,
 }
 
 #[derive(Default)]
@@ -99,11 +107,11 @@ impl Drop for Proxy {
 impl Link {
     fn forward_connection(&self, client: TcpStream, target: &str) -> io::Result<()> {
         let client = self.register_socket(client)?;
-        self.wait_until_connected()?;
+        self.wait_until_connected(Direction::Request)?;
         let server = self.register_socket(TcpStream::connect(target)?)?;
         thread::scope(|scope| {
-            scope.spawn(|| self.forward_direction(&client, &server));
-            self.forward_direction(&server, &client);
+            scope.spawn(|| self.forward_direction(&client, &server, Direction::Request));
+            self.forward_direction(&server, &client, Direction::Response);
         });
         Ok(())
     }
@@ -117,19 +125,24 @@ impl Link {
         Ok(socket)
     }
 
-    fn forward_direction(&self, source: &TcpStream, destination: &TcpStream) {
-        let direction = match self.copy_bytes(source, destination) {
+    fn forward_direction(&self, source: &TcpStream, destination: &TcpStream, direction: Direction) {
+        let shutdown = match self.copy_bytes(source, destination, direction) {
             Ok(()) => Shutdown::Write,
             Err(_) => Shutdown::Both,
         };
-        let _ = destination.shutdown(direction);
+        let _ = destination.shutdown(shutdown);
     }
 
-    fn copy_bytes(&self, mut source: &TcpStream, mut destination: &TcpStream) -> io::Result<()> {
+    fn copy_bytes(
+        &self,
+        mut source: &TcpStream,
+        mut destination: &TcpStream,
+        direction: Direction,
+    ) -> io::Result<()> {
         let mut buffer = vec![0; BUFFER_BYTES];
         loop {
             let read_result = source.read(&mut buffer);
-            self.wait_until_connected()?;
+            self.wait_until_connected(direction)?;
             let byte_count = read_result?;
             if byte_count == 0 {
                 return Ok(());
@@ -140,13 +153,15 @@ impl Link {
         }
     }
 
-    fn wait_until_connected(&self) -> io::Result<()> {
+    fn wait_until_connected(&self, direction: Direction) -> io::Result<()> {
         let mut state = self.state.lock();
-        self.state_changed
-            .wait_while(&mut state, |state| *state == LinkState::Silent);
+        self.state_changed.wait_while(&mut state, |state| {
+            *state == LinkState::Silent
+                || (*state == LinkState::RequestsOnly && direction == Direction::Response)
+        });
         match *state {
-            LinkState::Connected => Ok(()),
-            _ => Err(io::ErrorKind::ConnectionRefused.into()),
+            LinkState::Refusing => Err(io::ErrorKind::ConnectionRefused.into()),
+            _ => Ok(()),
         }
     }
 }

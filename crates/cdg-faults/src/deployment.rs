@@ -1,0 +1,328 @@
+//! A TLS cluster on loopback, set up with the operator's commands, with a proxy on every link.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use anyhow::{Context, Result, bail, ensure};
+use cdg_testkit::{
+    DEFAULT_TIMEOUT, Endpoint, LinkState, PortRange, Proxy, Signal, reserve_ports, run_command,
+    run_json_command, send_signal, spawn_server, wait_until,
+};
+use serde_json::Value;
+
+use crate::files::remove_directory;
+
+/// The number of node addresses. A node that is added takes the lowest free one.
+pub const SLOT_COUNT: usize = 5;
+const PORTS_PER_SLOT: usize = 3;
+/// Nodes dial each other's client port and peer port.
+const DIALED_PORT_OFFSETS: [usize; 2] = [0, 1];
+
+struct Node {
+    id: usize,
+    process: Option<Child>,
+}
+
+/// Nodes are addressed by slot. Dropping the deployment kills them.
+pub struct Deployment {
+    binary: PathBuf,
+    directory: PathBuf,
+    ports: PortRange,
+    admin_token: String,
+    nodes: BTreeMap<usize, Node>,
+    /// Keyed by source slot, destination slot and port offset.
+    links: BTreeMap<(usize, usize, usize), Proxy>,
+}
+
+impl Deployment {
+    pub fn start(
+        binary: &Path,
+        directory: &Path,
+        node_count: usize,
+        shard_count: u32,
+    ) -> Result<Self> {
+        let mut deployment = Self {
+            binary: binary.to_owned(),
+            directory: directory.to_owned(),
+            ports: reserve_ports((SLOT_COUNT * PORTS_PER_SLOT) as u16)?,
+            admin_token: String::new(),
+            nodes: BTreeMap::new(),
+            links: BTreeMap::new(),
+        };
+        for source in 0..SLOT_COUNT {
+            for destination in (0..SLOT_COUNT).filter(|&slot| slot != source) {
+                for offset in DIALED_PORT_OFFSETS {
+                    let proxy = Proxy::start(&deployment.get_address(destination, offset))?;
+                    deployment
+                        .links
+                        .insert((source, destination, offset), proxy);
+                }
+            }
+        }
+        let mut command = Command::new(binary);
+        command.args(["cluster", "init", "--shards", &shard_count.to_string()]);
+        deployment.create_nodes(command, node_count)?;
+        Ok(deployment)
+    }
+
+    /// Replaces the stopped cluster by one that is restored from the latest backup.
+    pub fn restore_backup(&mut self, node_count: usize) -> Result<()> {
+        let previous_directory = self.directory.join("previous-cluster");
+        remove_directory(&previous_directory)?;
+        fs::rename(self.get_cluster_directory(), &previous_directory)?;
+        let mut command = Command::new(&self.binary);
+        command
+            .args(["cluster", "restore", "--backup"])
+            .arg(self.directory.join("backup"));
+        command.arg("--previous-dir").arg(previous_directory);
+        self.create_nodes(command, node_count)
+    }
+
+    pub fn create_backup(&self) -> cdg_testkit::Result<()> {
+        let mut command = self.create_command(&["backup", "--timeout", "3s"]);
+        run_command(command.arg(self.directory.join("backup"))).map(drop)
+    }
+
+    fn create_nodes(&mut self, mut command: Command, node_count: usize) -> Result<()> {
+        command
+            .arg("--output-dir")
+            .arg(self.get_cluster_directory());
+        command.args((0..node_count).map(|slot| format!("--node={}", self.get_address(slot, 0))));
+        run_command(&mut command)?;
+        let token = fs::read_to_string(self.get_cluster_directory().join("admin.token"))?;
+        self.admin_token = token.trim().to_owned();
+        self.nodes.clear();
+        (0..node_count).try_for_each(|slot| self.install_node(slot, slot + 1))
+    }
+
+    /// Routes the connections of a newly provisioned node through the proxies, and starts it.
+    fn install_node(&mut self, slot: usize, id: usize) -> Result<()> {
+        self.nodes.insert(slot, Node { id, process: None });
+        let path = self.get_node_directory(slot).join("cdg.toml");
+        let mut config = fs::read_to_string(&path)? + "\n[address_map]\n";
+        for (&(_, destination, offset), proxy) in self.links.range((slot, 0, 0)..(slot + 1, 0, 0)) {
+            config += &format!(
+                "{:?} = {:?}\n",
+                self.get_address(destination, offset),
+                proxy.get_address()
+            );
+        }
+        fs::write(path, config)?;
+        self.start_node(slot)
+    }
+
+    pub fn add_node(&mut self, slot: usize) -> Result<()> {
+        let address = self.get_address(slot, 0);
+        self.change_membership("add-node", &address)?;
+        let id = wait_until("the status lists the new node", DEFAULT_TIMEOUT, || {
+            let status = self.get_status(&[])?;
+            let nodes = status["nodes"].as_array()?;
+            nodes.iter().find(|node| node["address"] == address)?["id"].as_u64()
+        })?;
+        self.install_node(slot, id as usize)
+    }
+
+    /// Removes a running or stopped node, and erases it as soon as the command returns.
+    pub fn remove_node(&mut self, slot: usize) -> Result<()> {
+        self.change_membership("remove-node", &self.nodes[&slot].id.to_string())?;
+        self.stop_node(slot, Signal::Kill)?;
+        remove_directory(&self.get_node_directory(slot))?;
+        self.nodes.remove(&slot);
+        Ok(())
+    }
+
+    fn change_membership(&self, subcommand: &str, node: &str) -> Result<()> {
+        let mut command = self.create_command(&[
+            "cluster",
+            subcommand,
+            node,
+            "--timeout",
+            "100s",
+            "--cluster-dir",
+        ]);
+        command
+            .arg(self.get_cluster_directory())
+            .stderr(self.open_log("membership")?);
+        let mut child = spawn_server(command)?;
+        let description = format!("{subcommand} {node} exits");
+        let status = wait_until(&description, DEFAULT_TIMEOUT, || child.try_wait().ok()?);
+        child.kill().and_then(|()| child.wait())?;
+        ensure!(
+            status?.success(),
+            "{subcommand} {node} failed; see membership.log"
+        );
+        Ok(())
+    }
+
+    /// Starts the node unless it has a process.
+    pub fn start_node(&mut self, slot: usize) -> Result<()> {
+        if self.nodes[&slot].process.is_none() {
+            let mut command = Command::new(&self.binary);
+            command
+                .args(["serve", "--config"])
+                .arg(self.get_node_directory(slot).join("cdg.toml"));
+            command
+                .env_clear()
+                .stderr(self.open_log(&format!("slot-{slot}"))?);
+            *self.get_process(slot) = Some(spawn_server(command)?);
+        }
+        Ok(())
+    }
+
+    /// Fails if the node has exited by itself.
+    pub fn stop_node(&mut self, slot: usize, signal: Signal) -> Result<()> {
+        self.check_process(slot)?;
+        self.signal_node(slot, signal);
+        self.signal_node(slot, Signal::Continue);
+        if let Some(child) = self.get_process(slot) {
+            wait_until("the node exits", DEFAULT_TIMEOUT, || {
+                child.try_wait().ok()?
+            })?;
+        }
+        *self.get_process(slot) = None;
+        Ok(())
+    }
+
+    /// Pauses all nodes first, so that none of them outlives another.
+    pub fn kill_all_nodes(&mut self) -> Result<()> {
+        let slots = self.list_slots();
+        slots
+            .iter()
+            .for_each(|&slot| self.signal_node(slot, Signal::Stop));
+        slots
+            .iter()
+            .try_for_each(|&slot| self.stop_node(slot, Signal::Kill))
+    }
+
+    pub fn signal_node(&self, slot: usize, signal: Signal) {
+        if let Some(child) = &self.nodes[&slot].process {
+            send_signal(child.id(), signal);
+        }
+    }
+
+    fn check_process(&mut self, slot: usize) -> Result<()> {
+        let process = self.get_process(slot);
+        if let Some(status) = process.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            *process = None;
+            bail!("a node exited by itself with {status}; see slot-{slot}.log");
+        }
+        Ok(())
+    }
+
+    /// Sets the state of the links for which `is_affected(source, destination)` holds.
+    pub fn set_links(&self, state: LinkState, is_affected: impl Fn(usize, usize) -> bool) {
+        for (&(source, destination, _), proxy) in &self.links {
+            if is_affected(source, destination) {
+                proxy.set_state(state);
+            }
+        }
+    }
+
+    /// Reconnects all links, and starts or resumes all nodes.
+    pub fn clear_faults(&mut self) -> Result<()> {
+        self.set_links(LinkState::Connected, |_, _| true);
+        for slot in self.list_slots() {
+            self.signal_node(slot, Signal::Continue);
+            self.start_node(slot)?;
+        }
+        Ok(())
+    }
+
+    /// Clears all faults and waits until the cluster reports that it is healthy.
+    pub fn recover_cluster(&mut self) -> Result<()> {
+        self.clear_faults()?;
+        let mut status = Value::Null;
+        let result = wait_until("the cluster is healthy", DEFAULT_TIMEOUT, || {
+            if let Err(error) = self
+                .list_slots()
+                .into_iter()
+                .try_for_each(|slot| self.check_process(slot))
+            {
+                return Some(Err(error));
+            }
+            status = self.get_status(&[])?;
+            (status["healthy"] == true).then_some(Ok(()))
+        });
+        result.with_context(|| format!("the last status was {status}"))?
+    }
+
+    pub fn find_host(&self, thread: &str) -> Option<usize> {
+        let status = self.get_status(&["--thread", thread])?;
+        self.list_slots()
+            .into_iter()
+            .find(|&slot| status["host"] == self.get_address(slot, 0))
+    }
+
+    fn get_status(&self, arguments: &[&str]) -> Option<Value> {
+        let mut command = self.create_command(&["cluster", "status", "--json", "--timeout", "1s"]);
+        run_json_command(command.args(arguments)).ok()
+    }
+
+    pub fn list_slots(&self) -> Vec<usize> {
+        self.nodes.keys().copied().collect()
+    }
+
+    /// Returns the administrator's settings, with the addresses of all slots.
+    pub fn get_endpoint(&self) -> Endpoint {
+        Endpoint {
+            addresses: (0..SLOT_COUNT)
+                .map(|slot| self.get_address(slot, 0))
+                .collect(),
+            token: self.admin_token.clone(),
+            ..Endpoint::default()
+        }
+    }
+
+    pub fn get_node_directory(&self, slot: usize) -> PathBuf {
+        self.get_cluster_directory()
+            .join(format!("node-{}", self.nodes[&slot].id))
+    }
+
+    pub fn get_data_directory(&self, slot: usize) -> PathBuf {
+        self.get_node_directory(slot).join("data")
+    }
+
+    fn get_cluster_directory(&self) -> PathBuf {
+        self.directory.join("cluster")
+    }
+
+    fn get_address(&self, slot: usize, port_offset: usize) -> String {
+        let port = usize::from(self.ports.get_base()) + slot * PORTS_PER_SLOT + port_offset;
+        format!("127.0.0.1:{port}")
+    }
+
+    fn get_process(&mut self, slot: usize) -> &mut Option<Child> {
+        &mut self
+            .nodes
+            .get_mut(&slot)
+            .expect("the slot has a node")
+            .process
+    }
+
+    fn create_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        self.get_endpoint().apply_to(command.args(arguments));
+        command
+    }
+
+    fn open_log(&self, name: &str) -> std::io::Result<File> {
+        File::options()
+            .create(true)
+            .append(true)
+            .open(self.directory.join(format!("{name}.log")))
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        for child in self
+            .nodes
+            .values_mut()
+            .filter_map(|node| node.process.as_mut())
+        {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}

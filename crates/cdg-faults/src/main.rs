@@ -1,0 +1,160 @@
+//! The `cdg-faults` command line.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use cdg_faults::checker::{Summary, check_history};
+use cdg_faults::history::read_history;
+use cdg_faults::{RunOptions, record_external_cluster, record_local_cluster};
+use cdg_testkit::Endpoint;
+use clap::Parser;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+/// Injects faults into real cdg processes, and checks what their clients saw
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The cdg program [default: the one beside this program]
+    #[arg(long, global = true)]
+    binary: Option<PathBuf>,
+    /// The seed of the first run [default: random]
+    #[arg(long, global = true)]
+    seed: Option<u64>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run local clusters under faults. A failed run keeps its directory under TMPDIR
+    Run {
+        #[arg(long, default_value_t = 1)]
+        runs: u64,
+        /// Number of concurrent runs
+        #[arg(long, default_value_t = 1)]
+        jobs: usize,
+        /// Number of node faults in each run
+        #[arg(long, default_value_t = 10)]
+        faults: usize,
+    },
+    /// Record and check clients of a running cluster, while you inject its faults
+    Record {
+        /// Comma-separated HOST:PORT of the nodes
+        #[arg(long, required = true, value_delimiter = ',')]
+        server: Vec<String>,
+        /// The administrator token
+        #[arg(long, env = "CDG_TOKEN", hide_env_values = true)]
+        token: String,
+        /// A new directory for the history and the stores
+        #[arg(long)]
+        output_dir: PathBuf,
+        #[arg(long, default_value_t = 60)]
+        duration_s: u64,
+        /// Number of client groups, each with seven clients on three threads
+        #[arg(long, default_value_t = 1)]
+        groups: usize,
+    },
+    /// Check a recorded history.jsonl
+    Check { history: PathBuf },
+}
+
+#[derive(Default, serde::Serialize)]
+struct Report {
+    run_count: usize,
+    failed_seeds: Vec<u64>,
+    /// The totals of the runs that passed.
+    #[serde(flatten)]
+    summary: Summary,
+}
+
+fn main() -> Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let seed = arguments
+        .seed
+        .unwrap_or_else(|| rand::random::<u32>().into());
+    let binary = match arguments.binary {
+        Some(path) => std::path::absolute(path)?,
+        None => std::env::current_exe()?.with_file_name("cdg"),
+    };
+    let summary = match arguments.command {
+        Command::Run { runs, jobs, faults } => {
+            let report = run_seeds(&binary, seed..seed + runs, jobs, faults);
+            println!("{}", serde_json::to_string_pretty(&report)?);
+            return Ok(ExitCode::from(u8::from(!report.failed_seeds.is_empty())));
+        }
+        Command::Record {
+            server,
+            token,
+            output_dir,
+            duration_s,
+            groups,
+        } => {
+            std::fs::create_dir(&output_dir)?;
+            let options = RunOptions {
+                binary,
+                directory: std::path::absolute(output_dir)?,
+                seed,
+            };
+            let endpoint = Endpoint {
+                addresses: server,
+                token,
+                ..Endpoint::default()
+            };
+            let result = record_external_cluster(
+                &options,
+                &endpoint,
+                groups,
+                Duration::from_secs(duration_s),
+            );
+            options.check_run(result)?
+        }
+        Command::Check { history } => check_history(&read_history(&history)?)?,
+    };
+    println!("{}", serde_json::to_string_pretty(&summary)?);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn run_seeds(
+    binary: &Path,
+    seeds: std::ops::Range<u64>,
+    job_count: usize,
+    fault_count: usize,
+) -> Report {
+    let (seeds, report) = (Mutex::new(seeds), Mutex::new(Report::default()));
+    let run_job = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let result = run_seed(binary, seed, fault_count);
+            let mut report = report.lock();
+            report.run_count += 1;
+            match result {
+                Ok(summary) => {
+                    eprintln!("seed {seed} passed");
+                    report.summary.add_summary(summary);
+                }
+                Err(error) => {
+                    eprintln!("seed {seed} failed: {error:#}");
+                    report.failed_seeds.push(seed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..job_count {
+            scope.spawn(run_job);
+        }
+    });
+    report.into_inner()
+}
+
+fn run_seed(binary: &Path, seed: u64, fault_count: usize) -> Result<Summary> {
+    let directory = TempDir::with_prefix(format!("cdg-faults-{seed}-"))?;
+    let options = RunOptions {
+        binary: binary.to_owned(),
+        directory: directory.path().to_owned(),
+        seed,
+    };
+    let result = options.check_run(record_local_cluster(&options, fault_count));
+    result.map_err(|error| error.context(format!("see {}", directory.keep().display())))
+}

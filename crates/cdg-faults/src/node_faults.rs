@@ -1,0 +1,231 @@
+//! The seeded schedule of node, disk, network and membership faults.
+//!
+//! Process and network faults overlap freely. Disk faults stay within the fault model: a second
+//! node loses data only after the cluster has reported that it is healthy.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use cdg_testkit::{LinkState, Signal};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::deployment::{Deployment, SLOT_COUNT};
+use crate::files::{clear_directory, copy_directory, flip_random_bit};
+use crate::history::{Action, Recorder};
+
+pub const REPLICA_COUNT: usize = 3;
+const FAULT_DURATIONS_MS: [u64; 5] = [20, 200, 600, 1500, 2500];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum NodeFault {
+    KillNode,
+    TerminateNode,
+    KillAllNodes,
+    PauseNode,
+    IsolateNode,
+    BlockNodeInput,
+    BlockNodeOutput,
+    CutNodeLink,
+    WipeNode,
+    RollBackNode,
+    FlipNodeBit,
+    AddNode,
+    RemoveNode,
+    RemoveDeadNode,
+    RestoreBackup,
+}
+
+const NODE_FAULTS: [NodeFault; 15] = {
+    use NodeFault::*;
+    [
+        KillNode,
+        TerminateNode,
+        KillAllNodes,
+        PauseNode,
+        IsolateNode,
+        BlockNodeInput,
+        BlockNodeOutput,
+        CutNodeLink,
+        WipeNode,
+        RollBackNode,
+        FlipNodeBit,
+        AddNode,
+        RemoveNode,
+        RemoveDeadNode,
+        RestoreBackup,
+    ]
+};
+
+pub struct FaultInjector<'a> {
+    deployment: &'a mut Deployment,
+    recorder: &'a Recorder,
+    random: StdRng,
+    /// The node that may hold a flipped bit which it has not detected. It takes all disk faults.
+    damaged_slot: Option<usize>,
+    has_backup: bool,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(deployment: &'a mut Deployment, recorder: &'a Recorder, random: StdRng) -> Self {
+        Self {
+            deployment,
+            recorder,
+            random,
+            damaged_slot: None,
+            has_backup: false,
+        }
+    }
+
+    /// Injects `fault_count` faults. About half of them target the host of `thread`.
+    pub fn inject_faults(&mut self, fault_count: usize, thread: &str) -> Result<()> {
+        for _ in 0..fault_count {
+            if self.random.random_bool(0.15) {
+                // A backup may fail while other faults are active.
+                let _ = self.create_backup();
+            }
+            let fault = self.choose_item(&NODE_FAULTS);
+            let mut slot = self.choose_item(&self.deployment.list_slots());
+            if self.random.random() {
+                slot = self.deployment.find_host(thread).unwrap_or(slot);
+            }
+            self.inject_fault(fault, slot)?;
+            self.sleep_randomly();
+            if self.random.random_bool(0.7) {
+                self.deployment.clear_faults()?;
+                self.sleep_randomly();
+            }
+        }
+        Ok(())
+    }
+
+    fn inject_fault(&mut self, fault: NodeFault, slot: usize) -> Result<()> {
+        use NodeFault::*;
+        let state = self.choose_item(&[LinkState::Silent, LinkState::Refusing]);
+        match fault {
+            KillNode => self.deployment.stop_node(slot, Signal::Kill)?,
+            TerminateNode => self.deployment.stop_node(slot, Signal::Terminate)?,
+            KillAllNodes => self.deployment.kill_all_nodes()?,
+            PauseNode => self.deployment.signal_node(slot, Signal::Stop),
+            IsolateNode => self
+                .deployment
+                .set_links(state, |from, to| from == slot || to == slot),
+            BlockNodeInput => self.deployment.set_links(state, |_, to| to == slot),
+            BlockNodeOutput => self.deployment.set_links(state, |from, _| from == slot),
+            CutNodeLink => {
+                let mut peers = self.deployment.list_slots();
+                peers.retain(|&peer| peer != slot);
+                let ends = [slot, self.choose_item(&peers)];
+                self.deployment
+                    .set_links(state, |from, to| ends.contains(&from) && ends.contains(&to));
+            }
+            WipeNode | RollBackNode | FlipNodeBit => {
+                return self.inject_disk_fault(fault, self.damaged_slot.unwrap_or(slot));
+            }
+            AddNode => return self.add_node(),
+            RemoveNode | RemoveDeadNode => {
+                return self.remove_node(fault, self.damaged_slot.unwrap_or(slot));
+            }
+            RestoreBackup => self.restore_backup()?,
+        }
+        self.record_fault(fault, slot);
+        Ok(())
+    }
+
+    fn inject_disk_fault(&mut self, fault: NodeFault, slot: usize) -> Result<()> {
+        let directory = self.deployment.get_data_directory(slot);
+        let old_copy = self.deployment.get_node_directory(slot).join("old-data");
+        if fault == NodeFault::RollBackNode && !old_copy.exists() {
+            self.deployment.stop_node(slot, Signal::Kill)?;
+            copy_directory(&directory, &old_copy)?;
+        }
+        self.deployment.recover_cluster()?;
+        // While another node is cut off, the faulty disk holds one of only two copies.
+        if self.random.random() {
+            let peer = self.choose_item(&self.deployment.list_slots());
+            let peer_fault = self.choose_item(&[NodeFault::KillNode, NodeFault::IsolateNode]);
+            self.inject_fault(peer_fault, peer)?;
+        }
+        self.sleep_randomly();
+        if self.random.random_bool(0.3) {
+            self.inject_fault(NodeFault::KillAllNodes, slot)?;
+        }
+        if fault != NodeFault::FlipNodeBit || self.random.random_bool(0.7) {
+            self.deployment.stop_node(slot, Signal::Kill)?;
+        }
+        if fault == NodeFault::FlipNodeBit {
+            self.damaged_slot = Some(slot);
+            if let Some(location) = flip_random_bit(&directory, &mut self.random) {
+                self.recorder.record_fault(fault, location);
+            }
+        } else {
+            if fault == NodeFault::WipeNode {
+                clear_directory(&directory)?;
+                // The old copy may hold the flipped bit too.
+                self.damaged_slot = self.damaged_slot.filter(|_| old_copy.exists());
+            } else {
+                copy_directory(&old_copy, &directory)?;
+            }
+            self.record_fault(fault, slot);
+        }
+        self.deployment.start_node(slot)
+    }
+
+    fn add_node(&mut self) -> Result<()> {
+        let slots = self.deployment.list_slots();
+        if let Some(slot) = (0..SLOT_COUNT).find(|slot| !slots.contains(slot)) {
+            self.deployment.clear_faults()?;
+            self.record_fault(NodeFault::AddNode, slot);
+            self.deployment.add_node(slot)?;
+        }
+        Ok(())
+    }
+
+    fn remove_node(&mut self, fault: NodeFault, slot: usize) -> Result<()> {
+        if self.deployment.list_slots().len() == REPLICA_COUNT {
+            self.add_node()?;
+        }
+        self.deployment.recover_cluster()?;
+        if fault == NodeFault::RemoveDeadNode {
+            self.deployment.stop_node(slot, Signal::Kill)?;
+        }
+        self.damaged_slot = None;
+        self.record_fault(fault, slot);
+        self.deployment.remove_node(slot)
+    }
+
+    fn create_backup(&mut self) -> Result<()> {
+        let start_us = self.recorder.create_timestamp();
+        self.deployment.create_backup()?;
+        self.recorder
+            .record_interval(start_us, None, Action::BackUp);
+        self.has_backup = true;
+        Ok(())
+    }
+
+    fn restore_backup(&mut self) -> Result<()> {
+        if !self.has_backup {
+            self.deployment.recover_cluster()?;
+            self.create_backup()?;
+            self.sleep_randomly();
+        }
+        self.deployment.kill_all_nodes()?;
+        self.recorder.record_instant(None, Action::Restore);
+        self.damaged_slot = None;
+        self.deployment
+            .restore_backup(self.random.random_range(REPLICA_COUNT..SLOT_COUNT))
+    }
+
+    fn record_fault(&self, fault: NodeFault, slot: usize) {
+        self.recorder.record_fault(fault, format!("slot {slot}"));
+    }
+
+    fn sleep_randomly(&mut self) {
+        std::thread::sleep(Duration::from_millis(self.choose_item(&FAULT_DURATIONS_MS)));
+    }
+
+    fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
+        *items.choose(&mut self.random).expect("items is not empty")
+    }
+}

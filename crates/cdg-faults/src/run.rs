@@ -1,0 +1,94 @@
+//! The phases of one run: load under faults, loss of every client store, and final reads.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use cdg_testkit::{search_files, wait_until};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::checker::{Summary, check_history};
+use crate::deployment::Deployment;
+use crate::history::{Action, Recorder, read_history};
+use crate::node_faults::{FaultInjector, REPLICA_COUNT};
+use crate::workload::Workload;
+
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct RunOptions {
+    /// The `cdg` program.
+    pub binary: PathBuf,
+    /// An empty directory for the history, the logs and all data.
+    pub directory: PathBuf,
+    /// Determines the random choices, but not the timing of the processes.
+    pub seed: u64,
+}
+
+impl RunOptions {
+    /// Checks the history of a run that ended with `result`. A violation takes precedence over an
+    /// error of the run, which it may have caused.
+    pub fn check_run(&self, result: Result<()>) -> Result<Summary> {
+        let summary = check_history(&read_history(&self.get_history_path())?)?;
+        result.map(|()| summary)
+    }
+
+    fn get_history_path(&self) -> PathBuf {
+        self.directory.join("history.jsonl")
+    }
+}
+
+/// Records clients of a new local cluster during `fault_count` node faults.
+///
+/// An error means that a process crashed or that the cluster did not recover.
+pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<()> {
+    let mut random = StdRng::seed_from_u64(options.seed);
+    let recorder = Recorder::create(&options.get_history_path())?;
+    let node_count = random.random_range(REPLICA_COUNT..=REPLICA_COUNT + 1);
+    let shard_count = 1 << random.random_range(0..6);
+    let mut deployment =
+        Deployment::start(&options.binary, &options.directory, node_count, shard_count)?;
+    deployment.recover_cluster()?;
+    let workload = Workload::prepare(options, &recorder, &deployment.get_endpoint(), 1)?;
+    let mut injector =
+        FaultInjector::new(&mut deployment, &recorder, StdRng::from_rng(&mut random));
+    workload.run_clients_during(&mut random, || {
+        injector.inject_faults(fault_count, workload.get_shared_thread())
+    })?;
+
+    deployment.kill_all_nodes()?;
+    deployment.recover_cluster()?;
+    workload.read_from_new_replicas()?;
+    let secrets = workload.list_acknowledged_secrets();
+    let mut stored_secrets = BTreeSet::new();
+    // After a timeout, the checker reports the secrets that remain.
+    let _ = wait_until("the nodes have erased all secrets", ERASURE_TIMEOUT, || {
+        let directories = deployment
+            .list_slots()
+            .into_iter()
+            .map(|slot| deployment.get_data_directory(slot));
+        stored_secrets = directories
+            .flat_map(|directory| search_files(&directory, &secrets))
+            .collect();
+        stored_secrets.is_empty().then_some(())
+    });
+    recorder.record_instant(None, Action::SearchNodes(stored_secrets));
+    deployment.kill_all_nodes()
+}
+
+/// Records `group_count` groups of clients of a running cluster, whose faults the caller injects.
+pub fn record_external_cluster(
+    options: &RunOptions,
+    admin_endpoint: &cdg_testkit::Endpoint,
+    group_count: usize,
+    duration: Duration,
+) -> Result<()> {
+    let recorder = Recorder::create(&options.get_history_path())?;
+    let workload = Workload::prepare(options, &recorder, admin_endpoint, group_count)?;
+    workload.run_clients_during(&mut StdRng::seed_from_u64(options.seed), || {
+        std::thread::sleep(duration);
+        Ok(())
+    })?;
+    workload.read_from_new_replicas()
+}

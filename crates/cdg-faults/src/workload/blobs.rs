@@ -1,0 +1,121 @@
+//! A client that writes and redacts binary files, each time in a new working directory.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use cdg_testkit::run_command;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use super::{Thread, Workload};
+use crate::files::remove_directory;
+use crate::history::Action;
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) fn run_blob_client(
+    workload: &Workload,
+    thread: &Thread,
+    mut random: StdRng,
+) -> Result<()> {
+    let thread_name = Some(thread.name.as_str());
+    while workload.is_running() {
+        std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
+        let Ok((directory, paths)) = clone_thread(workload, thread, COMMAND_TIMEOUT) else {
+            continue;
+        };
+        let path = match paths
+            .choose(&mut random)
+            .filter(|_| random.random_bool(0.15))
+        {
+            Some(path) => {
+                workload
+                    .recorder
+                    .record_instant(thread_name, Action::RedactBlob { path: path.clone() });
+                run_command(
+                    create_command(workload, &directory)
+                        .env_remove("CDG_SERVER")
+                        .args(["redact", "--path", path]),
+                )?;
+                path.clone()
+            }
+            None => {
+                let path = format!("{}.bin", workload.create_id());
+                // The first byte makes the content invalid as UTF-8.
+                let mut content = vec![0xff_u8; 1 << random.random_range(5..19)];
+                random.fill(&mut content[1..]);
+                fs::write(directory.join(&path), &content)?;
+                let hash = blake3::hash(&content).to_string();
+                workload.recorder.record_instant(
+                    thread_name,
+                    Action::WriteBlob {
+                        path: path.clone(),
+                        hash,
+                    },
+                );
+                path
+            }
+        };
+        let start_us = workload.recorder.create_timestamp();
+        let timeout = COMMAND_TIMEOUT.as_secs().to_string();
+        if run_command(create_command(workload, &directory).args(["sync", "--timeout", &timeout]))
+            .is_ok()
+        {
+            workload
+                .recorder
+                .record_interval(start_us, thread_name, Action::SyncBlob { path });
+        }
+        remove_directory(&directory)?;
+    }
+    Ok(())
+}
+
+/// Clones the thread and records its files. Returns the directory and the paths of nonempty files.
+pub(super) fn clone_thread(
+    workload: &Workload,
+    thread: &Thread,
+    timeout: Duration,
+) -> Result<(PathBuf, Vec<String>)> {
+    let directory = workload.get_store_directory(workload.create_id());
+    fs::create_dir(&directory)?;
+    let start_us = workload.recorder.create_timestamp();
+    let timeout = timeout.as_secs().to_string();
+    run_command(create_command(workload, &directory).args([
+        "clone",
+        &thread.name,
+        ".",
+        "--timeout",
+        &timeout,
+    ]))?;
+    let mut hashes = BTreeMap::new();
+    for entry in fs::read_dir(&directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            let content = fs::read(entry.path())?;
+            let hash = (!content.is_empty()).then(|| blake3::hash(&content).to_string());
+            hashes.insert(entry.file_name().to_string_lossy().into_owned(), hash);
+        }
+    }
+    let paths = hashes
+        .iter()
+        .filter(|(_, hash)| hash.is_some())
+        .map(|(path, _)| path.clone())
+        .collect();
+    workload
+        .recorder
+        .record_interval(start_us, Some(&thread.name), Action::CloneBlobs(hashes));
+    Ok((directory, paths))
+}
+
+fn create_command(workload: &Workload, directory: &Path) -> Command {
+    let mut command = Command::new(&workload.options.binary);
+    workload
+        .writer_endpoint
+        .apply_to(command.current_dir(directory));
+    command
+}

@@ -1,0 +1,223 @@
+//! The recorded clients. They make no assertions: judging their history is the checker's job.
+
+mod access;
+mod blobs;
+mod client;
+mod edits;
+mod replica;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+
+use anyhow::Result;
+use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, run_command};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde_json::{Value, json};
+
+use self::client::Client;
+use self::replica::Replica;
+use crate::RunOptions;
+use crate::files::clear_directory;
+use crate::history::{Access, Recorder, StoreId};
+
+const CLIENTS_PER_SHARED_THREAD: usize = 4;
+const FINAL_OLD_VERSION_COUNT: usize = 10;
+
+#[derive(Clone, Copy, PartialEq)]
+enum ThreadKind {
+    /// Several clients edit concurrently.
+    Shared,
+    /// One client destroys its store after each sync, so no second upload can mask a loss.
+    Ephemeral,
+    /// One client writes binary files through working directories.
+    Blobs,
+}
+
+struct Thread {
+    name: String,
+    kind: ThreadKind,
+    character_count: AtomicU32,
+    /// Heads whose whole state some replica has read, for other replicas to read too.
+    observed_versions: Mutex<Vec<Value>>,
+    /// The version of each redaction, and the text that it erases.
+    redactions: Mutex<Vec<(Value, String)>>,
+}
+
+pub struct Workload<'a> {
+    options: &'a RunOptions,
+    recorder: &'a Recorder,
+    threads: Vec<Thread>,
+    writer_endpoint: Endpoint,
+    reader_endpoint: Endpoint,
+    revoked_endpoint: Endpoint,
+    id_count: AtomicU64,
+    is_stopped: AtomicBool,
+}
+
+impl<'a> Workload<'a> {
+    /// Creates the users' tokens for the project `faults-SEED`.
+    pub fn prepare(
+        options: &'a RunOptions,
+        recorder: &'a Recorder,
+        admin_endpoint: &Endpoint,
+        group_count: usize,
+    ) -> Result<Self> {
+        let project = format!("faults-{}", options.seed);
+        let run_token_command = |arguments: &str| {
+            let mut command = Command::new(&options.binary);
+            admin_endpoint.apply_to(&mut command);
+            run_command(
+                command
+                    .args(["token", "--timeout", "100s"])
+                    .args(arguments.split(' ')),
+            )
+        };
+        let create_endpoint = |user: &str, role: &str| {
+            run_token_command(&format!(
+                "create --user {project}-{user} --role {project}={role}"
+            ))
+            .map(|token| admin_endpoint.clone().with_token(token.trim()))
+        };
+        let kinds = [
+            ("shared", ThreadKind::Shared),
+            ("ephemeral", ThreadKind::Ephemeral),
+            ("blobs", ThreadKind::Blobs),
+        ];
+        let threads = (0..group_count).flat_map(|group| {
+            kinds.map(|(prefix, kind)| Thread {
+                name: format!("{project}/{prefix}-{group}"),
+                kind,
+                character_count: AtomicU32::new(0),
+                observed_versions: Mutex::default(),
+                redactions: Mutex::default(),
+            })
+        });
+        let workload = Self {
+            options,
+            recorder,
+            threads: threads.collect(),
+            writer_endpoint: create_endpoint("writer", "write")?,
+            reader_endpoint: create_endpoint("reader", "read")?,
+            revoked_endpoint: create_endpoint("revoked", "write")?,
+            id_count: AtomicU64::new(0),
+            is_stopped: AtomicBool::new(false),
+        };
+        run_token_command(&format!("revoke --user {project}-revoked"))?;
+        workload.destroy_stores()?;
+        // `cdg clone` needs an existing thread.
+        for thread in &workload.threads {
+            let mut replica = workload.start_new_replica(thread)?;
+            replica.append_message("start")?;
+            replica.sync_thread(DEFAULT_TIMEOUT)?;
+        }
+        Ok(workload)
+    }
+
+    pub fn get_shared_thread(&self) -> &str {
+        &self.threads[0].name
+    }
+
+    /// Runs all clients until `inject_faults` returns, then destroys their stores without a sync.
+    pub fn run_clients_during(
+        &self,
+        random: &mut StdRng,
+        inject_faults: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        type RunClient = fn(&Workload, &Thread, StdRng) -> Result<()>;
+        std::thread::scope(|scope| {
+            let mut handles = Vec::new();
+            for thread in &self.threads {
+                let mut spawn_client = |run_client: RunClient| {
+                    let random = StdRng::from_rng(random);
+                    handles.push(scope.spawn(move || run_client(self, thread, random)));
+                };
+                match thread.kind {
+                    ThreadKind::Shared => {
+                        for _ in 0..CLIENTS_PER_SHARED_THREAD {
+                            spawn_client(|workload, thread, random| {
+                                Client::start(workload, thread, random)?.run_steps()
+                            });
+                        }
+                        spawn_client(access::run_unauthorized_client);
+                    }
+                    ThreadKind::Ephemeral => spawn_client(client::run_ephemeral_client),
+                    ThreadKind::Blobs => spawn_client(blobs::run_blob_client),
+                }
+            }
+            let result = inject_faults();
+            self.is_stopped.store(true, Ordering::Relaxed);
+            let client_results = handles
+                .into_iter()
+                .map(|handle| handle.join().expect("a client panicked"));
+            client_results.fold(result, Result::and)
+        })?;
+        self.destroy_stores()
+    }
+
+    /// Reads every branch and some old versions of each thread, on two new replicas.
+    pub fn read_from_new_replicas(&self) -> Result<()> {
+        for thread in self.threads.iter().chain(&self.threads) {
+            if thread.kind == ThreadKind::Blobs {
+                blobs::clone_thread(self, thread, DEFAULT_TIMEOUT)?;
+                continue;
+            }
+            let mut replica = self.start_new_replica(thread)?;
+            replica.sync_thread(DEFAULT_TIMEOUT)?;
+            for head in replica.list_heads()? {
+                replica.read_state(&head)?;
+            }
+            let versions = thread.observed_versions.lock().clone();
+            for version in versions
+                .iter()
+                .step_by(versions.len() / FINAL_OLD_VERSION_COUNT + 1)
+            {
+                replica.read_state_if_stored(version)?;
+            }
+            thread.redactions.lock().retain(|(version, _)| {
+                replica
+                    .call("list_files", json!({"version": version}))
+                    .is_ok()
+            });
+            replica.verify_store()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the texts of the redactions that [`Self::read_from_new_replicas`] received.
+    pub fn list_acknowledged_secrets(&self) -> Vec<String> {
+        let redactions = self
+            .threads
+            .iter()
+            .flat_map(|thread| thread.redactions.lock().clone());
+        redactions.map(|(_, text)| text).collect()
+    }
+
+    fn start_new_replica<'b>(&'b self, thread: &'b Thread) -> Result<Replica<'b>> {
+        Replica::start(
+            self,
+            thread,
+            self.create_id(),
+            &self.writer_endpoint,
+            Access::Write,
+        )
+    }
+
+    fn destroy_stores(&self) -> Result<()> {
+        Ok(clear_directory(&self.options.directory.join("stores"))?)
+    }
+
+    fn get_store_directory(&self, store: StoreId) -> PathBuf {
+        self.options.directory.join(format!("stores/{store}"))
+    }
+
+    fn create_id(&self) -> u64 {
+        self.id_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn is_running(&self) -> bool {
+        !self.is_stopped.load(Ordering::Relaxed)
+    }
+}
