@@ -274,11 +274,15 @@ impl<'a> StoreChecker<'a> {
             }
             return Ok(());
         };
+        // A download can arrive between the counts and the version of one status.
+        if call.method == "get_status" {
+            self.check_counts(call, result)?;
+        }
         let ancestors = self.graph.get_ancestors(version)?;
         self.record_stored_writes(call, &ancestors)?;
         let mut erased = ErasedMessages::new();
         match call.method.as_str() {
-            "get_status" => return self.check_status(call, result, &ancestors),
+            "get_status" => return self.check_head(call, &ancestors),
             "switch_branch" => {
                 self.get_process(call).branch = get_string(&call.params["branch"]);
                 return self.check_head(call, &ancestors);
@@ -360,8 +364,7 @@ impl<'a> StoreChecker<'a> {
         Ok(delta_count)
     }
 
-    fn check_status(&mut self, call: &Call, result: &Value, ancestors: &WriteSet) -> CheckResult {
-        self.check_head(call, ancestors)?;
+    fn check_counts(&mut self, call: &Call, result: &Value) -> CheckResult {
         let delta_count = self.check_delta_count(call, result)?;
         require!(
             Convergence,

@@ -166,6 +166,8 @@ impl<'a> Replica<'a> {
     }
 
     pub fn verify_store(&mut self) -> Result<()> {
+        // The response shows that the process has created its store.
+        self.get_head()?;
         self.run_store_command("verify", &[], json!({})).map(drop)
     }
 

@@ -1,0 +1,42 @@
+//! The self-contained values that frames, client stores, shards and backups hold.
+
+use bytes::Bytes;
+use cdg_delta::{Chunk, RunSeries, decode_manifest_part, decode_summary, encode_summary};
+use cdg_protocol::client::SyncState;
+use cdg_protocol::store::WriteBatch;
+use cdg_protocol::wire::EncodedBlob;
+
+use crate::history::create_document;
+use crate::sample::create_sample;
+
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    let sample = create_sample();
+    let mut batch = WriteBatch::default();
+    batch.put("key", "value");
+    batch.delete_range("a", "b");
+    let series = RunSeries::group_headers(sample.runs.iter().map(|run| &run.header));
+    let mut seeds = vec![
+        encode_summary(&series),
+        batch.encode().into(),
+        SyncState::default().to_bytes(),
+    ];
+    // Only the large chunk is compressed.
+    let groups = sample.runs.chunks(1).chain([&sample.runs[..]]);
+    seeds.extend(groups.map(|runs| Chunk::encode(runs).as_bytes().to_vec()));
+    seeds.extend(sample.blobs.iter().map(|(_, content)| content.to_vec()));
+    seeds
+}
+
+pub fn check_input(input: &[u8]) {
+    let bytes = Bytes::copy_from_slice(input);
+    if let Ok(runs) = Chunk::from_bytes(bytes.clone()).and_then(|chunk| chunk.decode_runs()) {
+        assert_eq!(Chunk::encode(&runs).decode_runs().unwrap(), runs);
+    }
+    if let Ok(series) = decode_summary(input) {
+        let _ = create_document(&[]).ingest_series(0, &series);
+    }
+    let _ = decode_manifest_part(input);
+    let _ = WriteBatch::decode(&bytes);
+    let _ = SyncState::from_bytes(input);
+    let _ = EncodedBlob::decompress(input);
+}
