@@ -9,7 +9,7 @@ mod bulk;
 mod compose;
 mod deletion_sweep;
 mod edits;
-pub mod resolved;
+mod resolved;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;

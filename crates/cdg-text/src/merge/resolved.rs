@@ -14,11 +14,11 @@ use crate::tree::{PieceTree, Position};
 use crate::view::{Slice, push_slice};
 
 /// The boundary before one character of the tree: its piece's ordinal, then 16 bits of offset.
-pub type Point = u64;
+pub(super) type Point = u64;
 
 /// What one fork inserted after one character of the tree.
 #[derive(Clone)]
-pub struct Subtree {
+pub(super) struct Subtree {
     pub point: Point,
     /// The depths and the actor of the root.
     pub right_depth: u32,
@@ -29,10 +29,10 @@ pub struct Subtree {
 
 /// A deleted range within one piece of the tree.
 #[derive(Clone)]
-pub struct Deletion {
+pub(super) struct Deletion {
     /// The point, then 16 bits of length.
     packed_range: u64,
-    pub stamp: Stamp,
+    stamp: Stamp,
 }
 
 impl Deletion {
@@ -43,20 +43,20 @@ impl Deletion {
         }
     }
 
-    pub fn get_point(&self) -> Point {
+    fn get_point(&self) -> Point {
         self.packed_range >> 16
     }
 
-    pub fn get_length(&self) -> u16 {
+    fn get_length(&self) -> u16 {
         self.packed_range as u16
     }
 }
 
 #[derive(Default)]
 pub struct ResolvedForks {
-    pub pieces: Vec<Piece>,
-    pub subtrees: Vec<Subtree>,
-    pub deletions: Vec<Deletion>,
+    pub(super) pieces: Vec<Piece>,
+    pub(super) subtrees: Vec<Subtree>,
+    pub(super) deletions: Vec<Deletion>,
 }
 
 /// Visits each piece after the root, the end sentinel included, with its first point.
@@ -104,7 +104,7 @@ impl ResolvedForks {
             + size_of_val(&self.deletions[..])
     }
 
-    pub fn sort_by_point(&mut self) {
+    pub(super) fn sort_by_point(&mut self) {
         // At one point, a deeper subtree belongs to the preceding character's own descendants.
         sort_by_point(&mut self.subtrees, |subtree| {
             (
@@ -119,7 +119,7 @@ impl ResolvedForks {
         sort_by_point(&mut self.deletions, |deletion| (deletion.get_point(), ()));
     }
 
-    pub fn get_pieces(&self, subtree: &Subtree) -> &[Piece] {
+    fn get_pieces(&self, subtree: &Subtree) -> &[Piece] {
         &self.pieces[subtree.pieces.start as usize..subtree.pieces.end as usize]
     }
 

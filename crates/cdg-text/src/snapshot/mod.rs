@@ -12,7 +12,6 @@
 
 mod block;
 mod block_reader;
-mod fan_out;
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
