@@ -19,7 +19,7 @@ use crate::error::{Error, IoContext, Result};
 use crate::git::{Repository, TreeEntry};
 use crate::layout::{Layout, STATE_DIRECTORY_NAME, resolve_path};
 use crate::record::{CheckoutReport, append_import_message};
-use crate::worktree::{Worktree, parse_thread_name};
+use crate::worktree::{ImportKind, Worktree, parse_thread_name};
 
 /// The files that one `git cat-file` process reads and one store commit saves.
 const IMPORT_BATCH_FILE_COUNT: usize = 2000;
@@ -176,7 +176,7 @@ fn check_unused_directory(root: &Path, allows_files: bool) -> Result<()> {
 
 /// Returns the delta at which the thread's files are exactly those of `commit`.
 fn find_first_import(worktree: &mut Worktree, commit: &str) -> Result<DeltaId> {
-    let imports = worktree.list_first_imports()?;
+    let imports = worktree.list_imports(ImportKind::Tree)?;
     let found = imports.iter().find(|(_, imported)| imported == commit);
     found
         .map(|(delta, _)| *delta)

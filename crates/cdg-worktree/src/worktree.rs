@@ -20,6 +20,14 @@ use crate::record::{
 /// A checkout is repeated when a file changes on disk between the scan and the write.
 const MAX_CHECKOUT_ATTEMPT_COUNT: usize = 3;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ImportKind {
+    /// Starts the thread with all files of a commit.
+    Tree,
+    /// Marks the edits of a later checkout or pull.
+    Diff,
+}
+
 pub struct Worktree {
     pub(crate) capture: Capture,
     pub(crate) replica: Replica,
@@ -94,21 +102,21 @@ impl Worktree {
             }
         }
         Ok(self
-            .list_first_imports()?
+            .list_imports(ImportKind::Tree)?
             .into_iter()
             .map(|(delta, _)| delta)
             .collect())
     }
 
-    /// Lists each import that has no import among its ancestors, with its commit.
-    pub(crate) fn list_first_imports(&mut self) -> Result<Vec<(DeltaId, String)>> {
+    /// Lists the imports of one kind with their commits, oldest first.
+    pub(crate) fn list_imports(&mut self, kind: ImportKind) -> Result<Vec<(DeltaId, String)>> {
         let head = self.get_head()?;
         let document = self.get_document();
         let mut imports = Vec::new();
         for delta in document.list_history(&head, HistoryFilter::All)? {
             if let Operation::Import { commit, manifest } =
                 document.get_run_header(delta)?.operation
-                && !manifest.is_empty()
+                && manifest.is_empty() == (kind == ImportKind::Diff)
             {
                 imports.push((delta, commit.to_string()));
             }
@@ -264,8 +272,30 @@ impl Worktree {
         self.capture.reset_ignore_rules()
     }
 
-    pub fn list_warnings(&self) -> Result<Vec<Warning>> {
+    pub fn list_warnings(&mut self) -> Result<Vec<Warning>> {
+        self.report_concurrent_imports()?;
         self.capture.list_warnings()
+    }
+
+    /// Two concurrent imports insert the same lines, which is not a conflict. Warns once for each pair.
+    fn report_concurrent_imports(&mut self) -> Result<()> {
+        let imports = self.list_imports(ImportKind::Diff)?;
+        let (graph, database) = (
+            self.replica.get_document().get_graph(),
+            self.capture.get_database(),
+        );
+        for ((earlier, _), (later, commit)) in imports.iter().zip(imports.iter().skip(1)) {
+            let key = format!("reported_import/{later}");
+            if !graph.is_ancestor(*earlier, *later) && database.get_value::<bool>(&key)?.is_none() {
+                let message = format!(
+                    "commit {commit:.12} was imported concurrently with another import, \
+                     so lines may be duplicated; check `git diff`"
+                );
+                database.add_warning(&message, 1)?;
+                database.set_value(&key, &true)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn clear_warnings(&self) -> Result<()> {
