@@ -119,6 +119,16 @@ impl Session {
                     address,
                     end_offset,
                 } => self.start_delegation(transport, address, end_offset),
+                ServerFrame::Recall => {
+                    if self
+                        .follower
+                        .as_ref()
+                        .is_some_and(FollowerConnection::is_fetching)
+                    {
+                        self.close_follower(transport);
+                        self.send_resume();
+                    }
+                }
                 ServerFrame::StateHashMismatch => {
                     status.hash_mismatch_count += 1;
                     let message = "this replica's state hash differs from another replica's at the same version: run `cdg verify` on both";
@@ -151,13 +161,16 @@ impl Session {
         let was_fetching = follower.is_fetching();
         let result = follower.receive_entries(transport.now_ms, &mut self.inbox);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {
-            self.socket.send_frame(&ClientFrame::Resume {
-                offset: self.inbox.get_received_cursor().offset,
-            });
+            self.send_resume();
         }
         if result.is_err() {
             self.close_follower(transport);
         }
+    }
+
+    fn send_resume(&mut self) {
+        let offset = self.inbox.get_received_cursor().offset;
+        self.socket.send_frame(&ClientFrame::Resume { offset });
     }
 
     pub fn close_follower(&mut self, transport: &mut Transport) {

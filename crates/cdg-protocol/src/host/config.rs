@@ -13,7 +13,7 @@ pub struct HostConfig {
     /// The payload that one connection may have in transit to its client.
     pub download_window_bytes: usize,
     /// While all connections together have more than this in transit, each gets a sixteenth of
-    /// its window.
+    /// its window. More only lengthens the queues that acknowledgements and replication wait in.
     pub max_download_bytes: usize,
     /// The least log growth between two checkpoints of a thread's index.
     pub checkpoint_interval_bytes: u64,
@@ -34,7 +34,7 @@ impl Default for HostConfig {
             thread_cache_bytes: 128 << 20,
             entry_cache_bytes: 256 << 20,
             download_window_bytes: 2 << 20,
-            max_download_bytes: 1 << 30,
+            max_download_bytes: 48 << 20,
             checkpoint_interval_bytes: 64 << 10,
             repack_entry_count: 256,
             min_delegated_bytes: 16 << 10,

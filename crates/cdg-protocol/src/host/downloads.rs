@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::delegation::Source;
 use super::log::Entry;
 use super::sessions::{SessionContext, SessionKind};
 use super::shards::ConfirmedRead;
@@ -39,15 +40,10 @@ pub(super) struct DownloadState {
     requested_offset: u64,
     is_subscribed: bool,
     is_queued: bool,
-    /// Set from an offer until its first acknowledgement.
-    pub expects_upload: bool,
     own_ranges: VecDeque<OwnRange>,
     /// The start of a fetch, until it is compared with the log.
     unverified_start: Option<Cursor>,
-    /// The end of the range that the client is fetching from a follower.
-    delegated_offset: Option<u64>,
-    /// Who serves large downloads: 0 is the host, and the followers count from 1.
-    source_index: Option<usize>,
+    pub source: Source,
 }
 
 impl DownloadState {
@@ -73,7 +69,7 @@ impl DownloadState {
     }
 
     fn is_next_entry(&self, entry: &Entry) -> bool {
-        self.next_offset == entry.start.offset && self.delegated_offset.is_none()
+        self.next_offset == entry.start.offset && !self.source.is_delegated()
     }
 
     /// Advances past the own ranges at the download offset, and returns the new cursor.
@@ -108,19 +104,19 @@ enum Turn {
 }
 
 impl SessionContext<'_> {
-    fn get_target_offset(&self) -> u64 {
+    pub fn is_behind(&self) -> bool {
         let download = &self.session.download;
-        if download.is_subscribed {
-            self.thread.index.committed.offset
-        } else {
-            download.requested_offset
-        }
+        download.next_offset
+            < if download.is_subscribed {
+                self.thread.index.committed.offset
+            } else {
+                download.requested_offset
+            }
     }
 
     fn can_download(&self) -> bool {
-        let download = &self.session.download;
-        download.next_offset < self.get_target_offset()
-            && download.delegated_offset.is_none()
+        self.is_behind()
+            && !self.session.download.source.is_delegated()
             && self.outbox.has_credit(self.credit)
     }
 
@@ -252,12 +248,8 @@ impl Host {
             .get_session(connection, SessionKind::Host)?
             .session
             .download;
-        let Some(delegated_offset) = download.delegated_offset.take() else {
+        if !download.source.end_delegation(offset) {
             return Err(Refusal::Invalid("Resume frame without a delegation".into()));
-        };
-        if offset < delegated_offset {
-            // The follower failed this client, so the host serves the rest of the session.
-            download.source_index = Some(0);
         }
         download.next_offset = offset;
         self.schedule_download(connection);
@@ -273,16 +265,6 @@ impl Host {
             session
                 .download
                 .join_queue(connection, &mut self.download_queue);
-        }
-    }
-
-    /// Ends the hold that an offer put on the download. A waiting client pings, which bounds it.
-    pub(super) fn release_download(&mut self, connection: ConnectionId) {
-        if self
-            .find_session(connection)
-            .is_some_and(|context| std::mem::take(&mut context.session.download.expects_upload))
-        {
-            self.schedule_download(connection);
         }
     }
 
@@ -372,52 +354,14 @@ impl Host {
         let Some(mut context) = self.find_session(connection) else {
             return Ok(Turn::Blocked);
         };
-        if context.is_fan_out(reader, min_bytes, min_fan_out_bytes)? {
-            // An acknowledgement would queue behind a window of entries on a saturated link.
-            let is_held = context.session.download.expects_upload;
-            if self.delegate_download(connection) || is_held {
-                return Ok(Turn::Blocked);
-            }
+        if context.is_fan_out(reader, min_bytes, min_fan_out_bytes)?
+            && self.delegate_download(connection)
+        {
+            return Ok(Turn::Blocked);
         }
         self.find_session(connection)
             .map_or(Ok(Turn::Blocked), |mut context| {
                 context.send_entries(reader, connection)
             })
-    }
-
-    /// Assigns the session a source in round-robin order. Returns whether that is a follower.
-    fn delegate_download(&mut self, connection: ConnectionId) -> bool {
-        let Some(session) = self
-            .connections
-            .get_mut(&connection)
-            .and_then(|state| state.session.as_mut())
-        else {
-            return false;
-        };
-        let Some(thread) = self.threads.get_mut(session.thread) else {
-            return false;
-        };
-        let followers = &self.shards[thread.log.shard as usize].route.followers;
-        let source_index = *session.download.source_index.get_or_insert_with(|| {
-            self.assigned_source_count += 1;
-            self.assigned_source_count % (followers.len() + 1)
-        });
-        let Some(address) = source_index
-            .checked_sub(1)
-            .and_then(|index| followers.get(index))
-        else {
-            return false;
-        };
-        let end_offset = thread.index.committed.offset;
-        session.download.delegated_offset = Some(end_offset);
-        self.outbox.metrics.delegation_count += 1;
-        self.outbox.send_frame(
-            connection,
-            ServerFrame::Delegate {
-                address: address.clone(),
-                end_offset,
-            },
-        );
-        true
     }
 }

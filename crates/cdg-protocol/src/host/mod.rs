@@ -7,6 +7,7 @@
 
 mod catalog;
 mod config;
+mod delegation;
 mod downloads;
 mod index;
 mod keys;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 pub use self::config::{HostConfig, HostMetrics};
+use self::delegation::Balancer;
 pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::log::read_thread_chunks;
 use self::outbox::{Credit, Outbox};
@@ -87,8 +89,7 @@ pub struct Host {
     proposing_shards: Vec<ShardId>,
     /// The sessions that have entries to download, in round-robin order.
     download_queue: VecDeque<ConnectionId>,
-    /// The number of sessions that have been assigned a download source.
-    assigned_source_count: usize,
+    balancer: Balancer,
     /// The threads with unanswered offers.
     negotiating_threads: BTreeSet<ThreadId>,
     repack_queue: RepackQueue,
@@ -107,7 +108,7 @@ impl Host {
             overload_reason: None,
             proposing_shards: Vec::new(),
             download_queue: VecDeque::new(),
-            assigned_source_count: 0,
+            balancer: Balancer::default(),
             negotiating_threads: BTreeSet::new(),
             repack_queue: RepackQueue::default(),
             config,
@@ -156,10 +157,7 @@ impl Host {
             return Ok(());
         };
         match frame {
-            ClientFrame::Ping => {
-                self.outbox.send_frame(connection, ServerFrame::Pong);
-                self.release_download(connection);
-            }
+            ClientFrame::Ping => self.outbox.send_frame(connection, ServerFrame::Pong),
             ClientFrame::Progress => {
                 if let Some(thread) = state
                     .session
@@ -215,6 +213,7 @@ impl Host {
     pub fn handle_tick(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
         self.retry_read_requests();
+        self.balance_downloads();
         for thread in self.negotiating_threads.clone() {
             self.answer_offers(thread);
         }

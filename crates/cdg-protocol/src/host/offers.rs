@@ -107,7 +107,6 @@ impl Host {
             .any(|&(actor, length)| length > context.thread.index.get_length(actor))
         {
             context.check_write_role()?;
-            context.session.download.expects_upload = !context.session.upload.is_refused;
         }
         context.session.upload.is_refused = false;
         context.thread.negotiation.remove_connection(connection);

@@ -49,7 +49,7 @@ impl Host {
                 delay_ms: OVERLOAD_RETRY_DELAY_MS,
             };
             outbox.send_frame(connection, frame);
-            self.release_download(connection);
+
             return Ok(());
         }
         state.accepted_count += 1;
@@ -119,9 +119,6 @@ impl Host {
                         is_downloaded,
                     },
                 );
-                if context.session.download.expects_upload {
-                    self.release_download(append.connection);
-                }
             }
             self.broadcast_entry(id, append);
             self.schedule_repack(id);

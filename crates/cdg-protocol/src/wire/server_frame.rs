@@ -40,6 +40,7 @@ mod tag {
     pub const PONG: u8 = 13;
     pub const STATE_HASH_MISMATCH: u8 = 14;
     pub const RESPONSE: u8 = 15;
+    pub const RECALL: u8 = 16;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +92,8 @@ pub enum ServerFrame {
         address: String,
         end_offset: u64,
     },
+    /// The client should stop its fetch, if it has one, and resume.
+    Recall,
     /// The payload bytes sent so far, for the client to echo.
     CreditRequest(u64),
     Pong,
@@ -279,6 +282,7 @@ impl ServerEncoder {
                 output.push(tag::CREDIT_REQUEST);
                 write_varint(output, *byte_count);
             }
+            ServerFrame::Recall => output.push(tag::RECALL),
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
             ServerFrame::Response { id, result } => {
@@ -369,6 +373,7 @@ impl ClientDecoder {
                 end_offset: reader.read_varint()?,
             },
             tag::CREDIT_REQUEST => ServerFrame::CreditRequest(reader.read_varint()?),
+            tag::RECALL => ServerFrame::Recall,
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {

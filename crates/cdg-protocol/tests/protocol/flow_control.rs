@@ -76,3 +76,24 @@ fn full_disk_refuses_uploads_and_serves_downloads() {
     world.nodes[0].host.set_overload(None);
     world.assert_convergence();
 }
+
+#[test]
+fn downloads_move_away_from_a_slow_follower() {
+    let mut world = World::new_tiny();
+    let (author, mut writer) = (world.add_replica(), Writer::new(1));
+    for _ in 0..40 {
+        world.save_run(author, writer.write_random_message(4000));
+        world.sync_replica(author).unwrap();
+    }
+    world.nodes[2].turn_interval_ms = 100;
+    for _ in 0..60 {
+        let replica = world.add_replica();
+        world.start_sync(replica);
+    }
+    world.assert_convergence();
+    let served_bytes = [0, 1, 2].map(|node| world.nodes[node].host.get_metrics().downloaded_bytes);
+    assert!(
+        2 * served_bytes[2] < served_bytes[0].min(served_bytes[1]),
+        "{served_bytes:?}"
+    );
+}

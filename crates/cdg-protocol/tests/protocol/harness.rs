@@ -22,7 +22,7 @@ pub const SHARD_COUNT: u32 = 2;
 pub const THREAD: &str = "project/thread";
 /// A test token is `USER:ROLE`, for the project of [`THREAD`].
 pub const WRITER_TOKEN: &str = "writer:write";
-const NODE_COUNT: usize = 3;
+const HOST_COUNT: usize = 3;
 const SYNC_TIMEOUT_MS: u64 = 20_000;
 
 pub struct Node {
@@ -32,6 +32,8 @@ pub struct Node {
     pub is_silent: bool,
     /// A lagging node applies nothing.
     pub is_lagging: bool,
+    /// The time between two turns of the node.
+    pub turn_interval_ms: u64,
 }
 
 pub struct Replica {
@@ -92,10 +94,11 @@ impl World {
             shards: MemoryShards::default(),
             is_silent: false,
             is_lagging: false,
+            turn_interval_ms: 1,
         };
         let mut world = Self {
             now_ms: 0,
-            nodes: (0..NODE_COUNT).map(create_node).collect(),
+            nodes: (0..HOST_COUNT).map(create_node).collect(),
             replicas: Vec::new(),
             leader: 0,
             has_quorum: true,
@@ -114,7 +117,7 @@ impl World {
         self.leader = leader;
         for (index, node) in self.nodes.iter_mut().enumerate() {
             for shard in 0..SHARD_COUNT {
-                let followers = (0..NODE_COUNT)
+                let followers = (0..HOST_COUNT)
                     .filter(|&other| other != leader)
                     .map(|other| other.to_string())
                     .collect();
@@ -139,7 +142,7 @@ impl World {
         self.nodes
             .iter_mut()
             .for_each(|node| node.shards = backup.clone());
-        (0..NODE_COUNT).for_each(|node| self.elect_leader(node));
+        (0..HOST_COUNT).for_each(|node| self.elect_leader(node));
     }
 
     pub fn get_metrics(&self) -> HostMetrics {
@@ -155,7 +158,7 @@ impl World {
     }
 
     pub fn add_replica_with(&mut self, thread: &str, token: &str, store: MemoryStore) -> usize {
-        let servers = (0..NODE_COUNT).map(|node| node.to_string()).collect();
+        let servers = (0..HOST_COUNT).map(|node| node.to_string()).collect();
         let client = SyncClient::new(ClientConfig::new(
             servers,
             token.into(),
@@ -215,7 +218,7 @@ impl World {
         for _ in 0..duration_ms {
             self.now_ms += 1;
             self.replicate_outputs();
-            (0..NODE_COUNT).for_each(|node| self.advance_node(node));
+            (0..HOST_COUNT).for_each(|node| self.advance_node(node));
             for replica in 0..self.replicas.len() {
                 if self.is_due(replica) {
                     self.advance_replica(replica);
@@ -346,11 +349,15 @@ impl World {
             host,
             shards,
             is_silent: false,
+            turn_interval_ms,
             ..
         } = &mut self.nodes[index]
         else {
             return;
         };
+        if !self.now_ms.is_multiple_of(*turn_interval_ms) {
+            return;
+        }
         host.handle_tick(self.now_ms);
         for (&id, pipe) in self.pipes.iter_mut().filter(|(_, pipe)| pipe.node == index) {
             while let Some(frame) = pipe.decoder.decode_frame(&mut pipe.input).unwrap() {

@@ -125,6 +125,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
             end_offset: 3,
         },
         ServerFrame::CreditRequest(4),
+        ServerFrame::Recall,
         ServerFrame::Pong,
         ServerFrame::StateHashMismatch,
         ServerFrame::Refused(Refusal::Redirect {
