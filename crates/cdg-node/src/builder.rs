@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_protocol::store::WriteBatch;
-use cdg_replication::{ShardId, create_initial_checkpoint};
+use cdg_replication::{ShardId, create_initial_checkpoint, list_initial_shards};
 use cdg_storage::{Disk, Storage};
 
 use crate::shard_store::ShardStore;
@@ -21,6 +21,7 @@ pub fn create_node(config: &NodeConfig, disk: Arc<dyn Disk>, nonce: u64) -> Resu
 pub struct NodeBuilder {
     store: ShardStore,
     initial_checkpoint: Bytes,
+    shards: Vec<ShardId>,
 }
 
 impl NodeBuilder {
@@ -32,12 +33,16 @@ impl NodeBuilder {
         Ok(Self {
             store: ShardStore::new(storage),
             initial_checkpoint: create_initial_checkpoint(&config.replication),
+            shards: list_initial_shards(&config.replication),
         })
     }
 
-    /// Applies `batch`. Batches may come in any key order, and memory stays bounded.
+    /// Applies `batch` if this node is a replica of `shard`. Batches may come in any key order, and
+    /// memory stays bounded.
     pub fn write_batch(&mut self, shard: ShardId, batch: &WriteBatch) -> Result<(), NodeError> {
-        self.store.apply_batch(shard, batch);
+        if self.shards.binary_search(&shard).is_ok() {
+            self.store.apply_batch(shard, batch);
+        }
         if self.store.storage.is_checkpoint_required() {
             self.write_checkpoint(Bytes::new())?;
         }

@@ -253,3 +253,19 @@ fn a_purge_erases_old_values_from_every_disk_including_one_that_was_offline() {
         assert!(!is_erased(&create_value(52)));
     }
 }
+
+#[test]
+fn restored_data_is_stored_only_on_the_replicas_that_a_purge_reaches() {
+    let mut cluster = Cluster::start(5, &[create_batch(0)]);
+    let count_copies = |cluster: &Cluster| {
+        let disks = cluster.disks.values();
+        disks
+            .filter(|disk| disk.contains_bytes(&create_value(0)))
+            .count()
+    };
+    assert_eq!(count_copies(&cluster), 3);
+    let mut batch = WriteBatch::default();
+    batch.delete_range(create_key(0), create_key(1));
+    cluster.run_request(create_write(batch));
+    cluster.wait_until("no copy is left", |cluster| count_copies(cluster) == 0);
+}

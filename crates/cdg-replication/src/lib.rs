@@ -27,7 +27,7 @@ pub use config::{
     Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, TICK_INTERVAL_MS,
 };
 pub use error::{MembershipError, NotLeader, OpenError, PacketError};
-pub use format::checkpoint::create_initial_checkpoint;
+pub use format::checkpoint::{create_initial_checkpoint, list_initial_shards};
 pub use membership::{MemberState, MembershipChange};
 pub use output::{Checkpoint, ChunkRequest, Lane, Output};
 pub use replication::Replication;

@@ -18,7 +18,7 @@ use super::record::{Change, StoredGroup, replay_record, write_change};
 use crate::group::{ReplicaLog, TransferProgress};
 use crate::membership::Membership;
 use crate::replica_set::{LogPosition, ReplicaSet};
-use crate::{Config, GroupId, OpenError};
+use crate::{Config, GroupId, OpenError, ShardId};
 
 const VERSION: u8 = 1;
 
@@ -99,6 +99,15 @@ pub fn create_initial_checkpoint(config: &Config) -> Bytes {
         writer.add_group(applied, 0, None, [vote, Change::Replicas(&replicas)]);
     }
     writer.finish()
+}
+
+/// Returns the shards, in ascending order, of which [`create_initial_checkpoint`] makes this node a
+/// replica. The node must hold no data of other shards, because nothing would ever erase it.
+pub fn list_initial_shards(config: &Config) -> Vec<ShardId> {
+    let membership = Membership::create_initial(config);
+    (0..config.shard_count)
+        .filter(|&shard| membership.get_target(shard).contains(&config.node_id))
+        .collect()
 }
 
 /// Loads `checkpoint` into `groups`, which must have default values.
