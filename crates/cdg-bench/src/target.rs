@@ -72,7 +72,11 @@ impl TargetArguments {
             let endpoint = Endpoint {
                 addresses: config.servers.clone(),
                 token: config.token.clone(),
-                environment: Default::default(),
+                environment: std::env::vars()
+                    .filter(|(name, _)| {
+                        ["CDG_CA_FILE", "CDG_PLAINTEXT", "CDG_ADDRESS_MAP"].contains(&name.as_str())
+                    })
+                    .collect(),
             };
             return Ok(Target {
                 endpoint,

@@ -135,6 +135,8 @@ fn start_replicas(
     let template = target.scratch.join("template");
     let store = save_chunks(&template, thread, input.get_history())?;
     target.sync_store(&store)?;
+    // Another machine may have uploaded the history after the barrier of the first sync.
+    target.sync_store(&store)?;
     let history_count = input.description.history.deltas;
     ensure!(
         store.get_counts()?.delta_count == history_count,
