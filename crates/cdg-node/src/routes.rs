@@ -13,7 +13,7 @@ pub(crate) struct RouteTable {
 #[derive(Clone, Default, PartialEq)]
 struct Route {
     leader: Option<NodeId>,
-    healthy_voters: Vec<NodeId>,
+    reachable_voters: Vec<NodeId>,
     is_readable: bool,
 }
 
@@ -45,11 +45,11 @@ impl RouteTable {
     ) {
         let route = Route {
             leader: status.leader,
-            healthy_voters: if status.is_healthy {
-                status.voters
-            } else {
-                Vec::new()
-            },
+            reachable_voters: status
+                .voters
+                .into_iter()
+                .filter(|&node| replication.is_reachable(node))
+                .collect(),
             is_readable: replication.is_readable(status.shard),
         };
         if self.routes[status.shard as usize] != route {
@@ -78,7 +78,7 @@ impl RouteTable {
         let route = ShardRoute {
             leader: route.leader.as_ref().and_then(get_address),
             followers: route
-                .healthy_voters
+                .reachable_voters
                 .iter()
                 .filter_map(get_address)
                 .collect(),

@@ -172,6 +172,10 @@ impl Replication {
         }
     }
 
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.context.peers.is_reachable(node)
+    }
+
     /// Call when all records up to `sequence` are fsynced.
     pub fn handle_persisted(&mut self, sequence: u64) {
         self.context.handle_persisted(sequence);
