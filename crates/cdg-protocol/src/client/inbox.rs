@@ -10,6 +10,8 @@ use cdg_graph::ActorId;
 
 /// At this size the session stops decoding frames, and so stops granting credit.
 const MAX_INBOX_BYTES: usize = 4 << 20;
+/// How long a download in progress is batched. Each commit costs an fsync and actor lookups.
+const MAX_BATCH_MS: u64 = 500;
 /// The memory of a decoded run header, approximately.
 const HEADER_BYTES: usize = 128;
 
@@ -18,6 +20,11 @@ pub struct Inbox {
     /// The state of the last commit.
     pub stored: SyncState,
     byte_count: usize,
+    /// Whether the sender of the last entry has more.
+    expects_entries: bool,
+    /// Whether some local deltas are acknowledged, which the uploader reads from the store.
+    pub has_acknowledgements: bool,
+    batch_deadline_ms: Option<u64>,
     /// The entries wait until these blobs are stored.
     pub blobs: BlobDownload,
 }
@@ -31,6 +38,9 @@ impl Inbox {
             },
             stored: state,
             byte_count: 0,
+            expects_entries: false,
+            has_acknowledgements: false,
+            batch_deadline_ms: None,
             blobs: BlobDownload::default(),
         }
     }
@@ -43,7 +53,7 @@ impl Inbox {
         self.byte_count >= MAX_INBOX_BYTES
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.progress.acknowledged.is_empty() && self.progress.state == self.stored
     }
 
@@ -51,16 +61,32 @@ impl Inbox {
         !self.progress.downloads.is_empty()
     }
 
-    pub fn is_ready(&self) -> bool {
-        !self.is_empty() && self.blobs.is_finished()
+    /// Starts the batch interval, if this turn received the batch's first entries.
+    pub fn start_batch(&mut self, now_ms: u64) {
+        if self.has_downloads() {
+            self.batch_deadline_ms.get_or_insert(now_ms + MAX_BATCH_MS);
+        }
     }
 
-    /// Records that the log up to `cursor` holds the actors up to `lengths`.
+    /// Returns when to commit, or `None` if nothing can be committed.
+    pub fn get_commit_ms(&self) -> Option<u64> {
+        let is_batching = self.expects_entries && !self.has_acknowledgements && !self.is_full();
+        let commit_ms = self.batch_deadline_ms.filter(|_| is_batching).unwrap_or(0);
+        (!self.is_empty() && self.blobs.is_finished()).then_some(commit_ms)
+    }
+
+    /// Records the acknowledgement of an offer or an upload.
     pub fn add_acknowledged(
         &mut self,
         cursor: Cursor,
-        lengths: impl IntoIterator<Item = (ActorId, u32)>,
+        lengths: impl ExactSizeIterator<Item = (ActorId, u32)>,
     ) {
+        self.has_acknowledgements |= lengths.len() > 0;
+        self.add_lengths(cursor, lengths);
+    }
+
+    /// Records that the log up to `cursor` holds the actors up to `lengths`.
+    fn add_lengths(&mut self, cursor: Cursor, lengths: impl IntoIterator<Item = (ActorId, u32)>) {
         for length in lengths {
             self.progress.acknowledged.push(length);
             self.progress.state.acknowledged.advance_to(cursor);
@@ -74,11 +100,13 @@ impl Inbox {
 
     /// Adds a Chunk, Runs or Skip frame.
     pub fn add_entry(&mut self, frame: ServerFrame) -> Result<(), SyncError> {
+        self.expects_entries = matches!(frame, ServerFrame::Chunk { has_more: true, .. });
         match frame {
             ServerFrame::Chunk {
                 end,
                 uploaders,
                 chunk,
+                ..
             } => {
                 let headers = chunk
                     .decode_headers()
@@ -130,7 +158,7 @@ impl Inbox {
             )));
         }
         self.byte_count += run_count as usize * HEADER_BYTES;
-        self.add_acknowledged(
+        self.add_lengths(
             end,
             uploaders.iter().map(|(range, _)| (range.actor, range.end)),
         );

@@ -301,7 +301,7 @@ impl SyncClient {
                 self.transport.now_ms,
                 &mut session.socket,
                 store,
-                session.inbox.is_empty(),
+                !session.inbox.has_acknowledgements,
             )?;
             session.send_state_hash(&mut self.state_hash_report);
         }
@@ -319,13 +319,18 @@ impl SyncClient {
         let Some(session) = &mut self.session else {
             return Ok(());
         };
-        let was_ready = session.inbox.is_ready();
+        let now_ms = self.transport.now_ms;
+        let was_due = session
+            .inbox
+            .get_commit_ms()
+            .is_some_and(|commit_ms| commit_ms <= now_ms);
         let received = session.receive_frames(
             &mut self.transport,
             store,
             &mut self.requests,
             &mut self.status,
         );
+        session.inbox.start_batch(now_ms);
         session.inbox.blobs.find_missing(store)?;
         if session.is_open {
             self.session_dialer.reset_backoff();
@@ -338,9 +343,10 @@ impl SyncClient {
             return Ok(());
         };
         // Credit goes out a turn before the commit, so the next entries arrive during the commit.
-        let is_deferred =
-            received.is_ok() && !was_ready && session.inbox.has_downloads() && session.has_output();
-        if session.inbox.is_ready() && !is_deferred {
+        let is_deferred = !was_due && session.inbox.has_downloads() && session.has_output();
+        if let Some(commit_ms) = session.inbox.get_commit_ms()
+            && (received.is_err() || (commit_ms <= now_ms && !is_deferred))
+        {
             self.has_buffered_frames = session.inbox.is_full();
             self.status.downloaded_count += session.inbox.commit_progress(store)?;
         }

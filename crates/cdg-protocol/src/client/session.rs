@@ -81,8 +81,10 @@ impl Session {
                 }
                 ServerFrame::Opened => (self.is_open, status.last_error) = (true, None),
                 ServerFrame::Inventory { cursor, lengths } => {
-                    self.inbox
-                        .add_acknowledged(cursor, self.uploader.handle_inventory(&lengths)?);
+                    self.inbox.add_acknowledged(
+                        cursor,
+                        self.uploader.handle_inventory(&lengths)?.into_iter(),
+                    );
                     requests.record_negotiation(transport.now_ms);
                 }
                 ServerFrame::Acknowledged {
@@ -207,10 +209,10 @@ impl Session {
     /// `is_uploading` is false while the session only lingers.
     pub fn get_deadline_ms(&self, now_ms: u64, is_uploading: bool) -> u64 {
         let deadlines = [
-            self.inbox.is_ready().then_some(now_ms),
+            self.inbox.get_commit_ms(),
             self.uploader
                 .get_deadline_ms()
-                .filter(|_| is_uploading && self.inbox.is_empty()),
+                .filter(|_| is_uploading && !self.inbox.has_acknowledgements),
             self.follower
                 .as_ref()
                 .map(|follower| follower.get_deadline_ms(now_ms)),

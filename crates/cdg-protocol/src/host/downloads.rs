@@ -184,12 +184,9 @@ impl SessionContext<'_> {
             }
             download.next_offset = entry.end.offset;
             sent_bytes += entry.get_memory_bytes();
-            self.outbox.send_payload(
-                connection,
-                self.credit,
-                entry.to_frame(),
-                entry.chunk.as_bytes().len(),
-            );
+            let frame = entry.to_frame(self.is_behind());
+            self.outbox
+                .send_payload(connection, self.credit, frame, entry.chunk.as_bytes().len());
         }
         Ok(Turn::Blocked)
     }
@@ -287,7 +284,7 @@ impl Host {
                 runs,
             })
             .or_else(|| {
-                (entry.chunk.as_bytes().len() <= MAX_BROADCAST_BYTES).then(|| entry.to_frame())
+                (entry.chunk.as_bytes().len() <= MAX_BROADCAST_BYTES).then(|| entry.to_frame(false))
             });
         for &connection in &thread.subscribers {
             let Some(state) = self.connections.get_mut(&connection) else {

@@ -47,9 +47,10 @@ impl Entry {
         self.chunk.as_bytes().len() + ENTRY_OVERHEAD_BYTES
     }
 
-    pub fn to_frame(&self) -> ServerFrame {
+    pub fn to_frame(&self, has_more: bool) -> ServerFrame {
         ServerFrame::Chunk {
             end: self.end,
+            has_more,
             uploaders: self.uploaders.clone(),
             chunk: self.chunk.clone(),
         }

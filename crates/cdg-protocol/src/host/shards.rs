@@ -24,7 +24,7 @@ const MAX_PENDING_READ_COUNT: usize = 1024;
 pub struct ShardRoute {
     /// `None` if the leader is unknown or is this node.
     pub leader: Option<String>,
-    /// The other healthy replicas. Only the leader needs them.
+    /// The other reachable replicas. Only the leader needs them.
     pub followers: Vec<String>,
     /// Whether this node holds a recovered, complete replica.
     pub is_readable: bool,

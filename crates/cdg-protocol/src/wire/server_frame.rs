@@ -66,9 +66,11 @@ pub enum ServerFrame {
         accepted_count: u64,
         delay_ms: u32,
     },
-    /// The next log entry, which ends at `end`. It may repeat runs that the client holds.
+    /// The next log entry, which ends at `end`. It may repeat runs that the client holds. With
+    /// `has_more`, the next entry follows as soon as there is credit.
     Chunk {
         end: Cursor,
+        has_more: bool,
         uploaders: Uploaders,
         chunk: Chunk,
     },
@@ -248,10 +250,12 @@ impl ServerEncoder {
             }
             ServerFrame::Chunk {
                 end,
+                has_more,
                 uploaders,
                 chunk,
             } => {
                 self.write_tagged_cursor(output, tag::CHUNK, end);
+                output.push((*has_more).into());
                 uploaders.encode(output);
                 return Some(chunk.as_bytes());
             }
@@ -350,6 +354,7 @@ impl ClientDecoder {
             },
             tag::CHUNK => ServerFrame::Chunk {
                 end: self.read_cursor(reader)?,
+                has_more: read_bool(reader)?,
                 uploaders: Uploaders::decode(reader)?,
                 chunk: Chunk::from_bytes(read_shared_bytes(reader, bytes))?,
             },

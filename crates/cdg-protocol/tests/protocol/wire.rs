@@ -105,6 +105,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
         },
         ServerFrame::Chunk {
             end: CURSOR,
+            has_more: true,
             uploaders: Uploaders::default(),
             chunk: Chunk::encode(&[writer.write_message("one")]),
         },
