@@ -1,4 +1,4 @@
-//! SQLite connections, the write lock and durability.
+//! The SQLite database, its write lock and durability.
 //!
 //! SQLite's own write lock polls with sleeps and, with `synchronous=FULL`, is held during the
 //! fsync. Here writers queue on a blocking file lock, commit with `synchronous=NORMAL`, and sync
@@ -7,12 +7,13 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Row, TransactionBehavior};
+use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
 
+use super::connections::{ConnectionPool, PAGE_BYTES, open_connection};
 use super::error::{IoContext, Result, StoreError};
 use super::lock::{FileGuard, LockableFile};
 use super::sync_path;
@@ -20,19 +21,13 @@ use super::sync_path;
 const DATABASE_FILE: &str = "store.db";
 const LOG_FILE: &str = "store.db-wal";
 const FORMAT_VERSION: u32 = 1;
-/// A keystroke rewrites four pages, and large payloads are in the pack file, so pages are small.
-const PAGE_BYTES: u32 = 1024;
-/// The log size at which a commit copies the log into the database.
-const CHECKPOINT_BYTES: u32 = 4 << 20;
-/// Bounds waits on SQLite's own locks, which only recovery, closing and erasure contend for.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Database {
     directory: PathBuf,
-    /// Connections stay open until drop, which keeps SQLite from deleting the file behind `log`.
-    idle_connections: Mutex<Vec<Connection>>,
+    connections: ConnectionPool,
     write_lock: LockableFile,
-    log: File,
+    /// Opened after a commit, because SQLite can replace the file until a writable connection exists.
+    log: OnceLock<File>,
     commit_count: AtomicU64,
     synced_commit_count: Mutex<u64>,
     has_sync_failed: AtomicBool,
@@ -75,20 +70,20 @@ impl Database {
 
     /// Opens the database, and returns it with the name of its thread.
     pub fn open(directory: &Path) -> Result<(Self, String)> {
-        let connection = open_connection(&directory.join(DATABASE_FILE))?;
-        match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            FORMAT_VERSION => {}
-            0 => return Err(StoreError::new_corrupt(DATABASE_FILE, "no format version")),
-            version => return Err(StoreError::UnsupportedFormat(version)),
-        }
-        let thread = connection.query_row("SELECT thread FROM state", [], |row| row.get(0))?;
-        let log_path = directory.join(LOG_FILE);
+        let connections = ConnectionPool::new(directory.join(DATABASE_FILE));
+        let thread = connections.use_connection(|connection| {
+            match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+                FORMAT_VERSION => {}
+                0 => return Err(StoreError::new_corrupt(DATABASE_FILE, "no format version")),
+                version => return Err(StoreError::UnsupportedFormat(version)),
+            }
+            Ok(connection.query_row("SELECT thread FROM state", [], |row| row.get(0))?)
+        })?;
         let database = Self {
             directory: directory.to_owned(),
+            connections,
             write_lock: LockableFile::open(directory, "write.lock")?,
-            // SQLite holds no POSIX lock on this file, so closing a second descriptor is harmless.
-            log: File::open(&log_path).describe("open", &log_path)?,
-            idle_connections: Mutex::new(vec![connection]),
+            log: OnceLock::new(),
             commit_count: AtomicU64::new(0),
             synced_commit_count: Mutex::new(0),
             has_sync_failed: AtomicBool::new(false),
@@ -101,14 +96,7 @@ impl Database {
         &self,
         operation: impl FnOnce(&mut Connection) -> Result<T>,
     ) -> Result<T> {
-        let idle_connection = self.idle_connections.lock().pop();
-        let mut connection = match idle_connection {
-            Some(connection) => connection,
-            None => open_connection(&self.directory.join(DATABASE_FILE))?,
-        };
-        let result = operation(&mut connection);
-        self.idle_connections.lock().push(connection);
-        result
+        self.connections.use_connection(operation)
     }
 
     /// Takes the write lock.
@@ -138,7 +126,7 @@ impl Database {
         }
         self.check_poison()?;
         let covered_count = self.commit_count.load(Ordering::SeqCst);
-        if let Err(error) = self.log.sync_data() {
+        if let Err(error) = self.sync_log() {
             // The kernel may have dropped the dirty pages, so a retry could report a false success.
             self.has_sync_failed.store(true, Ordering::SeqCst);
             return Err(error).describe("sync", &self.directory.join(LOG_FILE));
@@ -147,23 +135,21 @@ impl Database {
         Ok(())
     }
 
+    fn sync_log(&self) -> std::io::Result<()> {
+        if let Some(log) = self.log.get() {
+            return log.sync_data();
+        }
+        // SQLite holds no POSIX lock on this file, so closing a second descriptor is harmless.
+        let log = File::open(self.directory.join(LOG_FILE))?;
+        self.log.get_or_init(|| log).sync_data()
+    }
+
     fn check_poison(&self) -> Result<()> {
         if self.has_sync_failed.load(Ordering::SeqCst) {
             return Err(StoreError::Poisoned);
         }
         Ok(())
     }
-}
-
-fn open_connection(path: &Path) -> Result<Connection> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
-    connection.set_prepared_statement_cache_capacity(48);
-    connection.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON")?;
-    connection.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_BYTES / PAGE_BYTES)?;
-    connection.pragma_update(None, "journal_size_limit", 2 * CHECKPOINT_BYTES)?;
-    Ok(connection)
 }
 
 /// Shorthands that run cached statements.

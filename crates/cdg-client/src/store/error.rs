@@ -36,6 +36,8 @@ pub enum StoreError {
     Corrupt { object: String, reason: String },
     #[error("an earlier fsync of the store failed; reopen the store")]
     Poisoned,
+    #[error("the store is read-only, because the disk is full or has failed")]
+    ReadOnly,
     #[error("the store's database failed: {0}")]
     Database(rusqlite::Error),
     #[error("failed to {operation} {path}: {cause}")]
@@ -57,9 +59,11 @@ impl StoreError {
             Self::BlobTooLarge(_) => ErrorKind::LimitExceeded,
             Self::MetadataChanged(_) => ErrorKind::Unavailable,
             Self::Corrupt { .. } => ErrorKind::Corrupt,
-            Self::UnsupportedFormat(_) | Self::Poisoned | Self::Database(_) | Self::Io { .. } => {
-                ErrorKind::Storage
-            }
+            Self::UnsupportedFormat(_)
+            | Self::Poisoned
+            | Self::ReadOnly
+            | Self::Database(_)
+            | Self::Io { .. } => ErrorKind::Storage,
         }
     }
 

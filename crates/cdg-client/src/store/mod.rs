@@ -21,6 +21,7 @@ mod boundary;
 mod check;
 mod chunks;
 mod commit;
+mod connections;
 mod database;
 mod erasure;
 mod error;

@@ -84,16 +84,20 @@ fn killing_processes_that_share_a_store_loses_nothing_saved() {
 }
 
 #[cfg(target_os = "linux")]
+fn limit_file_size(replica: &RpcProcess, byte_count: u64) {
+    let (pid, limits) = (
+        replica.get_pid().cast_signed(),
+        (byte_count, rlimit::INFINITY),
+    );
+    rlimit::prlimit(pid, rlimit::Resource::FSIZE, Some(limits), None).unwrap();
+}
+
+#[cfg(target_os = "linux")]
 #[test]
 fn a_full_disk_refuses_writes_until_space_returns() {
     let (directory, mut replica) = create_replica(None);
     replica.create_file("");
-    let pid = replica.get_pid().cast_signed();
-    let limit_file_size = |byte_count| {
-        let limits = (byte_count, rlimit::INFINITY);
-        rlimit::prlimit(pid, rlimit::Resource::FSIZE, Some(limits), None).unwrap();
-    };
-    limit_file_size(256 * 1024);
+    limit_file_size(&replica, 256 * 1024);
     let mut expected = String::new();
     // Large insertions fill the pack file, and small ones the database.
     for length in [100_000, 10] {
@@ -111,7 +115,7 @@ fn a_full_disk_refuses_writes_until_space_returns() {
         assert!(replica.read_text() == expected);
     }
 
-    limit_file_size(rlimit::INFINITY);
+    limit_file_size(&replica, rlimit::INFINITY);
     let text = generate_incompressible_text(100_000);
     replica.splice_text(0, 0, &text);
     replica.kill();
@@ -164,4 +168,39 @@ fn verify_rebuilds_damaged_snapshots_and_reports_damaged_history() {
         .call("read_file", json!({"path": PATH}))
         .unwrap_err();
     assert_eq!(error.get_rpc_kind(), Some("corrupt"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_store_opens_for_reading_on_a_full_disk() {
+    for has_log in [false, true] {
+        let (directory, mut replica) = create_replica(None);
+        replica.create_file("saved");
+        if has_log {
+            replica.kill()
+        } else {
+            replica.close().unwrap()
+        }
+        let mut command = Command::new("sh");
+        command.args(["-c", "ulimit -S -f 0 && exec \"$@\"", "sh", BINARY]);
+        command
+            .args(["rpc", "--thread", THREAD, "--store"])
+            .arg(directory.path());
+        let mut replica = RpcProcess::start_command(&mut command).unwrap();
+        assert_eq!(replica.read_text(), "saved");
+        let error = replica
+            .call("remove_file", json!({"path": PATH}))
+            .unwrap_err();
+        assert_eq!(error.get_rpc_kind(), Some("storage"));
+        start_replica(directory.path(), None).splice_text(5, 0, " twice");
+        assert_eq!(replica.read_text(), "saved twice");
+
+        limit_file_size(&replica, rlimit::INFINITY);
+        replica.splice_text(6, 5, "again");
+        replica.kill();
+        assert_eq!(
+            start_replica(directory.path(), None).read_text(),
+            "saved again"
+        );
+    }
 }
