@@ -21,7 +21,8 @@ pub struct Options {
     pub chunk_cache_bytes: usize,
     /// Whether chunks are decoded and files are merged on the global `rayon` pool.
     pub is_parallel: bool,
-    /// The number of replayed deltas at which a file's snapshot is worth rewriting.
+    /// The number of replayed deltas at which a file's snapshot is worth rewriting. It is added
+    /// again for each MiB of the merged file.
     pub snapshot_interval: u64,
     /// Whether stored snapshots are used. Verification turns this off to replay every delta.
     pub reads_snapshots: bool,
@@ -133,9 +134,26 @@ impl<S: Source> Document<S> {
             .all(|&id| self.index.graph.includes(clock, id)))
     }
 
+    /// Returns whether `version` is at or before the head of `branch`. This usually avoids
+    /// computing the head, which can have thousands of tips.
+    pub(crate) fn is_on_branch(&mut self, branch: &str, version: &[DeltaId]) -> Result<bool> {
+        if let Some(last_id) = self.index.branches.get_last_id(branch)
+            && self.contains_version(&[last_id], version)?
+        {
+            return Ok(true);
+        }
+        let head = self.get_head(branch)?;
+        self.contains_version(&head, version)
+    }
+
     /// Returns the number of known redactions. State hashes are comparable only at equal counts.
     pub fn get_redaction_count(&self) -> usize {
         self.index.redactions.ids.len()
+    }
+
+    /// Returns the number of distinct blobs that the known redactions name.
+    pub fn get_redacted_blob_count(&self) -> usize {
+        self.index.redactions.blobs.len()
     }
 
     /// Returns the commit name of the last import in `version`.

@@ -14,6 +14,8 @@ struct Branch {
     /// depend on the number of tips.
     candidates: BTreeMap<ActorId, u32>,
     head: Option<Frontier>,
+    /// The delta that was ingested last.
+    last_id: Option<DeltaId>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -43,14 +45,21 @@ impl Branches {
             }
         }
         branch.head = None;
+        branch.last_id = Some(id);
     }
 
     pub fn contains(&self, name: &str) -> bool {
         self.0.contains_key(name)
     }
 
+    pub fn get_last_id(&self, name: &str) -> Option<DeltaId> {
+        self.0.get(name)?.last_id
+    }
+
     pub fn get_head(&mut self, graph: &Graph, name: &str) -> Option<Frontier> {
-        let Branch { candidates, head } = self.0.get_mut(name)?;
+        let Branch {
+            candidates, head, ..
+        } = self.0.get_mut(name)?;
         let head = head.get_or_insert_with(|| {
             let ids: Vec<_> = candidates
                 .iter()

@@ -33,9 +33,18 @@ pub(crate) struct MessageRecord {
 pub(crate) struct MessageTable {
     records: Vec<MessageRecord>,
     numbers: FxHashMap<DeltaId, MessageNumber>,
+    #[serde(deserialize_with = "deserialize_transcript")]
     transcript: BTreeMap<OrderKey, MessageNumber>,
     /// The messages with each external ID, sorted by delta ID. They are aliases of each other.
     aliases: FxHashMap<Arc<str>, SmallVec<[MessageNumber; 4]>>,
+}
+
+/// Builds the tree in one pass, where the derived code would search it for each entry.
+fn deserialize_transcript<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<OrderKey, MessageNumber>, D::Error> {
+    // In `postcard`, a map and a list of pairs have the same encoding.
+    <Vec<_> as serde::Deserialize>::deserialize(deserializer).map(BTreeMap::from_iter)
 }
 
 impl MessageTable {

@@ -50,15 +50,14 @@ impl<S: Source> Document<S> {
         version: Option<&[DeltaId]>,
         time_ms: u64,
     ) -> Result<Transaction<'a, S>> {
-        let head = self.get_head(writer.get_branch())?;
         let parents = match version {
-            None => head.clone(),
-            Some(version) if self.contains_version(&head, version)? => {
+            None => self.get_head(writer.get_branch())?,
+            Some(version) if self.is_on_branch(writer.get_branch(), version)? => {
                 self.index.graph.reduce_frontier(version)
             }
             Some(_) => return Err(Error::VersionOutsideBranch(writer.get_branch().to_string())),
         };
-        Transaction::new(self, writer, parents, &head, time_ms)
+        Transaction::new(self, writer, parents, time_ms)
     }
 
     /// Starts the writer's branch, which must not exist, with a fork marker at `version`.
@@ -76,7 +75,7 @@ impl<S: Source> Document<S> {
             return Err(Error::BranchExists(writer.get_branch().to_string()));
         }
         let parents = self.index.graph.reduce_frontier(version);
-        let mut transaction = Transaction::new(self, writer, parents.clone(), &parents, time_ms)?;
+        let mut transaction = Transaction::new(self, writer, parents.clone(), time_ms)?;
         transaction.set_cause(cause, false)?;
         transaction.add_marker(Operation::Fork, &parents)?;
         Ok(transaction)
@@ -88,15 +87,14 @@ impl<'a, S: Source> Transaction<'a, S> {
         document: &'a mut Document<S>,
         writer: &'a mut Writer,
         parents: Frontier,
-        head: &[DeltaId],
         time_ms: u64,
     ) -> Result<Self> {
-        let (clock, head_clock) = (document.get_clock(&parents)?, document.get_clock(head)?);
+        let clock = document.get_clock(&parents)?;
         // Reusing a message from another branch would leave it out of this branch's transcript.
-        let default_cause = writer
-            .default_cause
-            .clone()
-            .filter(|(id, _)| document.index.graph.includes(head_clock, *id));
+        let default_cause = writer.default_cause.clone().filter(|&(id, _)| {
+            document.index.graph.includes(clock, id)
+                || matches!(document.is_on_branch(writer.get_branch(), &[id]), Ok(true))
+        });
         Ok(Self {
             author: writer.get_author().clone(),
             document,
