@@ -48,6 +48,8 @@ struct EditMap<'a> {
     merge: Option<MergeSides>,
     resolutions: &'a [DeltaId],
     visible_spans: Vec<(u32, Span)>,
+    /// In a merge, the offsets of the visible spans with text that the target lacks.
+    source_span_offsets: Vec<u32>,
     /// At least each actor's latest deletion at each offset.
     deletions: Vec<(u32, DeltaId)>,
     /// The causally maximal edits that touch each extent seen so far.
@@ -106,6 +108,7 @@ pub(super) fn find_overlaps(
         merge,
         resolutions,
         visible_spans: Vec::new(),
+        source_span_offsets: Vec::new(),
         deletions: Vec::new(),
         latest_edits: FxHashMap::default(),
     };
@@ -127,7 +130,7 @@ pub(super) fn find_overlaps(
             offset = fragment.offset;
         }
         if fragment.deleters.is_empty() {
-            edits.visible_spans.push((offset, fragment.span));
+            edits.add_visible_span(offset, fragment.span);
         } else if deleters.len() > 1 {
             shared_deletions.push(SharedDeletion {
                 offset,
@@ -169,8 +172,14 @@ pub(super) fn find_overlaps(
         .filter(|(_, extent)| extent.start < extent.end)
         .collect();
 
-    let mut overlaps: Vec<_> = extents
+    let mut candidates: Vec<_> = extents
         .iter()
+        .filter(|&(&deletion, &extent)| edits.may_have_new_insertions(deletion, extent))
+        .collect();
+    // In text order, consecutive searches for spans hit the same cache lines.
+    candidates.sort_unstable_by_key(|(_, extent)| extent.start);
+    let mut overlaps: Vec<_> = candidates
+        .into_iter()
         .filter_map(|(&deletion, &extent)| edits.check_insertions(deletion, extent))
         .collect();
     for shared in &shared_deletions {
@@ -201,6 +210,25 @@ fn join_overlaps(mut overlaps: Vec<Overlap>) -> Vec<Overlap> {
 }
 
 impl EditMap<'_> {
+    fn add_visible_span(&mut self, offset: u32, span: Span) {
+        self.visible_spans.push((offset, span));
+        if let Some((merge, origin)) = self.merge.zip(get_origin_at(&span, span.length - 1))
+            && !self.graph.includes(merge.target, origin)
+        {
+            self.source_span_offsets.push(offset);
+        }
+    }
+
+    /// Returns false if the target of the merge has both `deletion` and all text in its `extent`.
+    fn may_have_new_insertions(&self, deletion: DeltaId, extent: Extent) -> bool {
+        let offsets = &self.source_span_offsets;
+        let next_offset = offsets.get(offsets.partition_point(|&offset| offset < extent.start));
+        next_offset.is_some_and(|&offset| offset < extent.end)
+            || self
+                .merge
+                .is_none_or(|merge| !self.graph.includes(merge.target, deletion))
+    }
+
     fn add_deletions(&mut self, offset: u32, deletions: &mut Vec<DeltaId>) {
         if deletions.len() > MAX_UNSORTED_DELETION_COUNT {
             retain_latest(deletions);
