@@ -25,6 +25,7 @@
 
 mod checkpoint;
 mod error;
+mod maintenance;
 mod replica;
 mod store;
 pub mod sync;
@@ -32,6 +33,7 @@ mod verify;
 
 pub use cdg_core::ErrorKind;
 pub use error::Error;
+pub use maintenance::{SnapshotWorker, StateHashReporter};
 pub use replica::{Replica, get_default_author};
 pub use store::{ActorState, Batch, Commit, Counts, Listener, Store, StoreError, Upload};
 pub use verify::{VerifyReport, verify_store};

@@ -8,11 +8,12 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use cdg_core::{MAIN_BRANCH, Options, Writer};
+use cdg_core::{MAIN_BRANCH, Options, StateHash, Writer};
 use cdg_delta::Chunk;
 use cdg_graph::{ActorId, DeltaId, Frontier};
 
 use crate::checkpoint::Checkpointer;
+use crate::sync::StateHashReport;
 use crate::{Batch, Document, Error, Store, StoreError, Transaction};
 
 /// The snapshot file that holds the store's delta count at the last pass over all files.
@@ -186,6 +187,24 @@ impl Replica {
         Ok((value, self.save(commit, batch)?))
     }
 
+    /// Returns the state hash of `version`, and the report by which the host compares it with those
+    /// of other replicas. There is no report if the cluster erased a blob that no known redaction
+    /// names, because replicas that downloaded it earlier still show its content.
+    pub fn compute_state_hash(
+        &mut self,
+        version: &Frontier,
+    ) -> Result<(StateHash, Option<StateHashReport>), Error> {
+        let hash = self.document.compute_state_hash(version)?;
+        let report = StateHashReport {
+            key: self.document.compute_state_key(version),
+            hash: std::array::from_fn(|index| hash.0[index]),
+            redaction_count: self.document.get_redaction_count() as u64,
+        };
+        let is_comparable =
+            self.get_store().count_redacted_blobs()? == self.document.get_redacted_blob_count();
+        Ok((hash, is_comparable.then_some(report)))
+    }
+
     /// Makes writes return before their fsync, so that one [`Store::flush`] can cover several. The
     /// caller must not report a write as saved before that flush.
     pub fn defer_flushes(&mut self) {
@@ -195,6 +214,14 @@ impl Replica {
     /// Merges each file with much history beyond its snapshot, and persists a new one, so that the
     /// next process opens any version quickly. Call it after bulk writes or a large download.
     pub fn save_snapshots(&mut self) -> Result<(), Error> {
+        self.save_snapshots_while(|| true)
+    }
+
+    /// As [`Replica::save_snapshots`], but merges no further file once `should_continue` is false.
+    pub fn save_snapshots_while(
+        &mut self,
+        should_continue: impl Fn() -> bool,
+    ) -> Result<(), Error> {
         let is_stale = self.are_snapshots_stale()?;
         self.checkpointer
             .save_if_due(&self.document, self.end_position)?;
@@ -202,7 +229,9 @@ impl Replica {
             self.document.save_snapshots()?;
             return Ok(());
         }
-        self.document.update_snapshots()?;
+        if !self.document.update_snapshots(should_continue)? {
+            return Ok(());
+        }
         let delta_count = self.document.get_graph().get_delta_count().to_le_bytes();
         let blocks = [Bytes::copy_from_slice(&delta_count)];
         Ok(self.get_store().write_snapshot(

@@ -2,7 +2,7 @@
 
 use cdg_client::{Batch, Error, ErrorKind, Replica, verify_store};
 use cdg_core::{HistoryFilter, Unit};
-use cdg_delta::{Chunk, FileMode, SpliceWriter};
+use cdg_delta::{BlobId, Chunk, FileMode, ManifestEntry, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId};
 use tempfile::TempDir;
 
@@ -170,4 +170,35 @@ fn an_index_checkpoint_is_used_only_with_its_own_history() {
         assert_eq!(reopened.get_head().unwrap(), replica.get_head().unwrap());
         assert_eq!(read_text(&mut reopened), read_text(replica));
     }
+}
+
+#[test]
+fn a_blob_that_the_cluster_erased_reads_as_redacted_without_a_redaction_delta() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = open_replica(&directory);
+    let blob = BlobId::compute(b"secret");
+    let batch = Batch {
+        redacted_blobs: vec![blob],
+        ..Batch::default()
+    };
+    replica.get_store().commit(batch).unwrap();
+    let entries = [(PATH, Some(6)), ("binary", None)].map(|(path, scalar_count)| ManifestEntry {
+        path: path.into(),
+        mode: FileMode::Regular,
+        blob,
+        scalar_count,
+    });
+    replica
+        .write(|transaction| transaction.import_tree("commit", entries.into()))
+        .unwrap();
+
+    let head = replica.get_head().unwrap();
+    assert_eq!(read_text(&mut replica), "******");
+    for (path, expected) in [(PATH, "******"), ("binary", "")] {
+        assert_eq!(
+            replica.get_document().read_file_bytes(&head, path).unwrap(),
+            expected
+        );
+    }
+    assert!(replica.compute_state_hash(&head).unwrap().1.is_none());
 }

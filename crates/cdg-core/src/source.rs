@@ -15,6 +15,12 @@ pub trait Source {
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError>;
 
+    /// Returns whether the cluster had erased `blob` before it could be downloaded. Threads share
+    /// blobs, so the redaction need not be a delta of this thread.
+    fn is_blob_erased(&mut self, _blob: BlobId) -> Result<bool, SourceError> {
+        Ok(false)
+    }
+
     /// Returns the blocks last written for `file`. An error or a damaged block causes a rebuild.
     fn read_snapshot(&mut self, file: FileId) -> Result<Option<Vec<Bytes>>, SourceError>;
 

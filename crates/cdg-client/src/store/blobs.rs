@@ -25,6 +25,13 @@ impl Store {
         Ok(row == Some((true,)))
     }
 
+    pub(crate) fn count_redacted_blobs(&self) -> Result<usize> {
+        let sql = "SELECT count(*) FROM blobs WHERE pack_offset IS NULL AND data IS NULL";
+        self.shared
+            .database
+            .use_connection(|connection| Ok(connection.query_row(sql, [], |row| row.get(0))?))
+    }
+
     /// Returns the blob's content, or `None` when it is absent or redacted.
     pub fn read_blob(&self, id: BlobId) -> Result<Option<Bytes>> {
         let sql = "SELECT byte_count, pack_offset, data FROM blobs WHERE id = ?1";

@@ -21,6 +21,10 @@ impl Source for Store {
         Ok(Store::read_blob(self, blob)?)
     }
 
+    fn is_blob_erased(&mut self, blob: BlobId) -> Result<bool, SourceError> {
+        Ok(self.is_blob_redacted(blob)?)
+    }
+
     fn read_snapshot(&mut self, file: FileId) -> Result<Option<Vec<Bytes>>, SourceError> {
         Ok(Store::read_snapshot(self, &file.to_string()))
     }

@@ -14,7 +14,7 @@ pub(super) struct Batch {
     pub byte_count: usize,
 }
 
-fn estimate_weave_bytes(index: &Index, state: &FileState) -> usize {
+pub(super) fn estimate_weave_bytes(index: &Index, state: &FileState) -> usize {
     let splice_count = index
         .files
         .find_record(state.entry.file)

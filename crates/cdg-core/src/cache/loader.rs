@@ -109,9 +109,9 @@ impl<S: Source> Loader<S> {
         if index.redactions.blobs.contains(&blob) {
             return Ok(None);
         }
-        self.source
-            .read_blob(blob)?
-            .ok_or(Error::MissingBlob(blob))
-            .map(Some)
+        match self.source.read_blob(blob)? {
+            None if !self.source.is_blob_erased(blob)? => Err(Error::MissingBlob(blob)),
+            content => Ok(content),
+        }
     }
 }

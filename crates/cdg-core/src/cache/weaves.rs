@@ -13,11 +13,12 @@ use cdg_delta::{FileId, REDACTION_PLACEHOLDER};
 use cdg_graph::{Clock, DeltaId};
 use cdg_text::{SpliceRun, Weave};
 
-use super::batches::{Batch, plan_batches};
+use super::batches::{Batch, estimate_weave_bytes, plan_batches};
 use super::lru::LruMap;
 use super::map_items;
 use crate::index::{Index, RunRecord};
 use crate::tree::{BaseText, FileState};
+use crate::unit::OffsetCache;
 use crate::{Document, Options, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
@@ -26,6 +27,8 @@ const BYTES_PER_REPLAY_UNIT: usize = 256;
 const MAX_DEFERRAL_COUNT: u32 = 32;
 /// A smaller batch takes less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
+/// Storing a snapshot takes about as long as encoding a weave of this size.
+const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
 
 pub(crate) type WeaveCache = LruMap<FileId, Box<CachedWeave>>;
 
@@ -33,6 +36,7 @@ pub(crate) struct CachedWeave {
     file: FileId,
     base: Option<BaseText>,
     weave: Weave,
+    offsets: OffsetCache,
     /// The number of the file's splice series when the weave last had all of them.
     merged_series_count: usize,
     /// The number of reads since then.
@@ -50,6 +54,8 @@ pub(crate) enum Overflow {
     Save,
     /// Drops them. This read ends sooner, and [`Document::update_snapshots`] merges them again.
     Discard,
+    /// As [`Self::Save`] with a budget of zero, for files that are not read again.
+    SaveAll,
 }
 
 /// Identifies the inputs of a snapshot, other than runs, so that a stale one is never used.
@@ -74,7 +80,7 @@ impl<S: Source> Document<S> {
         &mut self,
         state: &FileState,
         clocks: &[Clock],
-        read: impl FnOnce(&Index, &mut Weave) -> T,
+        read: impl FnOnce(&Index, &mut Weave, &mut OffsetCache) -> T,
     ) -> Result<T> {
         let (mut cached, missing_series) = self.take_weave(state, clocks)?;
         let runs = self
@@ -82,7 +88,7 @@ impl<S: Source> Document<S> {
             .load_splice_runs(&self.index, vec![missing_series])?
             .remove(0);
         cached.merge_runs(&self.index, runs);
-        let result = read(&self.index, &mut cached.weave);
+        let result = read(&self.index, &mut cached.weave, &mut cached.offsets);
         self.cache_weave(cached);
         self.evict_weaves(self.options.weave_cache_bytes);
         Ok(result)
@@ -98,7 +104,7 @@ impl<S: Source> Document<S> {
         states: &[FileState],
         clock: Clock,
         overflow: Overflow,
-        read: impl Fn(&Index, &FileState, &mut Weave) -> T + Sync,
+        read: impl Fn(&Index, &FileState, &mut Weave, &mut OffsetCache) -> T + Sync,
     ) -> Result<Vec<T>> {
         let options = self.options;
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
@@ -120,13 +126,19 @@ impl<S: Source> Document<S> {
             let is_parallel = options.is_parallel && byte_count >= MIN_PARALLEL_BYTES;
             let outputs = map_items(jobs, is_parallel, |((&file_index, mut cached), runs)| {
                 cached.merge_runs(index, runs);
-                let result = read(index, &states[file_index], &mut cached.weave);
+                let result = read(
+                    index,
+                    &states[file_index],
+                    &mut cached.weave,
+                    &mut cached.offsets,
+                );
                 // Large splices make weaves much larger than the batch's estimate.
                 let is_kept = batches.is_empty()
+                    && overflow != Overflow::SaveAll
                     && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
                         <= options.weave_cache_bytes;
                 let is_saved =
-                    !is_kept && overflow == Overflow::Save && cached.needs_snapshot(options);
+                    !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
                 (
                     result,
                     is_saved.then(|| cached.encode_snapshot(index)),
@@ -145,7 +157,7 @@ impl<S: Source> Document<S> {
             self.spill_snapshots(snapshots);
         }
         match overflow {
-            Overflow::Save => self.evict_weaves(options.weave_cache_bytes),
+            Overflow::Save | Overflow::SaveAll => self.evict_weaves(options.weave_cache_bytes),
             Overflow::Discard => drop(self.weaves.evict_to(options.weave_cache_bytes)),
         }
         Ok(results.into_iter().flatten().collect())
@@ -170,6 +182,7 @@ impl<S: Source> Document<S> {
                     file,
                     base,
                     weave,
+                    offsets: OffsetCache::default(),
                     merged_series_count: 0,
                     deferral_count: 0,
                     last_clock: Clock::default(),
@@ -265,13 +278,14 @@ impl<S: Source> Document<S> {
         }
     }
 
-    /// Writes a snapshot of each loaded file that has replayed at least
-    /// [`Options::snapshot_interval`] deltas. Returns the number of snapshots written.
+    /// Writes a snapshot of each loaded file that is due according to [`Options::snapshot_interval`].
+    /// Returns the number of snapshots written.
     pub fn save_snapshots(&mut self) -> Result<usize> {
         self.save_costliest_snapshots(usize::MAX)
     }
 
-    /// As [`Self::save_snapshots`], but only for the `max_count` files that have replayed the most.
+    /// As [`Self::save_snapshots`], but only for the `max_count` files that have replayed the most
+    /// for their size. The cost of a snapshot follows the size, and its gain the replayed deltas.
     pub fn save_costliest_snapshots(&mut self, max_count: usize) -> Result<usize> {
         let (index, options) = (&self.index, self.options);
         let mut weaves: Vec<_> = self
@@ -279,7 +293,10 @@ impl<S: Source> Document<S> {
             .values_mut()
             .filter(|cached| cached.needs_snapshot(options))
             .collect();
-        weaves.sort_by_key(|cached| std::cmp::Reverse(cached.replay_cost));
+        weaves.sort_by_cached_key(|cached| {
+            let byte_count = SNAPSHOT_OVERHEAD_BYTES + cached.weave.get_memory_bytes() as u64;
+            byte_count / cached.replay_cost
+        });
         weaves.truncate(max_count);
         if !weaves.is_empty() {
             let snapshots = map_items(weaves.iter_mut().collect(), options.is_parallel, |cached| {
@@ -295,37 +312,52 @@ impl<S: Source> Document<S> {
         Ok(weaves.len())
     }
 
-    /// Merges every file that has at least [`Options::snapshot_interval`] deltas, on any branch,
-    /// and then calls [`Self::save_snapshots`].
-    pub fn update_snapshots(&mut self) -> Result<usize> {
-        self.map_edited_files(self.options.snapshot_interval, |_| ())?;
-        self.save_snapshots()
+    /// Merges every file that has at least [`Options::snapshot_interval`] deltas, on any branch, and
+    /// writes the snapshots that are due. The merged files are not cached.
+    ///
+    /// It proceeds in steps of one file for each thread, smallest files first.
+    /// It stops and returns false as soon as `should_continue` does.
+    pub fn update_snapshots(&mut self, should_continue: impl Fn() -> bool) -> Result<bool> {
+        let (clock, mut states) = self.list_edited_files(self.options.snapshot_interval)?;
+        states.sort_by_cached_key(|state| estimate_weave_bytes(&self.index, state));
+        let step_file_count = if self.options.is_parallel {
+            rayon::current_num_threads()
+        } else {
+            1
+        };
+        for step in states.rchunks(step_file_count).rev() {
+            if !should_continue() {
+                return Ok(false);
+            }
+            self.map_weaves(step, clock, Overflow::SaveAll, |_, _, _, _| ())?;
+        }
+        self.save_snapshots()?;
+        Ok(true)
     }
 
     /// Lists the splices that replay treats as no-ops because they are out of range.
     pub fn list_invalid_deltas(&mut self) -> Result<Vec<DeltaId>> {
+        let (clock, states) = self.list_edited_files(1)?;
         let mut ids = self
-            .map_edited_files(1, |weave| weave.list_invalid_deltas().to_vec())?
+            .map_weaves(&states, clock, Overflow::Save, |_, _, weave, _| {
+                weave.list_invalid_deltas().to_vec()
+            })?
             .concat();
         ids.retain(|&id| self.index.graph.contains(id));
         ids.sort_unstable();
         Ok(ids)
     }
 
-    /// Reads the fully merged weave of each file with at least `min_splice_count` splices. That
-    /// includes removed files and those of all branches.
-    fn map_edited_files<T: Send>(
-        &mut self,
-        min_splice_count: u64,
-        read: impl Fn(&Weave) -> T + Sync,
-    ) -> Result<Vec<T>> {
+    /// Returns the version of all deltas, and each file with at least `min_splice_count` splices.
+    /// That includes removed files and those of all branches.
+    fn list_edited_files(&mut self, min_splice_count: u64) -> Result<(Clock, Vec<FileState>)> {
         let clock = self.check_out(&self.index.graph.get_frontier())?;
         let records = self.index.files.list_records().iter();
         let records = records.filter(|record| record.splice_count >= min_splice_count.max(1));
         let states: Vec<_> = records
             .filter_map(|record| self.tree.compute_state(record.id, &self.index))
             .collect();
-        self.map_weaves(&states, clock, Overflow::Save, |_, _, weave| read(weave))
+        Ok((clock, states))
     }
 }
 
@@ -341,7 +373,9 @@ impl CachedWeave {
     }
 
     fn needs_snapshot(&self, options: Options) -> bool {
-        self.replay_cost >= options.snapshot_interval.max(1)
+        // Encoding costs time in proportion to the whole weave, however little of it has changed.
+        let size_factor = 1 + (self.weave.get_memory_bytes() >> 20) as u64;
+        self.replay_cost >= options.snapshot_interval.max(1).saturating_mul(size_factor)
     }
 
     fn encode_snapshot(&self, index: &Index) -> (FileId, Vec<Bytes>) {

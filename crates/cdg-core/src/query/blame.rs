@@ -65,7 +65,7 @@ impl FileReader<'_> {
             }
             offset += span.length;
         });
-        let mut offsets = self.build_offset_map(unit);
+        let offsets = self.build_offset_map(unit);
         let ranges = ranges
             .into_iter()
             .map(|range| offsets.convert_to_units(range));
@@ -90,7 +90,7 @@ impl<S: Source> Document<S> {
         unit: Unit,
     ) -> Result<Vec<BlameSpan>> {
         self.map_file(version, path, |reader| {
-            let mut offsets = reader.build_offset_map(unit);
+            let offsets = reader.build_offset_map(unit);
             let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
             let mut spans = reader.list_blame_spans(offsets.convert_to_scalars(offset, length)?);
             if unit != Unit::Scalar {

@@ -68,7 +68,7 @@ impl FileReader<'_> {
         };
         let anchors: Vec<_> = comments.iter().flat_map(list_anchors).collect();
         let anchors = self.weave.map_anchors(graph, &anchors, self.clock);
-        let mut offsets = self.build_offset_map(unit);
+        let offsets = self.build_offset_map(unit);
         let locations = comments
             .iter()
             .zip(anchors.chunks(2))

@@ -228,7 +228,7 @@ impl FileReader<'_> {
             merge,
             &resolutions,
         );
-        let mut offsets = self.build_offset_map(unit);
+        let offsets = self.build_offset_map(unit);
         let conflicts = overlaps.iter().take(limit).map(|overlap| {
             let (offset, length) =
                 offsets.convert_to_units(overlap.extent.start..overlap.extent.end);

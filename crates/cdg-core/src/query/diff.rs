@@ -5,7 +5,6 @@ use cdg_graph::{Clock, DeltaId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
-use super::build_offset_map;
 use crate::tree::{FileState, Tree};
 use crate::{Document, FileEntry, Result, Source, Unit};
 
@@ -140,7 +139,7 @@ impl<S: Source> Document<S> {
         let Some(new) = new.as_ref().filter(is_text) else {
             return Ok(Vec::new());
         };
-        self.map_weave(new, &[from, to], |index, weave| {
+        self.map_weave(new, &[from, to], |index, weave, offsets| {
             let graph = &index.graph;
             if old.as_ref().filter(is_text).is_none() {
                 let text = weave.read_text(graph, to);
@@ -151,7 +150,7 @@ impl<S: Source> Document<S> {
                 };
             }
             let mut offsets =
-                (unit != Unit::Scalar).then(|| build_offset_map(weave, graph, from, unit));
+                (unit != Unit::Scalar).then(|| offsets.get_map(weave, graph, from, unit));
             let splices = weave
                 .diff_versions(graph, from, to)
                 .into_iter()

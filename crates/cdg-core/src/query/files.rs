@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use cdg_graph::{ActorId, Clock, DeltaId};
 use cdg_text::Weave;
 
 use crate::cache::Overflow;
 use crate::index::Index;
 use crate::tree::FileState;
-use crate::unit::OffsetMap;
+use crate::unit::{OffsetCache, OffsetMap};
 use crate::{Document, FileEntry, Result, Source, Unit};
 
 /// Consecutive visible characters that one message caused.
@@ -28,19 +28,8 @@ pub struct FileReader<'a> {
     pub(super) index: &'a Index,
     pub(super) state: &'a FileState,
     pub(super) weave: &'a mut Weave,
+    offsets: &'a mut OffsetCache,
     pub(super) clock: Clock,
-}
-
-pub(crate) fn build_offset_map(
-    weave: &mut Weave,
-    graph: &Graph,
-    clock: Clock,
-    unit: Unit,
-) -> OffsetMap {
-    match unit {
-        Unit::Scalar => OffsetMap::from_scalar_count(weave.get_length(graph, clock)),
-        _ => OffsetMap::from_text(&weave.read_text(graph, clock), unit),
-    }
 }
 
 impl FileReader<'_> {
@@ -92,7 +81,8 @@ impl FileReader<'_> {
     }
 
     pub(super) fn build_offset_map(&mut self, unit: Unit) -> OffsetMap {
-        build_offset_map(self.weave, &self.index.graph, self.clock, unit)
+        self.offsets
+            .get_map(self.weave, &self.index.graph, self.clock, unit)
     }
 }
 
@@ -182,11 +172,13 @@ impl<S: Source> Document<S> {
     pub fn read_file_bytes(&mut self, version: &[DeltaId], path: &str) -> Result<Bytes> {
         self.check_out(version)?;
         let entry = self.tree.get_file(path)?.entry;
-        match entry.blob.or(entry.imported_blob) {
-            Some(blob) => Ok(self
-                .loader
-                .read_blob(&self.index, blob)?
-                .unwrap_or_default()),
+        let content = match entry.blob.or(entry.imported_blob) {
+            Some(blob) => self.loader.read_blob(&self.index, blob)?,
+            None => None,
+        };
+        match content {
+            Some(content) => Ok(content),
+            None if entry.blob.is_some() => Ok(Bytes::new()),
             None => self.read_file(version, path).map(Bytes::from),
         }
     }
@@ -199,11 +191,12 @@ impl<S: Source> Document<S> {
         read: impl FnOnce(&mut FileReader<'_>) -> T,
     ) -> Result<T> {
         let (clock, state) = self.open_text_file(version, path)?;
-        self.map_weave(&state, &[clock], |index, weave| {
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
             read(&mut FileReader {
                 index,
                 state: &state,
                 weave,
+                offsets,
                 clock,
             })
         })
@@ -231,11 +224,12 @@ impl<S: Source> Document<S> {
         read: impl Fn(&mut FileReader<'_>) -> T + Sync,
     ) -> Result<Vec<T>> {
         states.retain(|state| state.entry.blob.is_none());
-        self.map_weaves(&states, clock, overflow, |index, state, weave| {
+        self.map_weaves(&states, clock, overflow, |index, state, weave, offsets| {
             read(&mut FileReader {
                 index,
                 state,
                 weave,
+                offsets,
                 clock,
             })
         })

@@ -16,7 +16,6 @@ pub use blame::{BlameSpan, ChangeSpan};
 pub use comments::Comment;
 pub use conflicts::{Conflict, ConflictKind};
 pub use diff::FileDiff;
-pub(crate) use files::build_offset_map;
 pub use files::{FileReader, OriginSpan};
 pub use history::HistoryFilter;
 pub use redaction::Redaction;

@@ -11,7 +11,6 @@ use cdg_delta::{
 };
 use cdg_graph::DeltaId;
 
-use crate::query::build_offset_map;
 use crate::tree::{FileState, Tree};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, FileEntry, Result, Source, Transaction, Unit};
@@ -310,11 +309,11 @@ impl<S: Source> Transaction<'_, S> {
         if let (Some(pending), Unit::Scalar) = (pending, unit) {
             return Ok(OffsetMap::from_scalar_count(pending.scalar_count));
         }
-        let mut offsets = self
-            .document
-            .map_weave(state, &[self.clock], |index, weave| {
-                build_offset_map(weave, &index.graph, self.clock, unit)
-            })?;
+        let mut offsets =
+            self.document
+                .map_weave(state, &[self.clock], |index, weave, offsets| {
+                    offsets.get_map(weave, &index.graph, self.clock, unit)
+                })?;
         for splice in pending
             .iter()
             .flat_map(|pending| &pending.bodies)

@@ -232,3 +232,25 @@ fn comment_follows_its_text() {
         );
     }
 }
+
+#[test]
+fn unit_offsets_of_a_large_file_follow_concurrent_edits_and_past_versions() {
+    let mut fixture = Fixture::with_text(&"a😀".repeat(5_000));
+    let base = fixture.get_head();
+    for index in 0..50 {
+        let splices = [(index * 300 + 1, 2, "é")];
+        let result = fixture.write_at(&base, |writes| writes.edit_file("a", &splices, Unit::Utf16));
+        assert_eq!(result.unwrap(), 14_999);
+        let refused_splices = [(0, 0, "😀"), (1, 0, "x")];
+        fixture
+            .write(|writes| writes.edit_file("a", &refused_splices, Unit::Utf16))
+            .unwrap_err();
+
+        let head = fixture.get_head();
+        let spans = fixture
+            .document
+            .blame_file(&head, "a", index * 299 + 1, None, Unit::Utf16);
+        let lengths: Vec<_> = spans.unwrap().iter().map(|span| span.length).collect();
+        assert_eq!(lengths, [1, 14_997 - index * 300]);
+    }
+}

@@ -1,4 +1,4 @@
-use cdg_core::{Document, Options};
+use cdg_core::{Document, Options, Source};
 use cdg_delta::Role;
 
 use crate::Fixture;
@@ -13,8 +13,23 @@ fn range_is_erased_from_past_versions_and_snapshots() {
     fixture.document = Document::open(fixture.document.get_source().clone(), options).unwrap();
     let old_head = fixture.get_head();
     fixture.edit_head((0, 4, ""));
-    assert_eq!(fixture.document.update_snapshots().unwrap(), 1);
     let head = fixture.get_head();
+    let file = fixture.document.list_files(&head).unwrap()[0].file;
+    for should_continue in [false, true] {
+        assert_eq!(
+            fixture
+                .document
+                .update_snapshots(|| should_continue)
+                .unwrap(),
+            should_continue
+        );
+        let snapshot = fixture
+            .document
+            .get_source_mut()
+            .read_snapshot(file)
+            .unwrap();
+        assert_eq!(snapshot.is_some(), should_continue);
+    }
     let redaction = fixture
         .document
         .locate_file_range(&head, "a", 4, 6)

@@ -69,7 +69,7 @@ fn deliver_randomly(rng: &mut StdRng, history: &History) -> Document<MemorySourc
             document.compute_state_hash(&[run.header.id]).unwrap();
         }
         if rng.random_bool(0.1) {
-            document.update_snapshots().unwrap();
+            document.update_snapshots(|| true).unwrap();
             let mut source = document.get_source().clone();
             damage_snapshot(rng, history, &mut source);
             let (options, checkpoint) = (generate_options(rng), document.encode_checkpoint());

@@ -4,6 +4,7 @@ mod notifier;
 
 use std::time::{Duration, Instant};
 
+use cdg_client::StateHashReporter;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 
 use crate::disk::scan::{Scan, Scope};
@@ -71,6 +72,7 @@ struct Watcher<'a> {
     worktree: Worktree,
     repository: Option<Repository>,
     driver: Option<SyncDriver>,
+    hash_reporter: StateHashReporter,
     notifier: Option<Notifier>,
     report: &'a mut dyn FnMut(WatchEvent<'_>),
     next_rescan_time: Instant,
@@ -100,6 +102,7 @@ impl<'a> Watcher<'a> {
             .inspect_err(|error| report_polling(report, error))
             .ok();
         Ok(Self {
+            hash_reporter: StateHashReporter::new(worktree.get_store().clone()),
             worktree,
             repository: Repository::open(layout.get_root()),
             driver,
@@ -123,6 +126,9 @@ impl<'a> Watcher<'a> {
             self.report_failure(error.format_chain());
             self.next_rescan_time = Instant::now();
             std::thread::sleep(RETRY_DELAY);
+        }
+        if let Some(driver) = &self.driver {
+            self.hash_reporter.run_due_work(driver);
         }
         self.report_connection();
         std::thread::sleep(TICK_INTERVAL);

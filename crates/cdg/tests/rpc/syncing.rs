@@ -1,5 +1,8 @@
 //! `sync`, `connect` and `disconnect` against a real cluster.
 
+use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::{Replica, Store};
+use cdg_core::Unit;
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, LinkState, Network, wait_until};
 
 use super::*;
@@ -84,4 +87,61 @@ fn live_sync_relays_the_saves_of_every_process_on_the_store() {
     writer.splice_text(0, 0, "private ");
     reader.sync();
     assert_eq!(reader.read_text(), "live subagent");
+}
+
+#[test]
+fn a_quiescent_replica_detects_divergence_without_a_request() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (directory, mut writer) = create_replica(None);
+    writer.create_file("text");
+    let mut diverged = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
+    let driver = SyncDriver::start(
+        config,
+        THREAD.parse().unwrap(),
+        diverged.get_store().clone(),
+    )
+    .unwrap();
+    driver.sync(DEFAULT_TIMEOUT).unwrap();
+    let head = diverged.get_head().unwrap();
+    let mut report = diverged.compute_state_hash(&head).unwrap().1.unwrap();
+    report.hash[0] ^= 1;
+    driver.report_state_hash(report);
+    driver.sync(DEFAULT_TIMEOUT).unwrap();
+
+    let (_directory, mut reader) = create_replica(Some(&endpoint));
+    reader.request("connect", json!({}));
+    let probe = || (reader.get_status()["hash_mismatch_count"] == 1).then_some(());
+    wait_until("the mismatch is reported", DEFAULT_TIMEOUT, probe).unwrap();
+}
+
+#[test]
+fn a_busy_process_saves_snapshots_after_a_large_download() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (directory, mut writer) = create_replica(Some(&endpoint));
+    writer.create_file("");
+    let mut replica = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let splices: Vec<_> = (0..1_000_000).map(|offset| (offset, 0, "k")).collect();
+    replica
+        .write(|transaction| transaction.edit_file(PATH, &splices, Unit::Scalar))
+        .unwrap();
+    writer.sync();
+    let head = replica.get_head().unwrap();
+    let file = replica.get_document().list_files(&head).unwrap()[0].file;
+
+    let (directory, mut reader) = create_replica(Some(&endpoint));
+    reader.sync();
+    let store = Store::open_existing(directory.path()).unwrap();
+    let probe = || {
+        reader.get_status();
+        store.read_snapshot(&file.to_string())
+    };
+    wait_until("the snapshot exists", DEFAULT_TIMEOUT, probe).unwrap();
+    reader.kill();
+    assert_eq!(
+        start_replica(directory.path(), None).get_state_hash(),
+        writer.get_state_hash()
+    );
 }

@@ -3,12 +3,13 @@
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use cdg_client::StateHashReporter;
 use cdg_protocol::client::{SyncError, SyncReport};
 use parking_lot::FairMutex;
 use serde_json::value::RawValue;
 
 use super::session::Session;
-use super::snapshots::SnapshotScheduler;
+use super::snapshots::{LARGE_DOWNLOAD_DELTA_COUNT, SnapshotScheduler};
 
 /// How often a subscriber's process looks for the commits of other processes.
 const SUBSCRIPTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,9 +33,15 @@ pub fn run_background_loop(
     let mut has_input_ended = false;
     let mut poll_interval = Duration::MAX;
     let mut snapshots = SnapshotScheduler::new();
+    let mut hashes = StateHashReporter::new(session.lock().replica.get_store().clone());
+    let mut finished_syncs = Vec::new();
     loop {
         let first_event = events
-            .recv_timeout(snapshots.get_delay().min(poll_interval))
+            .recv_timeout(
+                snapshots
+                    .get_delay(!finished_syncs.is_empty())
+                    .min(poll_interval),
+            )
             .ok();
         let mut session = session.lock();
         let batch: Vec<Event> = first_event.into_iter().chain(events.try_iter()).collect();
@@ -42,10 +49,23 @@ pub fn run_background_loop(
         session.publish_change();
         for event in batch {
             match event {
-                Event::SyncFinished { id, result } => session.finish_sync(id.as_deref(), result),
+                Event::SyncFinished { id, result } => {
+                    if result
+                        .as_ref()
+                        .is_ok_and(|report| report.downloaded_count >= LARGE_DOWNLOAD_DELTA_COUNT)
+                    {
+                        snapshots.handle_large_download(session.replica.get_store());
+                    }
+                    finished_syncs.push((id, result));
+                }
                 Event::StoreChanged => {}
                 Event::InputEnded => has_input_ended = true,
                 Event::Aborted => return Ok(()),
+            }
+        }
+        if !snapshots.is_delaying_sync() {
+            for (id, result) in finished_syncs.drain(..) {
+                session.finish_sync(id.as_deref(), result);
             }
         }
         session.flush()?;
@@ -54,7 +74,17 @@ pub fn run_background_loop(
             return Ok(());
         }
         let idle_time = session.get_idle_time();
-        snapshots.run_due_work(&mut session.replica, idle_time);
+        let downloaded_count = session
+            .driver
+            .as_ref()
+            .map_or(0, |driver| driver.get_status().downloaded_count);
+        snapshots.run_due_work(&mut session.replica, idle_time, downloaded_count);
+        // Both workers would merge the same files.
+        if let Some(driver) = &session.driver
+            && !snapshots.is_worker_running()
+        {
+            hashes.run_due_work(driver);
+        }
         if session.is_subscribed() {
             poll_interval = SUBSCRIPTION_POLL_INTERVAL;
         }

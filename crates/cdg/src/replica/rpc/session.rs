@@ -4,7 +4,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use cdg_client::sync::{ServerConfig, StateHashReport, SyncDriver};
+use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_client::{ErrorKind, Replica};
 use cdg_protocol::ThreadName;
 use cdg_protocol::client::{SyncError, SyncReport};
@@ -29,7 +29,7 @@ pub struct Session {
     thread: ThreadName,
     server: Option<String>,
     /// Started by the first `sync` or `connect`.
-    driver: Option<SyncDriver>,
+    pub driver: Option<SyncDriver>,
     has_unflushed_write: bool,
     subscription: Option<Subscription>,
     events: Sender<Event>,
@@ -232,17 +232,10 @@ impl Session {
 
     /// Also hands the hash to the next sync, in which the host compares it with other replicas'.
     pub fn get_state_hash(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let (document, version) = open_version(&mut self.replica, parameters)?;
-        let (hash, key) = (
-            document.compute_state_hash(&version)?,
-            document.compute_state_key(&version),
-        );
-        if let Some(driver) = &self.driver {
-            driver.report_state_hash(StateHashReport {
-                key,
-                hash: std::array::from_fn(|index| hash.0[index]),
-                redaction_count: document.get_redaction_count() as u64,
-            });
+        let (_, version) = open_version(&mut self.replica, parameters)?;
+        let (hash, report) = self.replica.compute_state_hash(&version)?;
+        if let Some((driver, report)) = self.driver.as_ref().zip(report) {
+            driver.report_state_hash(report);
         }
         Ok(JsonObject::default()
             .with("hash", hash)

@@ -1,28 +1,38 @@
 //! Decides when `cdg rpc` saves snapshots, so that a killed process leaves recent ones behind.
 //!
 //! Files that requests have merged anyway are only encoded, one at a time. Files that nobody
-//! has read, as after a large download, are merged by a worker thread with a replica of its own.
+//! has read, as after a large download, are merged by a [`SnapshotWorker`].
+//! See journal/snapshot-scheduling.md.
 
-use std::fs::File;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use cdg_client::{Error, Replica, Store};
-use cdg_core::Options;
+use cdg_client::{Error, Replica, SnapshotWorker, Store};
 
 /// The time between two checks for work, and after which a process without requests is idle.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
 /// While requests arrive, a step is followed by a pause this many times as long.
-const BACKOFF_FACTOR: u32 = 20;
+const BACKOFF_FACTOR: u32 = 10;
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// The delay after a failure, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
-/// A small budget makes the worker write each snapshot soon after its merge.
-const WORKER_CACHE_BYTES: usize = 16 << 20;
+/// Replaying fewer deltas takes a new process less than 100 ms.
+pub const LARGE_DOWNLOAD_DELTA_COUNT: u64 = 1_000_000;
+/// The longest time for which a `sync` with a large download waits for snapshots.
+const SYNC_SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(150);
+/// How often the worker is polled during that time.
+const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The longest time for which the pass after a large download waits for the process to be idle.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct SnapshotScheduler {
     next_attempt_time: Instant,
-    worker: Option<JoinHandle<Result<(), Error>>>,
+    worker: Option<SnapshotWorker>,
+    /// Until when `sync` responses wait for `worker`.
+    sync_deadline: Instant,
+    /// The process's count of downloaded deltas when the last complete pass started.
+    covered_download_count: u64,
+    /// When the next complete pass starts even if the process is not idle.
+    idle_deadline: Option<Instant>,
 }
 
 impl SnapshotScheduler {
@@ -30,16 +40,46 @@ impl SnapshotScheduler {
         Self {
             next_attempt_time: Instant::now() + SNAPSHOT_INTERVAL,
             worker: None,
+            sync_deadline: Instant::now(),
+            covered_download_count: 0,
+            idle_deadline: None,
         }
     }
 
-    pub fn run_due_work(&mut self, replica: &mut Replica, idle_time: Duration) {
+    /// Starts the snapshots that the response to a `sync` with a large download waits for.
+    pub fn handle_large_download(&mut self, store: &Store) {
+        self.sync_deadline = Instant::now() + SYNC_SNAPSHOT_TIMEOUT;
+        if self.worker.as_ref().is_none_or(SnapshotWorker::is_finished) {
+            self.wait_for_worker();
+            self.worker = Some(SnapshotWorker::start_with_deadline(
+                store.clone(),
+                self.sync_deadline,
+            ));
+        }
+    }
+
+    pub fn is_delaying_sync(&self) -> bool {
+        self.is_worker_running() && Instant::now() < self.sync_deadline
+    }
+
+    pub fn is_worker_running(&self) -> bool {
+        self.worker
+            .as_ref()
+            .is_some_and(|worker| !worker.is_finished())
+    }
+
+    pub fn run_due_work(
+        &mut self,
+        replica: &mut Replica,
+        idle_time: Duration,
+        downloaded_count: u64,
+    ) {
         let start_time = Instant::now();
         if start_time < self.next_attempt_time {
             return;
         }
         let is_idle = idle_time >= SNAPSHOT_INTERVAL;
-        let delay = match self.run_step(replica, is_idle) {
+        let delay = match self.run_step(replica, is_idle, downloaded_count) {
             Ok(true) if is_idle => Duration::ZERO,
             Ok(true) => (start_time.elapsed() * BACKOFF_FACTOR).min(MAX_BACKOFF),
             Ok(false) => SNAPSHOT_INTERVAL,
@@ -51,63 +91,48 @@ impl SnapshotScheduler {
         self.next_attempt_time = Instant::now() + delay;
     }
 
-    pub fn get_delay(&self) -> Duration {
+    pub fn get_delay(&self, has_delayed_sync: bool) -> Duration {
+        if has_delayed_sync {
+            return WORKER_POLL_INTERVAL;
+        }
         self.next_attempt_time
             .saturating_duration_since(Instant::now())
     }
 
-    pub fn wait_for_worker(mut self) {
+    pub fn wait_for_worker(&mut self) {
         if let Err(error) = self.join_worker() {
             tracing::warn!(%error, "failed to save snapshots");
         }
     }
 
     /// Returns whether another step may have work at once.
-    fn run_step(&mut self, replica: &mut Replica, is_idle: bool) -> Result<bool, Error> {
-        if self
-            .worker
-            .as_ref()
-            .is_some_and(|worker| !worker.is_finished())
-        {
+    fn run_step(
+        &mut self,
+        replica: &mut Replica,
+        is_idle: bool,
+        downloaded_count: u64,
+    ) -> Result<bool, Error> {
+        if self.is_worker_running() {
             return Ok(false);
         }
         self.join_worker()?;
-        if replica.save_next_snapshot()? {
+        let now = Instant::now();
+        let is_overdue = downloaded_count
+            >= self.covered_download_count + LARGE_DOWNLOAD_DELTA_COUNT
+            && now >= *self.idle_deadline.get_or_insert(now + IDLE_TIMEOUT);
+        if !is_overdue && replica.save_next_snapshot()? {
             return Ok(true);
         }
-        if is_idle && replica.are_snapshots_stale()? {
-            let store = replica.get_store().clone();
-            self.worker = Some(std::thread::spawn(|| merge_all_files(store)));
+        if is_overdue || (is_idle && replica.are_snapshots_stale()?) {
+            (self.covered_download_count, self.idle_deadline) = (downloaded_count, None);
+            self.worker = Some(SnapshotWorker::start_in_background(
+                replica.get_store().clone(),
+            ));
         }
         Ok(false)
     }
 
     fn join_worker(&mut self) -> Result<(), Error> {
-        self.worker.take().map_or(Ok(()), |worker| {
-            worker.join().expect("the snapshot worker panicked")
-        })
+        self.worker.take().map_or(Ok(()), SnapshotWorker::join)
     }
-}
-
-fn merge_all_files(store: Store) -> Result<(), Error> {
-    // Every idle process on the store gets here at about the same time, and one is enough.
-    let directory = File::open(store.get_directory());
-    if directory
-        .as_ref()
-        .is_ok_and(|directory| directory.try_lock().is_err())
-    {
-        return Ok(());
-    }
-    // On Linux, this lowers the priority of the calling thread only.
-    #[cfg(target_os = "linux")]
-    // SAFETY: `nice` takes no pointer.
-    unsafe {
-        libc::nice(10)
-    };
-    let options = Options {
-        weave_cache_bytes: WORKER_CACHE_BYTES,
-        is_parallel: false,
-        ..Options::default()
-    };
-    Replica::with_options(store, "snapshots", options)?.save_snapshots()
 }
