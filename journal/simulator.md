@@ -53,6 +53,8 @@ No seed lost an acknowledged write.
   text in place, so one had downloaded an erased message, but not yet the delta that redacts it. Erasure
   makes that unavoidable, and state hashes are defined only between equal sets of redactions. The check
   now counts such a message as redacted. In exchange, it requires that a changed message is fully erased.
+  A second reading by another model found that this would accept text erased by an uncommitted redaction,
+  so the audit also requires each such redaction in the host's log.
 - **Liveness, 8 of 1,000 seeds.** It required a healthy status from machines that were not members. It
   now requires the same healthy status from every member.
 - The audit read each shard twice, and once the second read met a flipped bit. It now reads once.

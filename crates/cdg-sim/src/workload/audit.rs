@@ -35,12 +35,16 @@ impl Workload {
         let mut old_replicas = std::mem::replace(&mut self.replicas, new_replicas);
         for replica in &mut old_replicas {
             replica.set_offline(cluster, true);
+            replica.check_state(&mut self.threads[replica.thread_index])?;
         }
         self.sync_all_replicas(cluster)
             .map_err(|violation| match violation.check {
                 Check::Freshness => Violation::new(Check::Durability, violation.detail),
                 _ => violation,
             })?;
+        for replica in &self.replicas {
+            self.threads[replica.thread_index].check_early_erasures(&replica.store)?;
+        }
 
         for mut replica in old_replicas {
             replica.set_offline(cluster, false);

@@ -37,6 +37,8 @@ pub(super) struct ThreadModel {
     runs: BTreeMap<DeltaId, Run>,
     /// Keyed by the deltas and the early erasures.
     state_hashes: BTreeMap<(DeltaSet, BTreeSet<DeltaId>), StateHash>,
+    /// Every message that any replica has held as an early erasure.
+    early_erasures: BTreeSet<DeltaId>,
     character_count: u32,
 }
 
@@ -60,6 +62,7 @@ impl ThreadModel {
             redactions: Vec::new(),
             runs: BTreeMap::new(),
             state_hashes: BTreeMap::new(),
+            early_erasures: BTreeSet::new(),
             character_count: 0,
         }
     }
@@ -171,7 +174,9 @@ impl ThreadModel {
         );
 
         let hash = document.compute_state_hash(&version)?;
-        let key = (self.list_deltas(store), self.list_early_erasures(store)?);
+        let early_erasures = self.list_early_erasures(store)?;
+        self.early_erasures.extend(&early_erasures);
+        let key = (self.list_deltas(store), early_erasures);
         let expected_hash = *self.state_hashes.entry(key).or_insert(hash);
         ensure!(
             Convergence,
@@ -190,6 +195,23 @@ impl ThreadModel {
                 Erasure,
                 !is_leaked,
                 "the text of the redacted message {message} is still stored"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that only committed redactions have erased text. `store` must hold the host's log.
+    pub fn check_early_erasures(&self, store: &MemoryStore) -> Result<(), Violation> {
+        for message in &self.early_erasures {
+            let mut redactions = self
+                .redactions
+                .iter()
+                .filter(|(target, _)| target == message);
+            let is_committed = redactions.any(|(_, delta)| contains_delta(store, *delta));
+            ensure!(
+                Durability,
+                is_committed,
+                "message {message} was erased without a committed redaction"
             );
         }
         Ok(())
