@@ -254,7 +254,8 @@ impl Weave {
         to: Clock,
     ) -> Vec<Option<(u32, bool)>> {
         let locate_anchor = |&(clock, offset): &(Clock, u32)| {
-            (offset < self.get_length(graph, clock)).then(|| {
+            self.select_version(graph, clock);
+            (offset < self.tree.get_text_length()).then(|| {
                 let (position, range) = self.tree.seek_character(offset + 1);
                 (position, range.start)
             })

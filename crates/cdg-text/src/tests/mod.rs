@@ -107,6 +107,13 @@ impl History {
         });
     }
 
+    /// Sometimes replaces `weave` by its snapshot, so that each read is tested as the first one.
+    fn reload_randomly(&mut self, weave: &mut Weave) {
+        if self.rng.random_bool(0.2) {
+            *weave = Weave::decode_snapshot(weave.encode_snapshot()).unwrap();
+        }
+    }
+
     fn check_version(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
         let (clock, version) = (
             self.graph.get_clock(tips).unwrap(),
@@ -167,6 +174,7 @@ impl History {
         let [from, to] = tips.map(|tips| self.graph.get_clock(tips).unwrap());
         let [from_version, to_version] = tips.map(|tips| self.model.get_version(tips));
         let mut text: Vec<_> = self.model.read_text(&from_version).chars().collect();
+        self.reload_randomly(weave);
         for change in weave.diff_versions(&self.graph, from, to) {
             text.splice(
                 change.offset as usize..(change.offset + change.delete_count) as usize,
@@ -190,6 +198,7 @@ impl History {
         let anchors: Vec<_> = (0..expected.len() as u32)
             .map(|offset| (from, offset))
             .collect();
+        self.reload_randomly(weave);
         assert_eq!(weave.map_anchors(&self.graph, &anchors, to), expected);
     }
 }
@@ -212,14 +221,13 @@ fn random_histories_match_the_model() {
             weave.merge_runs(&history.graph, &batch);
             run_count = end;
             assert_eq!(weave.get_run_count(), run_count as u64);
+            history.reload_randomly(&mut weave);
             for _ in 0..4 {
                 let [first, second] =
                     [(); 2].map(|()| history.choose_tips(delta_count, usize::MAX));
                 history.check_version(&mut weave, &first);
                 history.check_version_pair(&mut weave, [&first, &second]);
-                if history.rng.random_bool(0.3) {
-                    weave = Weave::decode_snapshot(weave.encode_snapshot()).unwrap();
-                }
+                history.reload_randomly(&mut weave);
             }
         }
         history.check_version(&mut weave, &history.graph.get_frontier());
