@@ -35,3 +35,15 @@ which the two queries took about 8 ms. The rest is layout, painting and waiting 
 
 Keeping unchanged code rows in place, together with pages of 24 messages instead of 50, then took the
 medians from 115, 141 and 144 ms to 100, 112 and 83 ms, at a load of about 50.
+
+## A process for each thread on a node
+
+The first version merged inside the node. A panic aborts a node, so one thread that triggered an
+engine bug, or exhausted memory, would have stopped each node on which someone opened it. The cached
+view also kept a deleted thread's text in memory and in unlinked files for up to five minutes.
+
+Unwinding with `catch_unwind` was rejected without being built: it does not cover a failed allocation,
+a stack overflow or an endless loop, and the panic hook cannot tell the viewer's `rayon` jobs from
+others. A child process covers them all, and keeps `panic = "abort"`. It costs a process start at the
+first query and one copy of each response. The process sets its own `RLIMIT_DATA`, because a
+`pre_exec` hook would make the standard library fork the node, page tables included.

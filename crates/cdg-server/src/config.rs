@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use cdg_client::sync::ServerConfig;
 use cdg_node::{NodeConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +71,8 @@ pub struct Limits {
     pub max_frames_per_second: NonZeroU32,
     /// Memory for large frames that are being received or wait for the node thread.
     pub receive_buffer_mib: NonZeroU32,
+    /// Memory for each viewer process, which serves one thread.
+    pub viewer_memory_mib: NonZeroU32,
     // The defaults of the remaining limits are those of `HostConfig`.
     /// Memory for uploads that are not yet committed.
     pub backlog_mib: Option<NonZeroU32>,
@@ -89,6 +92,7 @@ impl Default for Limits {
             max_http_connections: create_limit(1_024),
             max_frames_per_second: create_limit(200_000),
             receive_buffer_mib: create_limit(256),
+            viewer_memory_mib: create_limit(4096),
             backlog_mib: None,
             thread_cache_mib: None,
             entry_cache_mib: None,
@@ -144,6 +148,16 @@ impl Config {
         member.map(|member| &member.address).ok_or_else(|| {
             ServerError::InvalidConfig(format!("node_id {} has no [[nodes]] entry", self.node_id))
         })
+    }
+
+    /// Returns the settings with which this node is a client of its own cluster.
+    pub(crate) fn create_client_config(&self) -> Result<ServerConfig, ServerError> {
+        let token = self.cluster_secret.derive_node_token();
+        let mut client = ServerConfig::new(&self.get_address()?.to_string(), &token);
+        client.ca_file = self.tls.as_ref().map(|tls| tls.ca_file.clone());
+        client.is_plaintext = self.tls.is_none();
+        client.address_map = self.address_map.clone().into_iter().collect();
+        Ok(client)
     }
 
     pub(crate) fn create_node_config(&self) -> NodeConfig {

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use crate::config::Limits;
 
-/// Reserved for segments, logs, peers and the viewer's stores.
+/// Reserved for segments, logs, peers and the viewer's processes.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 
 /// Raises the descriptor limit as far as permitted, and lowers the connection limits to fit in it.

@@ -32,9 +32,11 @@ mod tls;
 pub mod tokens;
 mod transport;
 mod turn_pacer;
+mod viewer;
 mod write_buffer;
 
 pub use address::{AddressError, NodeAddress, Service};
 pub use error::ServerError;
 pub use secret::{ClusterSecret, TokenHash};
 pub use server::run_server;
+pub use viewer::{WorkerCommandFactory, run_viewer_worker};

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::ServerConfig;
 use cdg_node::Node;
 use cdg_storage::RealDisk;
 use tokio::net::TcpListener;
@@ -17,12 +16,13 @@ use crate::client::{ClientContext, ReceiveBudgets, serve_clients};
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
-use crate::http::{ClusterThreads, HttpContext, serve_http};
+use crate::http::{HttpContext, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::node_thread::spawn_node_thread;
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::tls::Tls;
 use crate::transport::bind_listener;
+use crate::viewer::{ClusterThreads, WorkerCommandFactory};
 use crate::{ServerError, Service};
 
 /// More workers than this only contend for the one node thread.
@@ -35,6 +35,7 @@ const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Runs a node until `stop_signal` completes or its storage fails.
 pub fn run_server(
     config: &Config,
+    create_viewer_command: WorkerCommandFactory,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let address = config.get_address()?;
@@ -61,8 +62,7 @@ pub fn run_server(
 
     let inbox = Arc::new(Inbox::default());
     let counters = Arc::new(Counters::default());
-    let client_config = create_node_client_config(config)?;
-    let admin_client = AdminClient::new(client_config.clone(), TOKEN_READ_TIMEOUT)?;
+    let admin_client = AdminClient::new(config.create_client_config()?, TOKEN_READ_TIMEOUT)?;
     let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
     let peer_context = Arc::new(PeerContext {
         node_id: config.node_id,
@@ -72,11 +72,10 @@ pub fn run_server(
         inbox: inbox.clone(),
         counters: counters.clone(),
     });
-    let viewer_directory = config.data_directory.join("viewer");
     let threads = Arc::new(ClusterThreads::new(
+        config,
         authenticator.clone(),
-        client_config,
-        viewer_directory,
+        create_viewer_command,
     )?);
     let http_context = Arc::new(HttpContext {
         inbox: inbox.clone(),
@@ -146,18 +145,6 @@ async fn hand_over_leadership(inbox: &Inbox) {
     }
     let duration_ms = start_time.elapsed().as_millis() as u64;
     tracing::info!(is_complete, duration_ms, "handed over leadership; stopping");
-}
-
-/// Returns the settings with which this node is a client of its own cluster.
-fn create_node_client_config(config: &Config) -> Result<ServerConfig, ServerError> {
-    let mut client = ServerConfig::new(
-        &config.get_address()?.to_string(),
-        &config.cluster_secret.derive_node_token(),
-    );
-    client.ca_file = config.tls.as_ref().map(|tls| tls.ca_file.clone());
-    client.is_plaintext = config.tls.is_none();
-    client.address_map = config.address_map.clone().into_iter().collect();
-    Ok(client)
 }
 
 fn create_runtime(thread_name: &str, worker_count: usize) -> Result<Runtime, ServerError> {

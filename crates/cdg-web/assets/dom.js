@@ -1,4 +1,4 @@
-// DOM helpers. Strings always become text nodes or attribute values, never markup.
+// DOM construction. Strings always become text nodes or attribute values, never markup.
 
 /** @param {string} id */
 export function getElement(id) {

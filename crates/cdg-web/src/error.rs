@@ -1,11 +1,11 @@
 //! Errors and their HTTP form.
 
-use axum::Json;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use cdg_core::ErrorKind;
 
-#[derive(Debug, serde::Serialize, thiserror::Error)]
+use crate::JsonResponse;
+
+#[derive(Clone, Debug, serde::Serialize, thiserror::Error)]
 #[error("{message}")]
 pub struct WebError {
     kind: ErrorKind,
@@ -39,9 +39,9 @@ impl From<cdg_client::StoreError> for WebError {
     }
 }
 
-impl IntoResponse for WebError {
-    fn into_response(self) -> Response {
-        let status = match self.kind {
+impl From<WebError> for JsonResponse {
+    fn from(error: WebError) -> Self {
+        let status = match error.kind {
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::AlreadyExists
             | ErrorKind::OutOfRange
@@ -51,6 +51,9 @@ impl IntoResponse for WebError {
             ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
             ErrorKind::Corrupt | ErrorKind::Storage => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        (status, Json(self)).into_response()
+        Self {
+            status,
+            ..Self::new(&serde_json::json!(error))
+        }
     }
 }

@@ -7,11 +7,13 @@ mod assets;
 mod error;
 mod link;
 mod query;
+mod response;
 mod router;
-mod views;
 
 pub use error::WebError;
 pub use link::Link;
+pub use query::{Query, ThreadView};
+pub use response::JsonResponse;
 pub use router::{ThreadSource, create_router};
 
 /// The address on which `cdg web` listens by default.

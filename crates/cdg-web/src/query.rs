@@ -4,10 +4,10 @@ use cdg_client::{Replica, Store};
 use cdg_core::{HistoryFilter, Message, Unit};
 use cdg_delta::{Operation, split_at_scalar};
 use cdg_graph::{DeltaId, Frontier};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::WebError;
+use crate::{JsonResponse, WebError};
 
 const MESSAGE_PAGE_SIZE: usize = 24;
 /// Longer messages are cut in lists, and loaded in full on request.
@@ -16,9 +16,9 @@ const MAX_CONFLICT_COUNT: usize = 500;
 const MARKER_PAGE_SIZE: usize = 100;
 
 /// Offsets count Unicode scalar values.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(tag = "method", rename_all = "snake_case")]
-pub(crate) enum Query {
+pub enum Query {
     GetStatus {
         branch: String,
     },
@@ -68,7 +68,7 @@ pub(crate) enum Query {
 }
 
 /// One open thread.
-pub(crate) struct ThreadView {
+pub struct ThreadView {
     replica: Replica,
     /// The last head whose history was listed, and that history. The slider asks for it repeatedly.
     history: (Frontier, Vec<DeltaId>),
@@ -92,9 +92,9 @@ impl ThreadView {
         })
     }
 
-    pub fn run_query(&mut self, query: Query) -> Result<Value, WebError> {
+    pub fn run_query(&mut self, query: Query) -> Result<JsonResponse, WebError> {
         let document = self.replica.read()?;
-        Ok(match query {
+        let result = match query {
             Query::GetStatus { branch } => json!({
                 "head": document.get_head(&branch)?,
                 "branches": document.list_branches(),
@@ -141,7 +141,8 @@ impl ThreadView {
                 index,
             } => self.get_history_step(head, &version, index)?,
             Query::ListMarkers { start } => self.list_markers(start)?,
-        })
+        };
+        Ok(JsonResponse::new(&result))
     }
 
     fn describe_delta(&mut self, delta: DeltaId) -> Result<Value, WebError> {

@@ -11,16 +11,14 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use cdg_client::Store;
 use cdg_core::ErrorKind;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::Semaphore;
 
-use crate::WebError;
 use crate::assets::create_asset_router;
 use crate::query::Query;
-use crate::views::ViewCache;
+use crate::{JsonResponse, WebError};
 
 const MAX_LISTED_THREAD_COUNT: usize = 200;
 /// Each request occupies a blocking thread. Requests beyond this number are refused.
@@ -36,14 +34,17 @@ pub trait ThreadSource: Send + Sync + 'static {
         limit: usize,
     ) -> Result<Vec<String>, WebError>;
 
-    /// Checks that `token` may read `thread`, and returns its store. Every request calls this.
-    /// Replicas are cached by store directory, so a recreated store needs a new directory.
-    fn open_thread(&self, token: Option<&str>, thread: &str) -> Result<Store, WebError>;
+    /// Checks that `token` may read `thread`, and answers `query`.
+    fn run_query(
+        &self,
+        token: Option<&str>,
+        thread: &str,
+        query: Query,
+    ) -> Result<JsonResponse, WebError>;
 }
 
 struct Viewer {
     source: Arc<dyn ThreadSource>,
-    views: ViewCache,
     request_slots: Arc<Semaphore>,
 }
 
@@ -63,7 +64,6 @@ struct QueryRequest {
 pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
     let viewer = Viewer {
         source,
-        views: ViewCache::default(),
         request_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
     };
     // Queries are POST requests because a version can have too many tips for a URL.
@@ -92,13 +92,15 @@ async fn list_threads(
     State(viewer): State<Arc<Viewer>>,
     headers: HeaderMap,
     Json(request): Json<ThreadListRequest>,
-) -> Result<Response, WebError> {
+) -> JsonResponse {
     run_blocking(viewer, headers, move |viewer, token| {
         let threads =
             viewer
                 .source
                 .list_threads(token, &request.prefix, MAX_LISTED_THREAD_COUNT)?;
-        Ok(json!({ "is_truncated": threads.len() == MAX_LISTED_THREAD_COUNT, "threads": threads }))
+        let is_truncated = threads.len() == MAX_LISTED_THREAD_COUNT;
+        let result = json!({ "is_truncated": is_truncated, "threads": threads });
+        Ok(JsonResponse::new(&result))
     })
     .await
 }
@@ -107,12 +109,11 @@ async fn run_query(
     State(viewer): State<Arc<Viewer>>,
     headers: HeaderMap,
     Json(request): Json<QueryRequest>,
-) -> Result<Response, WebError> {
+) -> JsonResponse {
     run_blocking(viewer, headers, move |viewer, token| {
-        let store = viewer.source.open_thread(token, &request.thread)?;
         viewer
-            .views
-            .use_view(store, |view| view.run_query(request.query))
+            .source
+            .run_query(token, &request.thread, request.query)
     })
     .await
 }
@@ -120,25 +121,21 @@ async fn run_query(
 async fn run_blocking(
     viewer: Arc<Viewer>,
     headers: HeaderMap,
-    handle: impl FnOnce(&Viewer, Option<&str>) -> Result<serde_json::Value, WebError> + Send + 'static,
-) -> Result<Response, WebError> {
-    let slot = viewer
-        .request_slots
-        .clone()
-        .try_acquire_owned()
-        .map_err(|_| {
-            WebError::new(
-                ErrorKind::Unavailable,
-                format!("the viewer is already serving {MAX_CONCURRENT_REQUEST_COUNT} requests"),
-            )
-        })?;
+    handle: impl FnOnce(&Viewer, Option<&str>) -> Result<JsonResponse, WebError> + Send + 'static,
+) -> JsonResponse {
+    let Ok(slot) = viewer.request_slots.clone().try_acquire_owned() else {
+        let message =
+            format!("the viewer is already serving {MAX_CONCURRENT_REQUEST_COUNT} requests");
+        return WebError::new(ErrorKind::Unavailable, message).into();
+    };
     let task = tokio::task::spawn_blocking(move || {
         let _slot = slot;
         let token = headers
             .get(AUTHORIZATION)
             .and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-        handle(&viewer, token).map(|body| Json(body).into_response())
+        handle(&viewer, token)
     });
     task.await
-        .map_err(|error| WebError::new(ErrorKind::Unavailable, error))?
+        .unwrap_or_else(|error| Err(WebError::new(ErrorKind::Unavailable, error)))
+        .unwrap_or_else(JsonResponse::from)
 }

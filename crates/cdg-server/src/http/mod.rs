@@ -2,7 +2,6 @@
 //! which hold no user data and need no token.
 
 mod metrics;
-mod viewer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,13 +17,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-pub(crate) use viewer::ClusterThreads;
 
 use crate::config::Limits;
 use crate::counters::Counters;
 use crate::inbox::Inbox;
 use crate::tls::Tls;
 use crate::transport::{HANDSHAKE_TIMEOUT, accept_socket, accept_stream, run_with_timeout};
+use crate::viewer::ClusterThreads;
 
 const MAX_REQUEST_HEAD_BYTES: usize = 256 * 1024;
 const NODE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);

@@ -23,6 +23,9 @@ pub enum Command {
     Threads(threads::Arguments),
     /// Run one node
     Serve(serve::Arguments),
+    /// Answer the viewer queries of one thread for the node that started this process
+    #[command(hide = true)]
+    ServeViewer,
     /// Create, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -55,6 +58,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Threads(arguments) => threads::run_threads_command(arguments),
         Command::Serve(arguments) => return serve::run_node(arguments),
+        Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Cluster(command) => match command {

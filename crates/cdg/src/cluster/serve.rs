@@ -2,9 +2,10 @@
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result};
+use cdg_server::WorkerCommandFactory;
 use cdg_server::config::{Config, LogConfig, LogFormat};
 use tracing_subscriber::EnvFilter;
 
@@ -26,7 +27,10 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "node panicked");
         std::process::abort();
     }));
-    if let Err(error) = cdg_server::run_server(&config, stop_signal.receive_signal()) {
+    let viewer_factory = create_viewer_factory()?;
+    if let Err(error) =
+        cdg_server::run_server(&config, viewer_factory, stop_signal.receive_signal())
+    {
         tracing::error!(
             error = format!("{:#}", anyhow::Error::new(error)),
             "node failed"
@@ -34,6 +38,18 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn create_viewer_factory() -> Result<WorkerCommandFactory> {
+    let program = std::env::current_exe().context("failed to find the cdg executable")?;
+    Ok(Box::new(move || {
+        let mut command = Command::new(&program);
+        // The allocator's default reservation of 1 GiB would count against viewer_memory_mib.
+        command
+            .arg("serve-viewer")
+            .env("MIMALLOC_ARENA_RESERVE", "32MiB");
+        command
+    }))
 }
 
 fn install_logger(config: &LogConfig) -> Result<()> {

@@ -9,7 +9,8 @@ use anyhow::Context;
 use axum::serve::ListenerExt;
 use cdg_client::Store;
 use cdg_core::ErrorKind;
-use cdg_web::{Link, ThreadSource, WebError};
+use cdg_web::{JsonResponse, Link, Query, ThreadSource, ThreadView, WebError};
+use parking_lot::Mutex;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -29,7 +30,8 @@ pub struct WebArguments {
 
 /// One store behind a token, which keeps out other local users and other sites' pages.
 struct LocalSource {
-    store: Store,
+    thread: String,
+    view: Mutex<ThreadView>,
     /// Hashes compare in constant time.
     token_hash: blake3::Hash,
 }
@@ -54,22 +56,27 @@ impl ThreadSource for LocalSource {
         _limit: usize,
     ) -> Result<Vec<String>, WebError> {
         self.check_token(token)?;
-        let thread = self.store.get_thread();
+        let thread = &self.thread;
         Ok(Vec::from_iter(
             thread.starts_with(prefix).then(|| thread.to_owned()),
         ))
     }
 
-    fn open_thread(&self, token: Option<&str>, thread: &str) -> Result<Store, WebError> {
+    fn run_query(
+        &self,
+        token: Option<&str>,
+        thread: &str,
+        query: Query,
+    ) -> Result<JsonResponse, WebError> {
         self.check_token(token)?;
-        if thread != self.store.get_thread() {
+        if thread != self.thread {
             let message = format!(
                 "this viewer serves thread {:?}, not {thread:?}",
-                self.store.get_thread()
+                self.thread
             );
             return Err(WebError::new(ErrorKind::NotFound, message));
         }
-        Ok(self.store.clone())
+        self.view.lock().run_query(query)
     }
 }
 
@@ -113,7 +120,8 @@ async fn serve_store(store: Store, address: SocketAddr) -> anyhow::Result<()> {
     );
     eprintln!("Open this URL in a browser. Press Ctrl-C to stop.");
     let source = LocalSource {
-        store,
+        thread: store.get_thread().to_owned(),
+        view: ThreadView::open(store)?.into(),
         token_hash: blake3::hash(token.as_bytes()),
     };
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));

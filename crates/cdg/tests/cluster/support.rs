@@ -1,4 +1,4 @@
-//! Helpers shared by the cluster tests.
+//! Fixtures shared by the cluster tests.
 
 use std::path::Path;
 use std::process::{Child, Command};

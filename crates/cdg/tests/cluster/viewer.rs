@@ -1,12 +1,13 @@
 //! The web viewer as served by the nodes.
 
 use cdg_testkit::{
-    Cluster, DEFAULT_TIMEOUT, HttpResponse, fetch_http, post_json, run_command, wait_until,
+    Cluster, DEFAULT_TIMEOUT, HttpResponse, Signal, fetch_http, is_process_running, post_json,
+    run_command, send_signal, wait_until,
 };
 use serde_json::json;
 
 use crate::support::{
-    THREAD, create_command, create_token, list_threads, start_cluster, upload_message,
+    BINARY, THREAD, create_command, create_token, list_threads, start_cluster, upload_message,
 };
 
 fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) -> HttpResponse {
@@ -98,4 +99,66 @@ fn viewer_follows_uploads_and_erases_its_copy_of_a_deleted_thread() {
     })
     .unwrap();
     assert_eq!(query_thread().status, 404);
+}
+
+fn wait_for_text(cluster: &Cluster, thread: &str, expected_text: &str) {
+    wait_until("the viewer shows the message", DEFAULT_TIMEOUT, || {
+        let response = query_messages(cluster, 0, &cluster.get_endpoint().token, thread);
+        response.body.contains(expected_text).then_some(())
+    })
+    .unwrap();
+}
+
+fn list_worker_pids(cluster: &Cluster) -> Vec<u32> {
+    let log = std::fs::read_to_string(cluster.get_node(0).log_file).unwrap();
+    let records = log.lines().map(serde_json::from_str::<serde_json::Value>);
+    records
+        .filter_map(|record| Some(record.ok()?["worker_pid"].as_u64()? as u32))
+        .collect()
+}
+
+#[test]
+fn crashed_viewer_process_is_replaced_and_ends_with_its_node() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    upload_message(&cluster.get_endpoint(), THREAD, "before the crash");
+    wait_for_text(&cluster, THREAD, "before the crash");
+    let pid = list_worker_pids(&cluster)[0];
+    assert!(send_signal(pid, Signal::Kill));
+
+    upload_message(&cluster.get_endpoint(), THREAD, "after the crash");
+    wait_for_text(&cluster, THREAD, "after the crash");
+    assert!(!is_process_running(pid));
+    let directory = cluster.get_node(0).data_dir.join("viewer");
+    let count_stores = || directory.read_dir().unwrap().count();
+    assert_eq!(count_stores(), 1);
+
+    cluster.kill_node(0).unwrap();
+    wait_until("the worker deletes its store", DEFAULT_TIMEOUT, || {
+        (count_stores() == 0).then_some(())
+    })
+    .unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn thread_beyond_the_memory_limit_fails_alone() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    cluster
+        .edit_config(0, |text| {
+            format!("{text}[limits]\nviewer_memory_mib = 96\n")
+        })
+        .unwrap();
+    // Thread stacks count against the limit, and their default number follows the core count.
+    cluster
+        .restart_node_with(0, |command| _ = command.env("RAYON_NUM_THREADS", "2"))
+        .unwrap();
+    cluster.wait_until_node_ready(0).unwrap();
+    let endpoint = cluster.get_endpoint();
+    upload_message(&endpoint, "project/large", &"x".repeat(60 << 20));
+
+    let response = query_messages(&cluster, 0, &endpoint.token, "project/large");
+    assert_eq!(response.status, 503, "{response:?}");
+    assert!(response.body.contains("viewer_memory_mib"), "{response:?}");
+    upload_message(&endpoint, THREAD, "small thread");
+    wait_for_text(&cluster, THREAD, "small thread");
 }

@@ -1,0 +1,199 @@
+//! Supplies threads to the web viewer.
+//!
+//! The node checks each request's token and passes the query to a worker process, one for each
+//! viewed thread. The worker is an ordinary client of the cluster with a temporary, live-synced
+//! replica. So any node can show any thread, and a merge that panics, never ends or exhausts memory
+//! fails only the queries of its thread.
+
+mod process;
+mod wire;
+mod worker;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cdg_client::ErrorKind;
+use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_protocol::client::SyncError;
+use cdg_protocol::{AccessRole, Identity, Refusal, ThreadName};
+use cdg_web::{JsonResponse, Query, ThreadSource, WebError};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use self::process::WorkerProcess;
+pub use self::worker::run_viewer_worker;
+use crate::ServerError;
+use crate::authenticator::Authenticator;
+use crate::budget::ByteBudget;
+use crate::config::Config;
+
+const MAX_WORKER_COUNT: usize = 32;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns a command whose process calls [`run_viewer_worker`].
+pub type WorkerCommandFactory = Box<dyn Fn() -> Command + Send + Sync>;
+
+struct CacheEntry {
+    worker: Arc<Mutex<WorkerProcess>>,
+    access_time: Instant,
+}
+
+impl CacheEntry {
+    fn is_expired(&self) -> bool {
+        let worker = self.worker.try_lock();
+        self.access_time.elapsed() >= IDLE_TIMEOUT
+            || worker.is_some_and(|mut worker| worker.is_restart_due())
+    }
+}
+
+pub(crate) struct ClusterThreads {
+    authenticator: Arc<Authenticator>,
+    config: Config,
+    client_config: ServerConfig,
+    create_command: WorkerCommandFactory,
+    directory: PathBuf,
+    workers: Mutex<HashMap<ThreadName, CacheEntry>>,
+    response_budget: ByteBudget,
+}
+
+impl ClusterThreads {
+    /// Deletes the replicas that an earlier process left in the data directory.
+    pub fn new(
+        config: &Config,
+        authenticator: Arc<Authenticator>,
+        create_command: WorkerCommandFactory,
+    ) -> Result<Self, ServerError> {
+        let directory = config.data_directory.join("viewer");
+        // An earlier worker may still be writing there, which must not keep the node from starting.
+        if directory.exists()
+            && let Err(error) = std::fs::remove_dir_all(&directory)
+        {
+            tracing::warn!(%error, ?directory, "failed to delete the viewer's old replicas");
+        }
+        Ok(Self {
+            authenticator,
+            config: config.clone(),
+            client_config: config.create_client_config()?,
+            create_command,
+            directory,
+            workers: Mutex::default(),
+            response_budget: ByteBudget::new(2 * wire::MAX_RESPONSE_BYTES),
+        })
+    }
+
+    pub async fn evict_periodically(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EVICTION_INTERVAL).await;
+            let threads = self.clone();
+            let eviction = tokio::task::spawn_blocking(move || {
+                let mut workers = threads.workers.lock();
+                workers.retain(|_, entry| !entry.is_expired());
+            });
+            // The task is cancelled only when the runtime shuts down.
+            let _ = eviction.await;
+        }
+    }
+
+    fn authenticate(&self, token: Option<&str>) -> Result<Arc<Identity>, WebError> {
+        let token = token.ok_or_else(|| {
+            WebError::new(ErrorKind::Unauthorized, "the request has no bearer token")
+        })?;
+        let grant = Handle::current().block_on(self.authenticator.authenticate(token));
+        grant.map(|grant| grant.identity).map_err(convert_refusal)
+    }
+
+    fn get_or_start_worker(
+        &self,
+        thread: ThreadName,
+    ) -> Result<Arc<Mutex<WorkerProcess>>, WebError> {
+        let mut workers = self.workers.lock();
+        let worker = match workers.remove(&thread) {
+            Some(entry) => entry.worker,
+            None => {
+                let command = (self.create_command)();
+                let worker = WorkerProcess::start(command, &self.config, &self.directory, &thread)
+                    .map_err(|error| {
+                        let message = format!("cannot start a viewer process: {error}");
+                        WebError::new(ErrorKind::Unavailable, message)
+                    })?;
+                Arc::new(worker.into())
+            }
+        };
+        if workers.len() >= MAX_WORKER_COUNT {
+            let oldest_time = workers.values().map(|entry| entry.access_time).min();
+            workers.retain(|_, entry| Some(entry.access_time) > oldest_time);
+        }
+        let entry = CacheEntry {
+            worker: worker.clone(),
+            access_time: Instant::now(),
+        };
+        workers.insert(thread, entry);
+        Ok(worker)
+    }
+}
+
+impl ThreadSource for ClusterThreads {
+    fn list_threads(
+        &self,
+        token: Option<&str>,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<String>, WebError> {
+        self.authenticate(token)?;
+        // With the user's token, the hosts return only the threads that the user may read.
+        let config = ServerConfig {
+            token: token.unwrap_or_default().to_owned(),
+            ..self.client_config.clone()
+        };
+        let threads = RequestClient::new(config, REQUEST_TIMEOUT)
+            .and_then(|mut client| client.list_threads(prefix, limit))
+            .map_err(convert_sync_error)?;
+        Ok(threads
+            .iter()
+            .map(|thread| thread.name.to_string())
+            .collect())
+    }
+
+    fn run_query(
+        &self,
+        token: Option<&str>,
+        thread: &str,
+        query: Query,
+    ) -> Result<JsonResponse, WebError> {
+        let identity = self.authenticate(token)?;
+        let thread = parse_thread_name(thread)?;
+        identity
+            .check_role(thread.get_project(), AccessRole::Read)
+            .map_err(convert_refusal)?;
+        let worker = self.get_or_start_worker(thread)?;
+        let mut worker = worker.try_lock_for(REQUEST_TIMEOUT).ok_or_else(|| {
+            let message = "earlier queries of the thread are still running";
+            WebError::new(ErrorKind::Unavailable, message)
+        })?;
+        worker.run_query(&query, &self.response_budget)
+    }
+}
+
+fn parse_thread_name(name: &str) -> Result<ThreadName, WebError> {
+    name.parse()
+        .map_err(|error| WebError::new(ErrorKind::InvalidArgument, error))
+}
+
+fn convert_refusal(refusal: Refusal) -> WebError {
+    match refusal {
+        Refusal::Unauthorized(_) => WebError::new(ErrorKind::Unauthorized, refusal),
+        _ => WebError::new(ErrorKind::Unavailable, refusal),
+    }
+}
+
+fn convert_sync_error(error: SyncError) -> WebError {
+    match error {
+        SyncError::NotFound(_) => WebError::new(ErrorKind::NotFound, error),
+        _ => WebError::new(ErrorKind::Unavailable, error),
+    }
+}
