@@ -7,31 +7,9 @@ use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_json_command, wait_until};
 use super::*;
 
 const SECRET: &str = "sk-Zq83hTbW01xvKp";
-const ZSTD_MAGIC: [u8; 4] = 0xFD2F_B528_u32.to_le_bytes();
-
-/// Searches `bytes`, and recursively each zstd frame in them. This relies on no file format, so it
-/// also finds copies in free pages and in unreferenced files.
-fn contains_secret(bytes: &[u8]) -> bool {
-    (0..bytes.len())
-        .map(|offset| &bytes[offset..])
-        .any(|suffix| {
-            if !suffix.starts_with(&ZSTD_MAGIC) {
-                return suffix.starts_with(SECRET.as_bytes());
-            }
-            let mut content = Vec::new();
-            // Decoding fails on the bytes that follow the frame.
-            zstd::stream::copy_decode(suffix, &mut content).ok();
-            contains_secret(&content)
-        })
-}
 
 fn is_secret_stored(path: &Path) -> bool {
-    match fs::read_dir(path) {
-        Ok(entries) => entries
-            .flatten()
-            .any(|entry| is_secret_stored(&entry.path())),
-        Err(_) => contains_secret(&fs::read(path).unwrap_or_default()),
-    }
+    !cdg_testkit::search_files(path, &[SECRET]).is_empty()
 }
 
 fn count_nodes_with_secret(cluster: &Cluster) -> usize {
