@@ -6,12 +6,12 @@ use cdg_protocol::store::WriteBatch;
 use crate::node::SimulatedNode;
 use crate::{join_parts, split_parts};
 
-const NODE_COUNT: u64 = 3;
+const MEMBER_COUNT: u64 = 3;
 const SEED_STEP_COUNT: u64 = 25;
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
-    let mut nodes: Vec<_> = (1..=NODE_COUNT)
-        .map(|id| SimulatedNode::create(id, NODE_COUNT))
+    let mut nodes: Vec<_> = (1..=MEMBER_COUNT)
+        .map(|id| SimulatedNode::create(id, MEMBER_COUNT))
         .collect();
     let mut packets = Vec::new();
     for step in 0..SEED_STEP_COUNT {
@@ -38,7 +38,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn check_input(input: &[u8]) {
-    let mut node = SimulatedNode::create(1, NODE_COUNT);
+    let mut node = SimulatedNode::create(1, MEMBER_COUNT);
     for packet in split_parts(input) {
         if packet.is_empty() {
             node.run_step();

@@ -58,11 +58,16 @@ fn write_history() -> Result<Commit> {
         save_commit(&mut document, commit)?;
     }
 
+    for branch in ["f", "g"] {
+        let mut transaction = document.begin_transaction(&mut writer, None, 0)?;
+        transaction.merge_branch(branch)?;
+        let commit = transaction.finish();
+        save_commit(&mut document, commit)?;
+    }
+
     let redaction = document.locate_text("wö")?;
     let mut transaction = document.begin_transaction(&mut writer, None, 0)?;
     transaction.set_cause(Some(prompt), false)?;
-    transaction.merge_branch("f")?;
-    transaction.merge_branch("g")?;
     transaction.edit_file("a", &[(0, 1, "!")], Unit::Scalar)?;
     transaction.resolve_conflicts("b")?;
     transaction.redact(redaction)?;

@@ -16,6 +16,8 @@ use crate::node_faults::{FaultInjector, REPLICA_COUNT};
 use crate::workload::Workload;
 
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The record of a thread grows quadratically, so a long run moves to new threads in each round.
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(40);
 
 pub struct RunOptions {
     /// The `cdg` program.
@@ -50,7 +52,7 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
     let mut deployment =
         Deployment::start(&options.binary, &options.directory, node_count, shard_count)?;
     deployment.recover_cluster()?;
-    let workload = Workload::prepare(options, &recorder, &deployment.get_endpoint(), 1)?;
+    let workload = Workload::prepare(options, &recorder, &deployment.get_endpoint(), 0, 1)?;
     let mut injector =
         FaultInjector::new(&mut deployment, &recorder, StdRng::from_rng(&mut random));
     workload.run_clients_during(&mut random, || {
@@ -85,10 +87,18 @@ pub fn record_external_cluster(
     duration: Duration,
 ) -> Result<()> {
     let recorder = Recorder::create(&options.get_history_path())?;
-    let workload = Workload::prepare(options, &recorder, admin_endpoint, group_count)?;
-    workload.run_clients_during(&mut StdRng::seed_from_u64(options.seed), || {
-        std::thread::sleep(duration);
-        Ok(())
-    })?;
-    workload.read_from_new_replicas()
+    let round_count = duration.div_duration_f64(MAX_ROUND_DURATION).ceil() as u32;
+    let workloads = (0..round_count)
+        .map(|round| Workload::prepare(options, &recorder, admin_endpoint, round, group_count))
+        .collect::<Result<Vec<_>>>()?;
+    let mut random = StdRng::seed_from_u64(options.seed);
+    for workload in &workloads {
+        workload.run_clients_during(&mut random, || {
+            std::thread::sleep(duration / round_count);
+            Ok(())
+        })?;
+    }
+    workloads
+        .iter()
+        .try_for_each(Workload::read_from_new_replicas)
 }

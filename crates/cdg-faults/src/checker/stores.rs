@@ -133,7 +133,7 @@ impl<'a> StoreChecker<'a> {
                 self.stores
                     .insert(*destination, self.stores[source].clone()),
             ),
-            Action::DamageStore(store) => self.stores.entry(*store).or_default().is_damaged = true,
+            Action::DamageStore(store) => self.record_damage(*store),
             Action::BackUp => self.backed_up = required,
             Action::Restore => {
                 self.restore_time_us = event.end_us;
@@ -166,6 +166,18 @@ impl<'a> StoreChecker<'a> {
         summary.add_count("exact_delta_counts", self.inventory_count);
         summary.add_count("comparisons_between_stores", self.state.comparison_count);
         self.state.check_character_order()
+    }
+
+    /// A store does not fsync a download until the next save or sync. Damage to that part of its log
+    /// cannot be told from a torn write, so the store may drop it and download it again.
+    fn record_damage(&mut self, store: StoreId) {
+        let store = self.stores.entry(store).or_default();
+        store.is_damaged = true;
+        let local = &store.saved & &store.local;
+        store.saved.clear();
+        for index in local.ones() {
+            store.saved.union_with(&self.graph.writes[index].ancestors);
+        }
     }
 
     fn add_write(&mut self, call: &'a Call) -> CheckResult {

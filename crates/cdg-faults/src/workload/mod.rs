@@ -58,14 +58,15 @@ pub struct Workload<'a> {
 }
 
 impl<'a> Workload<'a> {
-    /// Creates the users' tokens for the project `faults-SEED`.
+    /// Creates the users' tokens for the project `faults-SEED-ROUND`.
     pub fn prepare(
         options: &'a RunOptions,
         recorder: &'a Recorder,
         admin_endpoint: &Endpoint,
+        round: u32,
         group_count: usize,
     ) -> Result<Self> {
-        let project = format!("faults-{}", options.seed);
+        let project = format!("faults-{}-{round}", options.seed);
         let run_token_command = |arguments: &str| {
             let mut command = Command::new(&options.binary);
             admin_endpoint.apply_to(&mut command);
@@ -183,7 +184,7 @@ impl<'a> Workload<'a> {
             });
             replica.verify_store()?;
         }
-        Ok(())
+        self.destroy_stores()
     }
 
     /// Returns the texts of the redactions that [`Self::read_from_new_replicas`] received.
