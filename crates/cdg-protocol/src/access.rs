@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Refusal;
 
 /// The key in [`Identity::roles`] that applies to every project.
-const ALL_PROJECTS: &str = "*";
+pub const ALL_PROJECTS: &str = "*";
 
 /// Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ mod refusal;
 pub mod store;
 pub mod wire;
 
-pub use access::{AccessRole, Identity, compute_certificate_pin, split_token};
+pub use access::{ALL_PROJECTS, AccessRole, Identity, compute_certificate_pin, split_token};
 pub use cursor::{Cursor, DeltaRange};
 pub use name::{ShardId, ThreadName, ThreadNameError, get_project_shard, get_thread_shard};
 pub use refusal::Refusal;

@@ -17,9 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::TokenHash;
 
-/// The project name that stands for every project.
-pub const ALL_PROJECTS: &str = "*";
-
 pub(crate) type KeyRange = Range<&'static [u8]>;
 
 pub(crate) const TOKEN_SHARD: ShardId = 0;

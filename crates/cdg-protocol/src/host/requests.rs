@@ -144,13 +144,8 @@ impl Host {
         let mut batch = WriteBatch::default();
         match request {
             Request::ListThreads { prefix, after, .. } => {
-                let (mut threads, next_after) =
-                    catalog::list_threads(reader, shard, &prefix, &after)?;
-                threads.retain(|thread| {
-                    state
-                        .identity
-                        .has_role(thread.name.get_project(), AccessRole::Read)
-                });
+                let (threads, next_after) =
+                    catalog::list_threads(reader, shard, &state.identity, &prefix, &after)?;
                 let byte_count = threads
                     .iter()
                     .map(|thread| thread.name.as_str().len() + thread.creator.len())

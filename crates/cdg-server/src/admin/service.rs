@@ -5,13 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_node::{ShardRequest, ShardResponse};
 use cdg_protocol::store::WriteBatch;
-use cdg_protocol::{AccessRole, Identity, Refusal};
+use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use cdg_replication::MembershipError;
 use serde::Serialize;
 
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::inbox::{Inbox, create_retry_refusal};
-use crate::tokens::{self, ALL_PROJECTS, TOKEN_SHARD};
+use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
 
