@@ -1,6 +1,7 @@
 //! `cdg redact`.
 
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,6 +13,7 @@ use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::{Layout, Worktree, start_sync_driver};
 
 use super::StoreArgument;
+use super::retained_text::{list_retained_files, rewrite_files};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,12 +68,18 @@ struct Target {
 struct Report {
     character_count: u64,
     blob_count: usize,
+    /// The imported files whose remaining text is written again.
+    rewritten_paths: Vec<Arc<str>>,
     /// The redaction delta; absent in a dry run.
     version: Option<Frontier>,
     acknowledged: bool,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if arguments.target.text.as_deref() == Some("-") {
+        let text = std::io::read_to_string(std::io::stdin()).context("failed to read stdin")?;
+        arguments.target.text = Some(text.trim_end_matches(['\r', '\n']).to_owned());
+    }
     let (store, layout) = arguments.store.open_store()?;
     let mut worktrees = layout.map(open_worktrees).transpose()?.unwrap_or_default();
     for worktree in &mut worktrees {
@@ -92,12 +100,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
     let head = replica.switch_branch(&arguments.branch)?;
-    let redaction = locate_target(&mut replica, &head, &arguments)?;
+    let (redaction, selected_text) = locate_target(&mut replica, &head, &arguments)?;
     ensure!(
         !redaction.is_empty(),
         "nothing in thread {:?} matches",
         store.get_thread()
     );
+    let retained_files = match &selected_text {
+        Some(text) => list_retained_files(replica.get_document(), &head, &redaction.blobs, text)?,
+        None => Vec::new(),
+    };
     let mut report = Report {
         character_count: redaction
             .ranges
@@ -105,15 +117,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(|range| u64::from(range.length))
             .sum(),
         blob_count: redaction.blobs.len(),
+        rewritten_paths: retained_files
+            .iter()
+            .map(|file| file.path.clone())
+            .collect(),
         version: None,
         acknowledged: false,
     };
     if !arguments.dry_run {
-        report.version = Some(
-            replica
-                .write_at(None, |transaction| transaction.redact(redaction))?
-                .1,
-        );
+        let (_, version) = replica.write_at(Some(&head), |transaction| {
+            rewrite_files(transaction, &retained_files)?;
+            transaction.redact(redaction)
+        })?;
+        report.version = Some(version);
         store.finish_erasure()?;
         for worktree in &mut worktrees {
             worktree.update_files()?;
@@ -145,19 +161,15 @@ fn open_worktrees(layout: Layout) -> Result<Vec<Worktree>, cdg_worktree::Error> 
     others.chain([Ok(worktree)]).collect()
 }
 
+/// Also returns the selected text, if the target is a part of a text file.
 fn locate_target(
     replica: &mut Replica,
     head: &[DeltaId],
     arguments: &Arguments,
-) -> anyhow::Result<Redaction> {
+) -> anyhow::Result<(Redaction, Option<String>)> {
+    let mut selected_text = arguments.target.text.clone();
     let document = replica.get_document();
-    Ok(match &arguments.target {
-        Target {
-            text: Some(text), ..
-        } if text == "-" => {
-            let text = std::io::read_to_string(std::io::stdin()).context("failed to read stdin")?;
-            document.locate_text(text.trim_end_matches(['\r', '\n']))?
-        }
+    let redaction = match &arguments.target {
         Target {
             text: Some(text), ..
         } => document.locate_text(text)?,
@@ -183,6 +195,11 @@ fn locate_target(
                     .get_file_length(version, path, Unit::Scalar)?
                     .saturating_sub(arguments.offset),
             };
+            if !is_binary {
+                let text = document.read_file(version, path)?;
+                let characters = text.chars().skip(arguments.offset as usize);
+                selected_text = Some(characters.take(length as usize).collect());
+            }
             document.locate_file_range(version, path, arguments.offset, length)?
         }
         Target { blob, .. } => {
@@ -196,7 +213,8 @@ fn locate_target(
                 blobs: vec![blob],
             }
         }
-    })
+    };
+    Ok((redaction, selected_text))
 }
 
 fn print_report(report: &Report) {
@@ -210,5 +228,8 @@ fn print_report(report: &Report) {
         println!("Redacted {amount}; other replicas erase them at their next sync");
     } else {
         println!("Redacted {amount} in this store; sync to erase them everywhere");
+    }
+    for path in &report.rewritten_paths {
+        println!("{path:?} keeps its other imported text on this branch and those that merge it");
     }
 }

@@ -1,30 +1,17 @@
 //! Ignored files and credentials stay out of the store.
 
 use std::fs;
-use std::path::Path;
 
+use cdg_testkit::search_files;
 use serde_json::json;
 
 use crate::fixture::Checkout;
 
 const SECRET: &str = "correct-horse-battery";
 
-fn contains_bytes(path: &Path, pattern: &[u8]) -> bool {
-    match fs::read_dir(path) {
-        Ok(mut entries) => entries.any(|entry| contains_bytes(&entry.unwrap().path(), pattern)),
-        Err(_) => fs::read(path)
-            .unwrap()
-            .windows(pattern.len())
-            .any(|window| window == pattern),
-    }
-}
-
 #[track_caller]
 fn assert_not_stored(checkout: &Checkout, secret: &str) {
-    assert!(!contains_bytes(
-        &checkout.root.join(".git/cdg"),
-        secret.as_bytes()
-    ));
+    assert!(search_files(&checkout.root.join(".git/cdg"), &[secret]).is_empty());
     assert!(
         checkout
             .open_replica()
@@ -122,6 +109,31 @@ fn redacted_text_on_disk_is_not_recorded_again() {
         format!("KEY = '{}'\nPORT = 2\n", "*".repeat(SECRET.len()))
     );
     assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn redacting_part_of_an_imported_file_keeps_the_rest() {
+    let range = format!("--path config.py --offset 6 --length {}", SECRET.len());
+    for target in [format!("--text {SECRET}"), range] {
+        let checkout = Checkout::create_repository();
+        checkout.write_file("config.py", format!("CLÉ = {SECRET}\nPORT = 1\nHOST = a\n"));
+        checkout.commit_all();
+        checkout.init_thread();
+        checkout.replace_text("config.py", "1", "22");
+        let fork = checkout.create_fork("fork");
+        fork.replace_text("config.py", "HOST", "USER = b\nHOST");
+
+        checkout.run_cdg(&format!("redact {target}"));
+        let expected = format!("CLÉ = {}\nPORT = 22\nHOST = a\n", "*".repeat(SECRET.len()));
+        assert_eq!(checkout.read_file("config.py"), expected);
+        checkout.assert_unexplained("config.py:2:8");
+        assert_not_stored(&checkout, SECRET);
+        fork.run_cdg("merge main");
+        assert_eq!(
+            fork.read_file("config.py"),
+            expected.replace("HOST", "USER = b\nHOST")
+        );
+    }
 }
 
 #[test]
