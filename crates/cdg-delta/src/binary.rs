@@ -126,8 +126,12 @@ impl<'a> Reader<'a> {
     /// As [`Self::read_varint`], without an error value, for inner loops.
     #[inline(always)]
     pub fn take_varint(&mut self) -> Option<u64> {
-        let mut value = 0;
-        let mut shift = 0;
+        let first_byte = *self.0.split_off_first()?;
+        if first_byte < 0x80 {
+            return Some(first_byte.into());
+        }
+        let mut value = u64::from(first_byte & 0x7f);
+        let mut shift = 7;
         loop {
             let byte = *self.0.split_off_first()?;
             value |= u64::from(byte & 0x7f) << shift;

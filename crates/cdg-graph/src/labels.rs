@@ -190,15 +190,18 @@ impl LabelArena {
         visit: &mut impl FnMut(u32, u32, u32),
     ) {
         let height = from.get_height().max(to.get_height());
-        for slot in 0..RADIX {
-            let actor = first_actor + ((slot as u32) << (height * RADIX_BITS));
-            let (from, to) = (
-                self.get_child(from, height, slot),
-                self.get_child(to, height, slot),
-            );
-            if from == to {
-                continue;
-            }
+        let (from, to) = (
+            self.get_children(from, height),
+            self.get_children(to, height),
+        );
+        let mut mask = (0..RADIX).fold(0u32, |mask, slot| {
+            mask | u32::from(from[slot] != to[slot]) << slot
+        });
+        while mask != 0 {
+            let slot = mask.trailing_zeros();
+            mask &= mask - 1;
+            let actor = first_actor + (slot << (height * RADIX_BITS));
+            let (from, to) = (Label(from[slot as usize]), Label(to[slot as usize]));
             if height == 0 {
                 visit(actor, from.0, to.0);
             } else {

@@ -97,6 +97,13 @@ fn sort_by_point<T: Clone, K: Ord>(items: &mut Vec<T>, get_key: impl Fn(&T) -> (
     *items = sorted;
 }
 
+/// Not inlined, so that the loop stays small for a version that includes every delta.
+#[inline(never)]
+fn get_partial_range(tree: &PieceTree, piece: &Piece) -> Range<u16> {
+    tree.deletions
+        .get_visible_range(piece, &tree.stretches.counts)
+}
+
 impl ResolvedForks {
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.pieces[..])
@@ -170,6 +177,13 @@ impl ResolvedForks {
             .zip(counts)
             .skip(RESERVED_STRETCH_COUNT)
             .all(|(stretch, &count)| count == stretch.length);
+        let get_visible_range = |piece: &Piece| {
+            if includes_all {
+                0..u16::from(!piece.has_deletion()) * piece.length
+            } else {
+                get_partial_range(tree, piece)
+            }
+        };
         let get_deleted_range = |deletion: &Deletion| {
             let range = deletion
                 .stamp
@@ -192,7 +206,7 @@ impl ResolvedForks {
         let mut upcoming_subtrees = self.subtrees.iter().skip(PREFETCH_DISTANCE);
         let mut slices = Vec::with_capacity(self.pieces.len());
         visit_tree_pieces(tree, |piece_point, piece| {
-            let visible = tree.deletions.get_visible_range(piece, counts);
+            let visible = get_visible_range(piece);
             let mut start = visible.start;
             loop {
                 let subtree = subtrees.next_if(|subtree| subtree.point >> 16 == piece_point >> 16);
@@ -215,12 +229,7 @@ impl ResolvedForks {
                     prefetch_value(&self.pieces[upcoming.pieces.end as usize - 1]);
                 }
                 for piece in self.get_pieces(subtree) {
-                    let visible = if includes_all {
-                        0..u16::from(!piece.has_deletion()) * piece.length
-                    } else {
-                        tree.deletions.get_visible_range(piece, counts)
-                    };
-                    push_slice(&mut slices, piece, visible);
+                    push_slice(&mut slices, piece, get_visible_range(piece));
                 }
             }
         });

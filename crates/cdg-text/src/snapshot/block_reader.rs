@@ -73,6 +73,22 @@ fn decode_step(code: u8) -> i8 {
     (code & 3).min(2) as i8 - 1
 }
 
+#[inline(always)]
+fn read_stamp(
+    indexes: &mut Reader<'_>,
+    predictor: &mut IndexPredictor,
+    stretch: u32,
+    step: i8,
+) -> Stamp {
+    let index = predictor.get_index(stretch);
+    *index = index.wrapping_add(indexes.take_signed().unwrap_or(0) as u16);
+    Stamp {
+        stretch,
+        index: *index,
+        step,
+    }
+}
+
 /// Advances `index` if `flags` has `flag`, and returns the entry there, without branching.
 #[inline]
 fn advance_entry<T: Copy>(entries: &[T], index: &mut usize, flags: u8, flag: u8) -> T {
@@ -154,15 +170,7 @@ impl BlockReader {
         let [indexes, depths] = [(); 2].map(|()| read_column(&mut columns.remainder));
         let (mut indexes, mut depths) = (Reader::new(&indexes), Reader::new(&depths));
         self.predictor.start_block();
-        let mut read_stamp = |stretch: u32, step: i8| {
-            let index = self.predictor.get_index(stretch);
-            *index = index.wrapping_add(indexes.take_signed().unwrap_or(0) as u16);
-            Stamp {
-                stretch,
-                index: *index,
-                step,
-            }
-        };
+        let predictor = &mut self.predictor;
         let mut later_deletions = Reader::new(&columns.later_deletions);
         let (mut child_depth, mut list_head) = (0u32, 0);
         let (mut insertion_index, mut deletion_index) = (0, 0);
@@ -182,7 +190,12 @@ impl BlockReader {
                 NEW_DELETION_STRETCH,
             );
             let mut piece = Piece::new(
-                read_stamp(inserter, (flags & IS_TYPED != 0).into()),
+                read_stamp(
+                    &mut indexes,
+                    predictor,
+                    inserter,
+                    (flags & IS_TYPED != 0).into(),
+                ),
                 content_start,
                 length,
             );
@@ -203,7 +216,12 @@ impl BlockReader {
                 };
                 deletions.add_deletion(
                     &mut piece,
-                    read_stamp(deleter, decode_step(flags >> DELETION_STEP_SHIFT)),
+                    read_stamp(
+                        &mut indexes,
+                        predictor,
+                        deleter,
+                        decode_step(flags >> DELETION_STEP_SHIFT),
+                    ),
                 );
             }
             if flags & HAS_LATER_DELETIONS != 0 {
@@ -212,7 +230,7 @@ impl BlockReader {
                 list_head = entries.fold(
                     if continues_list { list_head } else { 0 },
                     |head, (stretch, step, extension)| {
-                        let stamp = read_stamp(stretch, step);
+                        let stamp = read_stamp(&mut indexes, predictor, stretch, step);
                         deletions.push_node(
                             head,
                             DeletionRange::new(
@@ -311,7 +329,9 @@ fn copy_whole_pieces(
     }
 
     let (mut insertion_index, mut deletion_index, mut list_index) = (0, 0, 0);
-    let mut content_start = 0;
+    // The offsets at which visibility changes. Adjacent visible pieces are then one copy.
+    let mut boundaries = vec![0; columns.lengths.len() + 1];
+    let (mut boundary_count, mut offset) = (0, 0);
     for (&flags, &length) in columns.flags.iter().zip(&columns.lengths) {
         let is_inserted = advance_entry(
             &insertions,
@@ -333,12 +353,13 @@ fn copy_whole_pieces(
                 HAS_LATER_DELETIONS,
             )) * HAS_LATER_DELETIONS);
         let is_visible = is_inserted & (flags & effective_deletions == 0);
-        content.copy_text(
-            content_start,
-            std::hint::select_unpredictable(is_visible, length.into(), 0),
-            output,
-        );
-        content_start += u32::from(length);
+        boundaries[boundary_count] = offset;
+        boundary_count += (boundary_count ^ usize::from(is_visible)) & 1;
+        offset += u32::from(length);
+    }
+    boundaries[boundary_count] = offset;
+    for &[start, end] in boundaries[..=boundary_count].as_chunks().0 {
+        content.copy_text(start, end - start, output);
     }
     Some(())
 }

@@ -360,12 +360,15 @@ impl PieceTree {
     #[inline(always)]
     pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
         if offset.wrapping_sub(self.cursor.leaf_start) >= self.cursor.leaf_length {
-            // Callers seek ascending offsets in leaves that are not in the CPU cache.
+            let previous_leaf = self.cursor.leaf;
             self.seek_leaf(offset);
             let leaf = &self.leaves[self.cursor.leaf as usize];
-            for leaf in std::iter::once(leaf).chain(self.leaves.get(leaf.next as usize)) {
-                prefetch_value(&leaf.data.visible_lengths);
-                leaf.data.pieces.iter().step_by(2).for_each(prefetch_value);
+            // A caller that passes over adjacent leaves will probably need the next one too.
+            if self.leaves[previous_leaf as usize].next == self.cursor.leaf
+                && let Some(next) = self.leaves.get(leaf.next as usize)
+            {
+                prefetch_value(&next.data.visible_lengths);
+                next.data.pieces.iter().step_by(2).for_each(prefetch_value);
             }
         }
         let (position, skipped_count) = self.seek_offset(offset);
