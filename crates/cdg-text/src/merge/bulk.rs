@@ -8,6 +8,8 @@
 //! 3. All forks' results are sorted by point. [`super::resolved`] combines them with the tree in
 //!    one pass, when a read needs it.
 
+use std::ops::Range;
+
 use cdg_graph::Graph;
 
 use super::Fork;
@@ -19,6 +21,19 @@ use crate::Weave;
 use crate::piece::Stamp;
 use crate::stretches::BASE_STRETCH;
 use crate::tree::{PieceTree, Position};
+
+/// The changes whose cache misses overlap.
+const BATCH_CHANGE_COUNT: usize = if cfg!(test) { 3 } else { 30 };
+/// A smaller tree stays in the CPU cache.
+const MIN_PREFETCH_LEAF_COUNT: usize = if cfg!(test) { 2 } else { 256 };
+
+/// What a fork did at one tree offset of its placeholder.
+enum Change {
+    /// The indexes of the pieces that follow that character.
+    Insertion(Range<u32>),
+    /// The length of the range that starts with that character.
+    Deletion(u16, Stamp),
+}
 
 struct Resolver {
     /// The ordinal of the first piece of each leaf of the weave's tree.
@@ -68,29 +83,57 @@ impl Resolver {
         for &stretch in &composer.stretches {
             tree.stretches.add_stretch(stretch);
         }
-        let (mut offset, mut subtree_start) = (0, self.output.pieces.len());
-        composer.list_pieces().for_each(|piece| {
+        let (mut offset, mut subtree_start) = (0, self.output.pieces.len() as u32);
+        let mut changes = Vec::with_capacity(BATCH_CHANGE_COUNT + 1);
+        for piece in composer.list_pieces() {
             if piece.get_insertion().stretch != BASE_STRETCH {
-                return self.output.pieces.push(*piece);
+                self.output.pieces.push(*piece);
+                continue;
             }
-            if subtree_start < self.output.pieces.len() {
-                self.resolve_subtree(tree, offset, subtree_start);
-                subtree_start = self.output.pieces.len();
+            let subtree_end = self.output.pieces.len() as u32;
+            if subtree_start < subtree_end {
+                changes.push((offset, Change::Insertion(subtree_start..subtree_end)));
+                subtree_start = subtree_end;
             }
             if piece.has_deletion() {
-                self.resolve_deletion(tree, offset, piece.length, piece.get_first_deletion());
+                changes.push((
+                    offset + 1,
+                    Change::Deletion(piece.length, piece.get_first_deletion()),
+                ));
             }
             offset += u32::from(piece.length);
-        });
-        self.resolve_subtree(tree, offset, subtree_start);
+            if changes.len() >= BATCH_CHANGE_COUNT {
+                self.resolve_changes(tree, &mut changes);
+            }
+        }
+        changes.push((
+            offset,
+            Change::Insertion(subtree_start..self.output.pieces.len() as u32),
+        ));
+        self.resolve_changes(tree, &mut changes);
     }
 
-    /// Resolves `self.output.pieces[start..]`, which the fork inserted at the text offset `offset`.
-    #[inline(never)]
-    fn resolve_subtree(&mut self, tree: &mut PieceTree, offset: u32, start: usize) {
+    /// Resolves and removes `changes`, which have ascending tree offsets.
+    fn resolve_changes(&mut self, tree: &mut PieceTree, changes: &mut Vec<(u32, Change)>) {
+        if tree.get_leaf_count() >= MIN_PREFETCH_LEAF_COUNT {
+            tree.prefetch_offsets(changes.iter().map(|(offset, _)| *offset));
+        }
+        for (offset, change) in changes.drain(..) {
+            match change {
+                Change::Insertion(pieces) => self.resolve_subtree(tree, offset, pieces),
+                Change::Deletion(length, stamp) => {
+                    self.resolve_deletion(tree, offset, length, stamp)
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn resolve_subtree(&mut self, tree: &mut PieceTree, offset: u32, pieces: Range<u32>) {
+        let (start, end) = (pieces.start as usize, pieces.end as usize);
         // In the placeholder, a character's right depth is its tree offset. Left children precede their parent.
         let private_depth = offset + 1;
-        let Some(&private_root) = self.output.pieces[start..]
+        let Some(&private_root) = self.output.pieces[start..end]
             .iter()
             .rfind(|piece| piece.right_depth == private_depth)
         else {
@@ -104,7 +147,7 @@ impl Resolver {
             Successor::Concurrent(successor) => self.get_point(successor, 0),
         };
         let left_shift = root.left_depth.wrapping_sub(private_root.left_depth);
-        for piece in &mut self.output.pieces[start..] {
+        for piece in &mut self.output.pieces[start..end] {
             piece.left_depth =
                 piece
                     .left_depth
@@ -120,7 +163,7 @@ impl Resolver {
             right_depth: root.right_depth,
             left_depth: root.left_depth,
             actor: tree.summarize_piece(&root).min_key.actor,
-            pieces: start as u32..self.output.pieces.len() as u32,
+            pieces,
         });
     }
 
@@ -134,7 +177,7 @@ impl Resolver {
     ) {
         let mut start = 0;
         while start < total_length {
-            let (position, visible_range) = tree.seek_character(offset + u32::from(start) + 1);
+            let (position, visible_range) = tree.seek_character(offset + u32::from(start));
             let length = (total_length - start).min(visible_range.end - visible_range.start);
             self.output.deletions.push(Deletion::new(
                 self.get_point(position, visible_range.start),

@@ -12,6 +12,8 @@ mod window;
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 pub use self::builder::TreeBuilder;
 use self::search::Summary;
 use crate::piece::{DeletionLists, Piece, Stamp};
@@ -359,18 +361,6 @@ impl PieceTree {
     /// As [`Self::seek_offset`], but returns the piece's visible characters from that one on.
     #[inline(always)]
     pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
-        if offset.wrapping_sub(self.cursor.leaf_start) >= self.cursor.leaf_length {
-            let previous_leaf = self.cursor.leaf;
-            self.seek_leaf(offset);
-            let leaf = &self.leaves[self.cursor.leaf as usize];
-            // A caller that passes over adjacent leaves will probably need the next one too.
-            if self.leaves[previous_leaf as usize].next == self.cursor.leaf
-                && let Some(next) = self.leaves.get(leaf.next as usize)
-            {
-                prefetch_value(&next.data.visible_lengths);
-                next.data.pieces.iter().step_by(2).for_each(prefetch_value);
-            }
-        }
         let (position, skipped_count) = self.seek_offset(offset);
         let leaf = &self.leaves[position.leaf as usize].data;
         let mut range = 0..leaf.visible_lengths[position.index];
@@ -380,8 +370,49 @@ impl PieceTree {
         (position, range.start + skipped_count..range.end)
     }
 
+    /// Prefetches the pieces at the ascending tree offsets `offsets`. Seeking them one by one would
+    /// wait for two cache misses each.
+    pub fn prefetch_offsets(&mut self, offsets: impl Iterator<Item = u32>) {
+        self.release_cursor();
+        let mut targets = SmallVec::<[_; 32]>::new();
+        let mut leaf_end = 0;
+        for offset in offsets {
+            if offset >= leaf_end {
+                let cursor = self.find_leaf(offset);
+                let leaf = &*self.leaves[cursor.leaf as usize].data;
+                prefetch_value(&leaf.visible_lengths);
+                targets.push((leaf, Some(offset - cursor.leaf_start)));
+                leaf_end = cursor.leaf_start + cursor.leaf_length;
+            } else if let Some((_, only_offset)) = targets.last_mut() {
+                *only_offset = None;
+            }
+        }
+        for (leaf, only_offset) in targets {
+            let Some(offset) = only_offset else {
+                leaf.pieces.iter().step_by(2).for_each(prefetch_value);
+                continue;
+            };
+            let mut end = 0;
+            let pieces = leaf
+                .pieces
+                .iter()
+                .zip(&leaf.visible_lengths)
+                .skip_while(|(_, length)| {
+                    end += u32::from(**length);
+                    end <= offset
+                });
+            pieces.take(2).for_each(|(piece, _)| prefetch_value(piece));
+        }
+    }
+
     fn seek_leaf(&mut self, offset: u32) {
         self.release_cursor();
+        self.cursor = self.find_leaf(offset);
+    }
+
+    /// Returns a cursor at the start of the leaf with `offset`. The tree's cursor must be released.
+    #[inline]
+    fn find_leaf(&self, offset: u32) -> Cursor {
         let (mut branch, mut start) = (&self.branches[self.root as usize], 0);
         loop {
             let mut slot = 0;
@@ -391,7 +422,7 @@ impl PieceTree {
             }
             if branch.has_leaf_children {
                 let (leaf, leaf_length) = (branch.children[slot], branch.visible_lengths[slot]);
-                self.cursor = Cursor {
+                return Cursor {
                     leaf,
                     leaf_start: start,
                     leaf_length,
@@ -399,7 +430,6 @@ impl PieceTree {
                     piece_start: start,
                     stretch: NO_STRETCH,
                 };
-                return;
             }
             branch = &self.branches[branch.children[slot] as usize];
         }
