@@ -228,10 +228,6 @@ impl Cluster {
         self.nodes[index].lock().description.clone()
     }
 
-    pub fn is_node_running(&self, index: usize) -> bool {
-        self.nodes[index].lock().is_running()
-    }
-
     /// Returns a `cdg` command with this cluster's addresses and administrator token.
     pub fn create_command(&self) -> Command {
         let mut command = Command::new(&self.binary);

@@ -197,11 +197,6 @@ impl Network {
         self.endpoint.clone()
     }
 
-    /// Returns the proxy in front of the node with `node_index`.
-    pub fn get_proxy(&self, node_index: usize) -> &Proxy {
-        &self.proxies[node_index]
-    }
-
     pub fn set_state(&self, state: LinkState) {
         self.proxies.iter().for_each(|proxy| proxy.set_state(state));
     }
@@ -236,6 +231,19 @@ mod tests {
         server.read_exact(&mut buffer).unwrap();
         assert_eq!(&buffer, b"data");
         assert_eq!(proxy.get_forwarded_bytes(), 4);
+    }
+
+    #[test]
+    fn one_way_link_forwards_requests_and_delays_responses() {
+        let (proxy, mut client, mut server) = connect_through_proxy();
+        proxy.set_state(LinkState::RequestsOnly);
+        server.write_all(b"b").unwrap();
+        client.write_all(b"a").unwrap();
+        server.read_exact(&mut [0]).unwrap();
+        assert_eq!(proxy.get_forwarded_bytes(), 1);
+
+        proxy.set_state(LinkState::Connected);
+        client.read_exact(&mut [0]).unwrap();
     }
 
     #[test]
