@@ -1,0 +1,26 @@
+# Chunk codec and size
+
+**Problem.** A storm sends each uploaded byte 300 times, so the encoded size sets the network's roofline.
+
+**Measurement.** The mean of 30 `typing` backlogs of 50,000 deltas. Before compression one has 141 kB of text, 21 kB of operands,
+17 kB of tags and 1.3 kB of headers and sizes. Times are from a loaded machine.
+
+| Codec | Bytes | Encode | Decode |
+| --- | --- | --- | --- |
+| LZ4 | 71,213 | 0.4 ms | 0.10 ms |
+| zstd 1 | 49,692 | 0.6 ms | 0.19 ms |
+| **zstd 3** | 47,778 | 1.0 ms | 0.20 ms |
+| zstd 9 | 44,720 | 4.2 ms | 0.19 ms |
+| zstd 19 | 43,263 | 73 ms | 0.18 ms |
+| zstd 3, columns cut in 4 (45 kB of input) | 65,605 | 1.1 ms | 0.26 ms |
+| zstd 3, columns cut in 16 (11 kB of input) | 76,148 | 1.2 ms | 0.36 ms |
+
+**Decision.** zstd 3, in chunks of 512 KiB of input. Chunk size matters more than the level. Higher levels save at most 9% and are
+paid on the save path. Decoding is 6% of a replica's storm time, so LZ4 would save 3% of that for 49% more bytes. Larger chunks would
+make reading one file decompress more of the others.
+
+The workload repeats slices of two traces, which favours large chunks more than real text would.
+
+**Immutable runs.** Joining keystrokes into longer runs after they are saved would shrink live histories, but then a duplicate could
+overlap a known run partly, and neither a chunk's bytes nor a redaction's offsets would be stable. Runs stay as saved, and a repeated
+header costs three to four bytes before compression.
