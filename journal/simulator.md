@@ -43,6 +43,7 @@ exists for that case: it derives the expected characters from the writers' own r
 | Recovery deadlock when only a proposed voter reached the floor (`recovery.md`) | 1 of 1,000 seeds |
 | Transfer deadlock after the sender forgot its commit index (`shard-transfer.md`) | 3 of 40,000 seeds |
 | A removed replica with a higher term ignored announcements, and never redirected clients again | 6 of 70,000 seeds |
+| A deposed host refused an upload as invalid, because the client had its dependency from a follower. The refusal now waits for a ReadIndex. | 1 of 30,000 seeds, after the run below; 40,000 new seeds passed with the fix |
 | Slow failover from a leader that cannot receive; needless handovers (`elections.md`) | scenarios |
 
 No seed lost an acknowledged write.

@@ -135,7 +135,8 @@ impl Uploader {
         max_count: usize,
     ) -> Result<(), SyncError> {
         let mut ranges = store.list_unacknowledged()?;
-        if ranges.is_empty() {
+        // After a refusal the host drops uploads until the next offer, even an empty one.
+        if ranges.is_empty() && matches!(self.phase, Phase::Starting) {
             (self.phase, self.is_drained) = (Phase::Streaming, true);
             return Ok(());
         }

@@ -71,6 +71,7 @@ struct ProposedWrite {
 pub(super) enum ConfirmedRead {
     Barrier { id: u64 },
     CursorCheck([Cursor; 2]),
+    Refusal(Refusal),
     Request { id: u64, request: Request },
 }
 
@@ -373,6 +374,7 @@ impl Host {
             }
             let result = match read {
                 ConfirmedRead::Barrier { id } => self.answer_barrier(connection, id),
+                ConfirmedRead::Refusal(refusal) => Err(refusal),
                 ConfirmedRead::CursorCheck(cursors) => {
                     self.confirm_mismatch(reader, connection, cursors)
                 }

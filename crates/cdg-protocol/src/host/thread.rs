@@ -59,7 +59,7 @@ impl Thread {
     }
 
     /// Returns the runs of `upload` that the log lacks, or `None` if it has them all. Refuses an
-    /// upload that lacks a dependency, or that gives a known ID different content.
+    /// upload that gives a known ID different content.
     pub fn validate_upload(
         &mut self,
         reader: &mut dyn ShardReader,
@@ -80,6 +80,11 @@ impl Thread {
             }
             upload = Upload::from_runs(new_runs)?;
         }
+        Ok(Some(upload))
+    }
+
+    /// Refuses an upload that depends on a delta outside the log.
+    pub fn check_dependencies(&self, upload: &Upload) -> Result<(), Refusal> {
         match upload
             .dependencies
             .iter()
@@ -88,7 +93,7 @@ impl Thread {
             Some(id) => Err(Refusal::Invalid(format!(
                 "the upload depends on delta {id}, which the thread lacks"
             ))),
-            None => Ok(Some(upload)),
+            None => Ok(()),
         }
     }
 

@@ -1,7 +1,7 @@
 //! The upload path: admission, proposal, and acknowledgement after the commit.
 
 use super::sessions::SessionKind;
-use super::shards::Completion;
+use super::shards::{Completion, ConfirmedRead};
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host};
 use crate::Refusal;
@@ -66,6 +66,12 @@ impl Host {
         outbox.metrics.duplicate_run_count +=
             run_count - upload.as_ref().map_or(0, |upload| upload.suffix.offset);
         if let Some(upload) = upload {
+            // A deposed leader lacks dependencies that the client has from a follower or from
+            // another process, so only a confirmed leader may refuse.
+            if let Err(refusal) = thread.check_dependencies(&upload) {
+                state.is_refused = true;
+                return self.queue_read(shard, connection, ConfirmedRead::Refusal(refusal));
+            }
             outbox.metrics.uploaded_delta_count += upload.get_delta_count();
             let batch = thread.append_upload(
                 reader,
