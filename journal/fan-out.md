@@ -23,7 +23,7 @@ ran once.
 | | Snapshots | 37.1 MB | 1.5 s | 0.38 s |
 | | Views | 10.4 MB | 1.0 s | 0.10 s |
 
-Each shipped form repeats the text. Referring to the deltas' text would save at most 8 MB on typing.
+Each shipped form repeats the text. In the typing deltas that text takes 8 MB, so referring to it would not change the outcome.
 
 **Decision.** Each replica merges. For typing, the best alternative saves about 1.1 s of an idle replica's 1.3 s, and adds 4.0 GB to
 the storm. Computed from those sizes:
