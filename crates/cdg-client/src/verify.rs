@@ -33,6 +33,17 @@ pub struct VerifyReport {
 /// Damaged history cannot be repaired locally, and is an error of kind `Corrupt`.
 pub fn verify_store(store: &Store) -> Result<VerifyReport, Error> {
     store.check_integrity()?;
+    loop {
+        let redaction_count = store.get_redaction_count()?;
+        let report = verify_caches(store)?;
+        // A concurrent redaction changes every version between the two computations.
+        if store.get_redaction_count()? == redaction_count {
+            return Ok(report);
+        }
+    }
+}
+
+fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
     let snapshots = store.list_snapshots()?;
     let damaged_snapshot_count = snapshots
         .iter()

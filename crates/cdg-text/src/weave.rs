@@ -89,9 +89,10 @@ impl Weave {
         merge::merge_runs(self, graph, runs);
     }
 
-    /// Makes the tree complete and selects `clock` in it.
+    /// Makes the tree complete and selects `clock` in it. Calling it before a read saves one
+    /// decoding of the snapshot if a merge will follow.
     #[inline]
-    pub(crate) fn select_version(&mut self, graph: &Graph, clock: Clock) {
+    pub fn select_version(&mut self, graph: &Graph, clock: Clock) {
         if self.deferred.is_some() {
             self.build_tree();
         }

@@ -82,7 +82,7 @@ impl Store {
             Ok(commit)
         })?;
         drop(pack_writer);
-        if prepared.batch.acknowledged.is_empty() && !commit.positions.is_empty() {
+        if !commit.positions.is_empty() {
             self.shared.watermark.record_save(commit.positions.end);
         }
         if !redactions.is_empty() {

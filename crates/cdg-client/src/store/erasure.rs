@@ -129,7 +129,7 @@ impl Store {
         }
     }
 
-    pub(super) fn get_redaction_count(&self) -> Result<usize> {
+    pub(crate) fn get_redaction_count(&self) -> Result<usize> {
         self.shared.database.use_connection(|connection| {
             let mut statement = connection.prepare_cached("SELECT redaction_count FROM state")?;
             Ok(statement.query_row([], |row| row.get(0))?)

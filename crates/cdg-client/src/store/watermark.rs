@@ -15,7 +15,7 @@ use super::error::{IoContext, Result, StoreError};
 pub(super) struct Watermark {
     file: File,
     path: PathBuf,
-    /// The end position of the latest save that awaits its fsync, or 0.
+    /// The end position of the latest save or download that awaits its fsync, or 0.
     pending_position: AtomicU64,
 }
 

@@ -86,11 +86,22 @@ fn a_newer_format_is_refused() {
 
 #[test]
 fn saves_lost_to_a_damaged_log_are_reported_until_the_loss_is_accepted() {
+    check_damaged_log(false);
+}
+
+#[test]
+fn flushed_downloads_lost_to_a_damaged_log_are_reported_too() {
+    check_damaged_log(true);
+}
+
+fn check_damaged_log(is_download: bool) {
     let (directory, store) = create_store();
     for sequence in 0..20 {
-        store
-            .commit(create_batch(&[create_message(1, sequence, "text")]))
-            .unwrap();
+        let mut batch = create_batch(&[create_message(1, sequence, "text")]);
+        batch
+            .acknowledged
+            .extend(is_download.then(|| create_id(1, sequence)));
+        store.commit(batch).unwrap();
     }
     // A copy of an open store is what a crash leaves behind.
     let copy = tempfile::tempdir().unwrap();

@@ -54,7 +54,7 @@ pub fn run_background_loop(
                         .as_ref()
                         .is_ok_and(|report| report.downloaded_count >= LARGE_DOWNLOAD_DELTA_COUNT)
                     {
-                        snapshots.handle_large_download(session.replica.get_store());
+                        snapshots.handle_large_download(&mut session.replica);
                     }
                     finished_syncs.push((id, result));
                 }
@@ -74,10 +74,7 @@ pub fn run_background_loop(
             return Ok(());
         }
         let idle_time = session.get_idle_time();
-        let downloaded_count = session
-            .driver
-            .as_ref()
-            .map_or(0, |driver| driver.get_status().downloaded_count);
+        let downloaded_count = session.get_downloaded_count();
         snapshots.run_due_work(&mut session.replica, idle_time, downloaded_count);
         // Both workers would merge the same files.
         if let Some(driver) = &session.driver

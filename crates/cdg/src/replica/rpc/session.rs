@@ -31,6 +31,8 @@ pub struct Session {
     /// Started by the first `sync` or `connect`.
     pub driver: Option<SyncDriver>,
     has_unflushed_write: bool,
+    /// The result of `get_downloaded_count` at the last response to a `sync`.
+    synced_download_count: u64,
     subscription: Option<Subscription>,
     events: Sender<Event>,
 }
@@ -52,6 +54,7 @@ impl Session {
             server,
             driver: None,
             has_unflushed_write: false,
+            synced_download_count: 0,
             subscription: None,
             events,
         }
@@ -99,6 +102,13 @@ impl Session {
         }
     }
 
+    /// Returns the number of deltas that this process has downloaded.
+    pub fn get_downloaded_count(&self) -> u64 {
+        self.driver
+            .as_ref()
+            .map_or(0, |driver| driver.get_status().downloaded_count)
+    }
+
     pub fn is_subscribed(&self) -> bool {
         self.subscription.is_some()
     }
@@ -122,9 +132,10 @@ impl Session {
         result: std::result::Result<SyncReport, SyncError>,
     ) {
         self.pending_sync_count -= 1;
-        self.has_unflushed_write |= result
-            .as_ref()
-            .is_ok_and(|report| report.downloaded_count > 0);
+        // The response also vouches for what live sync downloaded before the call.
+        let downloaded_count = self.get_downloaded_count();
+        self.has_unflushed_write |= downloaded_count > self.synced_download_count;
+        self.synced_download_count = downloaded_count;
         self.last_activity_time = Instant::now();
         let result = result.map_err(RpcError::from).map(|report| {
             JsonObject::default()

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use cdg_client::{Error, Replica, SnapshotWorker, Store};
+use cdg_client::{Error, Replica, SnapshotWorker};
 
 /// The time between two checks for work, and after which a process without requests is idle.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,15 +47,17 @@ impl SnapshotScheduler {
     }
 
     /// Starts the snapshots that the response to a `sync` with a large download waits for.
-    pub fn handle_large_download(&mut self, store: &Store) {
+    pub fn handle_large_download(&mut self, replica: &mut Replica) {
         self.sync_deadline = Instant::now() + SYNC_SNAPSHOT_TIMEOUT;
         if self.worker.as_ref().is_none_or(SnapshotWorker::is_finished) {
             self.wait_for_worker();
             self.worker = Some(SnapshotWorker::start_with_deadline(
-                store.clone(),
+                replica.get_store().clone(),
                 self.sync_deadline,
             ));
         }
+        // The next request needs this anyway, and reports a failure.
+        replica.refresh().ok();
     }
 
     pub fn is_delaying_sync(&self) -> bool {
