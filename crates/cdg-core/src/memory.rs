@@ -34,10 +34,6 @@ impl MemorySource {
     pub fn list_chunks(&self) -> &[(u64, Chunk)] {
         &self.chunks
     }
-
-    pub fn clear_snapshots(&mut self) {
-        self.snapshots.clear();
-    }
 }
 
 impl Source for MemorySource {

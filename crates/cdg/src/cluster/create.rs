@@ -27,7 +27,8 @@ pub struct RestoreArguments {
     /// The generation to restore [default: the latest]
     #[arg(long)]
     generation: Option<u64>,
-    /// The lost cluster's directory. Its certificate authority and administrator token are reused, so that existing tokens keep working
+    /// The lost cluster's directory. Its certificate authority and administrator token are reused,
+    /// so that existing tokens keep working
     #[arg(long, conflicts_with_all = ["plaintext", "supply_certificates"])]
     previous_dir: Option<PathBuf>,
     #[command(flatten)]

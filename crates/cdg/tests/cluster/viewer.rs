@@ -2,12 +2,13 @@
 
 use cdg_testkit::{
     Cluster, DEFAULT_TIMEOUT, HttpResponse, Signal, fetch_http, is_process_running, post_json,
-    run_command, send_signal, wait_until,
+    run_command, search_files, send_signal, wait_until,
 };
 use serde_json::json;
 
 use crate::support::{
-    BINARY, THREAD, create_command, create_token, list_threads, start_cluster, upload_message,
+    BINARY, Client, THREAD, create_command, create_token, list_threads, start_cluster,
+    upload_message,
 };
 
 fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) -> HttpResponse {
@@ -161,4 +162,28 @@ fn thread_beyond_the_memory_limit_fails_alone() {
     assert!(response.body.contains("viewer_memory_mib"), "{response:?}");
     upload_message(&endpoint, THREAD, "small thread");
     wait_for_text(&cluster, THREAD, "small thread");
+}
+
+#[test]
+fn redaction_reaches_an_open_viewer_and_its_store() {
+    const SECRET: &str = "correct-horse-battery";
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let mut client = Client::start(&endpoint, THREAD);
+    client.append_message(SECRET).sync_thread().unwrap();
+    wait_for_text(&cluster, THREAD, SECRET);
+    let node = cluster.get_node(0);
+    let is_stored = || !search_files(&node.data_dir.join("viewer"), &[SECRET]).is_empty();
+    assert!(is_stored());
+
+    let mut command = create_command(&endpoint, &format!("redact --text {SECRET} --store"));
+    run_command(command.arg(client.store.path())).unwrap();
+    wait_until(
+        "the viewer's store erases the text",
+        DEFAULT_TIMEOUT,
+        || (!is_stored()).then_some(()),
+    )
+    .unwrap();
+    wait_for_text(&cluster, THREAD, &"*".repeat(SECRET.len()));
+    assert!(search_files(&node.log_file, &[SECRET]).is_empty());
 }
