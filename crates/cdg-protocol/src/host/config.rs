@@ -12,8 +12,8 @@ pub struct HostConfig {
     pub entry_cache_bytes: usize,
     /// The payload that one connection may have in transit to its client.
     pub download_window_bytes: usize,
-    /// While all connections together have more than this in transit, each gets a sixteenth of
-    /// its window. More only lengthens the queues that acknowledgements and replication wait in.
+    /// The payload in transit that all downloads share equally, down to a sixteenth of a window
+    /// each. More only lengthens the queues that acknowledgements and replication wait in.
     pub max_download_bytes: usize,
     /// The least log growth between two checkpoints of a thread's index.
     pub checkpoint_interval_bytes: u64,

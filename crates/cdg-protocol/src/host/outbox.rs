@@ -7,7 +7,7 @@ use super::{ConnectionId, HostConfig, HostMetrics, HostOutput};
 use crate::Refusal;
 use crate::wire::{Response, ServerFrame};
 
-/// The divisor of the window under memory pressure. A credit request follows each such fraction of
+/// The largest window divided by the smallest. A credit request follows each such fraction of
 /// the window, so a connection that is out of credit always has a request to answer.
 const MIN_WINDOW_DIVISOR: u64 = 16;
 
@@ -19,13 +19,19 @@ pub struct Credit {
     confirmed_bytes: u64,
 }
 
+impl Credit {
+    fn is_active(&self) -> bool {
+        self.confirmed_bytes < self.requested_bytes
+    }
+}
+
 pub struct Outbox {
     pub outputs: VecDeque<HostOutput>,
     pub metrics: HostMetrics,
     window_bytes: u64,
     max_total_bytes: u64,
-    /// The payload of all connections that unanswered credit requests cover.
-    total_bytes: u64,
+    /// The number of connections with an unanswered credit request.
+    active_count: u64,
 }
 
 impl Outbox {
@@ -35,7 +41,7 @@ impl Outbox {
             metrics: HostMetrics::default(),
             window_bytes: config.download_window_bytes as u64,
             max_total_bytes: config.max_download_bytes as u64,
-            total_bytes: 0,
+            active_count: 0,
         }
     }
 
@@ -64,12 +70,9 @@ impl Outbox {
     }
 
     pub fn has_credit(&self, credit: &Credit) -> bool {
-        let divisor = if self.total_bytes > self.max_total_bytes {
-            MIN_WINDOW_DIVISOR
-        } else {
-            1
-        };
-        credit.sent_bytes - credit.confirmed_bytes <= self.window_bytes / divisor
+        let share_bytes = self.max_total_bytes / self.active_count.max(1);
+        credit.sent_bytes - credit.confirmed_bytes
+            <= share_bytes.clamp(self.window_bytes / MIN_WINDOW_DIVISOR, self.window_bytes)
     }
 
     /// Sends `frame`, whose payload has `byte_count` bytes, and charges it to `credit`.
@@ -84,7 +87,7 @@ impl Outbox {
         self.metrics.downloaded_bytes += byte_count as u64;
         credit.sent_bytes += (byte_count + ENTRY_OVERHEAD_BYTES) as u64;
         if credit.sent_bytes - credit.requested_bytes > self.window_bytes / MIN_WINDOW_DIVISOR {
-            self.total_bytes += credit.sent_bytes - credit.requested_bytes;
+            self.active_count += u64::from(!credit.is_active());
             credit.requested_bytes = credit.sent_bytes;
             self.send_frame(connection, ServerFrame::CreditRequest(credit.sent_bytes));
         }
@@ -93,7 +96,7 @@ impl Outbox {
     /// Records that the first `byte_count` payload bytes are no longer in transit.
     pub fn confirm_payload(&mut self, credit: &mut Credit, byte_count: u64) {
         let byte_count = byte_count.clamp(credit.confirmed_bytes, credit.requested_bytes);
-        self.total_bytes -= byte_count - credit.confirmed_bytes;
+        self.active_count -= u64::from(credit.is_active() && byte_count == credit.requested_bytes);
         credit.confirmed_bytes = byte_count;
     }
 }
