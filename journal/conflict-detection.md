@@ -44,6 +44,12 @@ character that every delta exclusive to either side had already seen. None of th
 such a character, so any larger window gives the same answer. A test compares it with the full scan,
 and caught an offset bug in the first version.
 
+When sibling forks have deleted all of the shared text, no character bounds the window, and each merge scans
+the whole file. Over half of that time was binary searches for the text inside each old deletion, in hash order.
+Now a deletion of the target is skipped unless the source has text inside it, and the rest are searched in
+text order. With 90 forks of 1,000 scattered splices in one 10 KB file, the last 30 merges took 1.6 s instead
+of 7.0 s. The scan itself remains linear in the file's history.
+
 ## Directory collisions
 
 Finding a directory's side by one scan of the tree for each collision took 3.2 s for 10,000

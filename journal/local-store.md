@@ -48,3 +48,11 @@ starve waiters. It gained nothing, because a writer spends its fsync outside the
 - `secure_delete` does not cover the pack file or the log. Erasure instead runs `VACUUM`, truncates the
   log and zeroes every unreferenced extent of the pack file. That includes the remains of a commit that
   crashed between its append and its transaction.
+
+## Opening on a full disk
+
+SQLite allocates a 32 KiB log index before the first read, so a full disk locked users out of their history.
+`immutable=1` was rejected on paper because it ignores the log of a killed process, and
+`locking_mode=EXCLUSIVE` because it shuts out other processes. With `readonly_shm=1`, SQLite builds the index
+on the heap and still honors writers' locks. Each operation tries a writable connection first, so writes
+resume without a restart. This was checked on a full 4 MiB tmpfs, after a clean exit and after a kill.

@@ -42,10 +42,26 @@ another history, as after the database alone was restored.
 Zeroing huge pages was a third of the CPU profile of a short process. Turning them off in the allocator
 lowered peak memory on the deep thread from 31 to 17 MB, but not the start time: 14.0 ms against 13.0 at p50.
 
-## When snapshots are written
+A second trial agreed: 17.4 ms of CPU at p50 with huge pages, and 20.4 without.
 
-- Encoding all due snapshots in one step would hold up the next request, so `cdg rpc` encodes one file at a
-  time and then pauses twenty times as long.
-- Files that nobody has read are merged on a low-priority thread, once the process is idle.
-- `sync` does not wait for snapshots. That keeps them out of storm rejoin and subagent start. The price is
-  that a process which starts in the moment after a large download must replay what it reads.
+Building the transcript's B-tree in one pass, instead of by insertion, gained about 1 ms: 16.6, 15.2 and
+18.2 ms of CPU at p50 before, and 16.0, 14.3 and 16.7 after, alternating at a load average of 140. The
+5 ms target for a subagent is out of reach for a new process on that machine, where `cdg --version` took
+5.8 ms of CPU and forking in an empty store at least 6.2. A running process forks in 2 to 4 ms.
+
+## The first edit in a new process
+
+A write read the file's length from a flat view of the snapshot, and the next read decoded the snapshot
+again to build the tree. Building the tree at the write decodes it once. The figures are milliseconds of
+CPU for one keystroke on a fork 2M deltas old, in the largest file (about 1M deltas), in three alternating
+runs at a load average of 150.
+
+| Design | `edit_file` | `merge_branch` | `cdg-bench everyday`: merge-back p99, wall time |
+| --- | --- | --- | --- |
+| View, then tree | 19, 25, 22 | 63, 44, 36 | 31, 62, 45 |
+| Tree at once (chosen) | 134, 46, 34 | 16, 17, 15 | 30, 56, 22 |
+
+The ninth largest file takes about 12 ms for both calls, in either design. Neither meets 20 ms on the largest:
+that needs a tree whose leaves are decoded on demand, which was not built.
+
+When snapshots are written is in [snapshot-scheduling.md](snapshot-scheduling.md).

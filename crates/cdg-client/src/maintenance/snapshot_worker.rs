@@ -57,10 +57,10 @@ fn update_snapshots(
 ) -> Result<(), Error> {
     // Every idle process on the store gets here at about the same time, and one is enough.
     let directory = File::open(store.get_directory());
-    if directory
+    let is_taken = directory
         .as_ref()
-        .is_ok_and(|directory| directory.try_lock().is_err())
-    {
+        .is_ok_and(|directory| directory.try_lock().is_err());
+    if is_taken && deadline.is_none() {
         return Ok(());
     }
     let options = Options {

@@ -114,6 +114,24 @@ impl Store {
         &self.shared.directory
     }
 
+    /// Makes the next [`Store::flush`] also cover the runs that other processes have stored.
+    /// Returns false if all runs are known to be durable already.
+    pub fn extend_flush_to_all_runs(&self) -> Result<bool> {
+        let SharedState {
+            watermark,
+            database,
+            ..
+        } = &*self.shared;
+        let end_position = self.get_end_position()?;
+        if watermark.read_position().unwrap_or(0) >= end_position {
+            return Ok(false);
+        }
+        // All processes append to one log, so the fsync of an empty commit covers theirs.
+        database.write(|_| Ok(()))?;
+        watermark.record_save(end_position);
+        Ok(true)
+    }
+
     /// Makes every commit of this handle and its clones survive power loss.
     pub fn flush(&self) -> Result<()> {
         self.shared

@@ -69,7 +69,7 @@ impl Watermark {
         Ok(())
     }
 
-    fn read_position(&self) -> Option<u64> {
+    pub fn read_position(&self) -> Option<u64> {
         let mut bytes = [[0; 8]; 2];
         self.file.read_exact_at(bytes.as_flattened_mut(), 0).ok()?;
         let [position, complement] = bytes.map(u64::from_le_bytes);

@@ -117,7 +117,7 @@ fn a_quiescent_replica_detects_divergence_without_a_request() {
 }
 
 #[test]
-fn a_busy_process_saves_snapshots_after_a_large_download() {
+fn a_large_download_leaves_snapshots_in_a_killed_or_busy_process() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let endpoint = cluster.get_endpoint();
     let (directory, mut writer) = create_replica(Some(&endpoint));
@@ -133,15 +133,20 @@ fn a_busy_process_saves_snapshots_after_a_large_download() {
 
     let (directory, mut reader) = create_replica(Some(&endpoint));
     reader.sync();
+    reader.kill();
+    let store = Store::open_existing(directory.path()).unwrap();
+    assert!(store.read_snapshot(&file.to_string()).is_some());
+    assert_eq!(
+        start_replica(directory.path(), None).get_state_hash(),
+        writer.get_state_hash()
+    );
+
+    let (directory, mut reader) = create_replica(Some(&endpoint));
+    reader.request("connect", json!({}));
     let store = Store::open_existing(directory.path()).unwrap();
     let probe = || {
         reader.get_status();
         store.read_snapshot(&file.to_string())
     };
     wait_until("the snapshot exists", DEFAULT_TIMEOUT, probe).unwrap();
-    reader.kill();
-    assert_eq!(
-        start_replica(directory.path(), None).get_state_hash(),
-        writer.get_state_hash()
-    );
 }

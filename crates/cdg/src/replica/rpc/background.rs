@@ -1,7 +1,7 @@
 //! The work of `cdg rpc` that no request line triggers.
 
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cdg_client::StateHashReporter;
 use cdg_protocol::client::{SyncError, SyncReport};
@@ -14,11 +14,25 @@ use super::snapshots::{LARGE_DOWNLOAD_DELTA_COUNT, SnapshotScheduler};
 /// How often a subscriber's process looks for the commits of other processes.
 const SUBSCRIPTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+pub struct FinishedSync {
+    pub id: Option<Box<RawValue>>,
+    pub result: Result<SyncReport, SyncError>,
+    /// Until when the response may wait for snapshots.
+    pub snapshot_deadline: Instant,
+}
+
+impl FinishedSync {
+    /// A `sync` that uploaded does not wait, because its response is the acknowledgement.
+    fn should_wait_for_snapshots(&self) -> bool {
+        Instant::now() < self.snapshot_deadline
+            && self.result.as_ref().is_ok_and(|report| {
+                report.uploaded_count == 0 && report.downloaded_count >= LARGE_DOWNLOAD_DELTA_COUNT
+            })
+    }
+}
+
 pub enum Event {
-    SyncFinished {
-        id: Option<Box<RawValue>>,
-        result: Result<SyncReport, SyncError>,
-    },
+    SyncFinished(FinishedSync),
     StoreChanged,
     /// No further request follows. The loop ends when every `sync` is answered.
     InputEnded,
@@ -49,24 +63,22 @@ pub fn run_background_loop(
         session.publish_change();
         for event in batch {
             match event {
-                Event::SyncFinished { id, result } => {
-                    if result
-                        .as_ref()
-                        .is_ok_and(|report| report.downloaded_count >= LARGE_DOWNLOAD_DELTA_COUNT)
-                    {
-                        snapshots.handle_large_download(&mut session.replica);
+                Event::SyncFinished(sync) => {
+                    if sync.should_wait_for_snapshots() {
+                        snapshots.request_urgent_pass(sync.snapshot_deadline);
                     }
-                    finished_syncs.push((id, result));
+                    finished_syncs.push(sync);
                 }
                 Event::StoreChanged => {}
                 Event::InputEnded => has_input_ended = true,
                 Event::Aborted => return Ok(()),
             }
         }
-        if !snapshots.is_delaying_sync() {
-            for (id, result) in finished_syncs.drain(..) {
-                session.finish_sync(id.as_deref(), result);
-            }
+        let is_pass_pending = snapshots.poll_urgent_pass(&mut session.replica);
+        let is_ready =
+            |sync: &mut FinishedSync| !is_pass_pending || !sync.should_wait_for_snapshots();
+        for sync in finished_syncs.extract_if(.., is_ready) {
+            session.finish_sync(sync);
         }
         session.flush()?;
         if has_input_ended && session.pending_sync_count == 0 {

@@ -69,7 +69,7 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
             &["path", "cause", "version"],
         ),
         "get_state_hash" => (Handler::Session(Session::get_state_hash), &["version"]),
-        "sync" => (Sync, &["timeout_ms"]),
+        "sync" => (Sync, &["timeout_ms", "wait_for_snapshots"]),
         "rotate_actor" => (Handler::Session(Session::rotate_actor), &[]),
         "connect" => (Handler::Session(Session::connect), &[]),
         "disconnect" => (Handler::Session(Session::disconnect), &[]),

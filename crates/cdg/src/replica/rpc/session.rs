@@ -7,10 +7,9 @@ use anyhow::Context;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_client::{ErrorKind, Replica};
 use cdg_protocol::ThreadName;
-use cdg_protocol::client::{SyncError, SyncReport};
 use serde_json::value::RawValue;
 
-use super::background::Event;
+use super::background::{Event, FinishedSync};
 use super::error::{Result, RpcError};
 use super::input::{Line, MAX_LINE_BYTES};
 use super::methods::{Handler, find_handler};
@@ -20,6 +19,8 @@ use super::request::{Parameters, Request, find_request_id, parse_request};
 use super::subscription::Subscription;
 
 const DEFAULT_SYNC_TIMEOUT_MS: u64 = 30_000;
+/// The time after its start beyond which a `sync` never waits for snapshots.
+const MAX_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Session {
     pub replica: Replica,
@@ -31,8 +32,6 @@ pub struct Session {
     /// Started by the first `sync` or `connect`.
     pub driver: Option<SyncDriver>,
     has_unflushed_write: bool,
-    /// The result of `get_downloaded_count` at the last response to a `sync`.
-    synced_download_count: u64,
     subscription: Option<Subscription>,
     events: Sender<Event>,
 }
@@ -54,7 +53,6 @@ impl Session {
             server,
             driver: None,
             has_unflushed_write: false,
-            synced_download_count: 0,
             subscription: None,
             events,
         }
@@ -126,26 +124,20 @@ impl Session {
         }
     }
 
-    pub fn finish_sync(
-        &mut self,
-        id: Option<&RawValue>,
-        result: std::result::Result<SyncReport, SyncError>,
-    ) {
+    pub fn finish_sync(&mut self, FinishedSync { id, result, .. }: FinishedSync) {
         self.pending_sync_count -= 1;
-        // The response also vouches for what live sync downloaded before the call.
-        let downloaded_count = self.get_downloaded_count();
-        self.has_unflushed_write |= downloaded_count > self.synced_download_count;
-        self.synced_download_count = downloaded_count;
         self.last_activity_time = Instant::now();
-        let result = result.map_err(RpcError::from).map(|report| {
-            JsonObject::default()
+        let result = result.map_err(RpcError::from).and_then(|report| {
+            // The response also covers earlier downloads, by live sync or by other processes.
+            self.has_unflushed_write |= self.replica.get_store().extend_flush_to_all_runs()?;
+            Ok(JsonObject::default()
                 .with("uploaded_count", report.uploaded_count)
                 .with("downloaded_count", report.downloaded_count)
                 .with("bytes_sent", report.bytes_sent)
-                .with("bytes_received", report.bytes_received)
+                .with("bytes_received", report.bytes_received))
         });
         if let Some(id) = id {
-            self.output.push_response(id, result);
+            self.output.push_response(&id, result);
         }
     }
 
@@ -199,12 +191,23 @@ impl Session {
         let timeout_ms = parameters
             .get_optional("timeout_ms")?
             .unwrap_or(DEFAULT_SYNC_TIMEOUT_MS);
+        let timeout = Duration::from_millis(timeout_ms);
+        let snapshot_timeout = match parameters.get_optional("wait_for_snapshots")? {
+            Some(false) => Duration::ZERO,
+            _ => timeout.min(MAX_SNAPSHOT_TIMEOUT),
+        };
+        let snapshot_deadline = Instant::now() + snapshot_timeout;
         let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
-        self.get_driver()?
-            .start_sync(Duration::from_millis(timeout_ms), move |result| {
-                // The receiver is gone only when the process is exiting after a failure.
-                events.send(Event::SyncFinished { id, result }).ok();
-            });
+        self.get_driver()?.start_sync(timeout, move |result| {
+            // The receiver is gone only when the process is exiting after a failure.
+            events
+                .send(Event::SyncFinished(FinishedSync {
+                    id,
+                    result,
+                    snapshot_deadline,
+                }))
+                .ok();
+        });
         self.pending_sync_count += 1;
         Ok(())
     }

@@ -17,9 +17,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Replaying fewer deltas takes a new process less than 100 ms.
 pub const LARGE_DOWNLOAD_DELTA_COUNT: u64 = 1_000_000;
-/// The longest time for which a `sync` with a large download waits for snapshots.
-const SYNC_SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(150);
-/// How often the worker is polled during that time.
+/// How often the worker is polled while a `sync` waits for it.
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest time for which the pass after a large download waits for the process to be idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,8 +25,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct SnapshotScheduler {
     next_attempt_time: Instant,
     worker: Option<SnapshotWorker>,
-    /// Until when `sync` responses wait for `worker`.
-    sync_deadline: Instant,
+    /// The deadline of an urgent pass that has not started yet.
+    urgent_deadline: Option<Instant>,
     /// The process's count of downloaded deltas when the last complete pass started.
     covered_download_count: u64,
     /// When the next complete pass starts even if the process is not idle.
@@ -40,28 +38,33 @@ impl SnapshotScheduler {
         Self {
             next_attempt_time: Instant::now() + SNAPSHOT_INTERVAL,
             worker: None,
-            sync_deadline: Instant::now(),
+            urgent_deadline: None,
             covered_download_count: 0,
             idle_deadline: None,
         }
     }
 
-    /// Starts the snapshots that the response to a `sync` with a large download waits for.
-    pub fn handle_large_download(&mut self, replica: &mut Replica) {
-        self.sync_deadline = Instant::now() + SYNC_SNAPSHOT_TIMEOUT;
-        if self.worker.as_ref().is_none_or(SnapshotWorker::is_finished) {
-            self.wait_for_worker();
-            self.worker = Some(SnapshotWorker::start_with_deadline(
-                replica.get_store().clone(),
-                self.sync_deadline,
-            ));
-        }
-        // The next request needs this anyway, and reports a failure.
-        replica.refresh().ok();
+    /// Requests a pass on several cores, for which the response to a `sync` waits.
+    pub fn request_urgent_pass(&mut self, deadline: Instant) {
+        self.urgent_deadline = self.urgent_deadline.max(Some(deadline));
     }
 
-    pub fn is_delaying_sync(&self) -> bool {
-        self.is_worker_running() && Instant::now() < self.sync_deadline
+    /// Starts a requested pass once no other runs. Returns false if it is certain to have ended.
+    pub fn poll_urgent_pass(&mut self, replica: &mut Replica) -> bool {
+        if self.is_worker_running() {
+            return true;
+        }
+        let Some(deadline) = self.urgent_deadline.take() else {
+            return false;
+        };
+        self.wait_for_worker();
+        self.worker = Some(SnapshotWorker::start_with_deadline(
+            replica.get_store().clone(),
+            deadline,
+        ));
+        // The next request needs this anyway, and reports a failure.
+        replica.refresh().ok();
+        true
     }
 
     pub fn is_worker_running(&self) -> bool {
