@@ -168,6 +168,36 @@ impl<S: Source> Document<S> {
         Ok(last_import.map(|import| import.commit.clone()))
     }
 
+    /// Lists the imports in `version` with their commits, by causal depth and ID.
+    pub fn list_imports(&mut self, version: &[DeltaId]) -> Result<Vec<(DeltaId, Arc<str>)>> {
+        let clock = self.get_clock(version)?;
+        let imports = self.index.imports.iter();
+        let mut imports: Vec<_> = imports
+            .filter(|import| self.index.graph.includes(clock, import.id))
+            .map(|import| (import.id, import.commit.clone()))
+            .collect();
+        imports.sort_by_key(|(id, _)| self.index.get_order_key(*id));
+        Ok(imports)
+    }
+
+    /// Lists the deltas that are in `to` but not in `from`, as each actor's first ID and count.
+    pub fn list_new_ranges(
+        &mut self,
+        from: &[DeltaId],
+        to: &[DeltaId],
+    ) -> Result<Vec<(DeltaId, u32)>> {
+        let (from, to) = (self.get_clock(from)?, self.get_clock(to)?);
+        let mut ranges = Vec::new();
+        self.index
+            .graph
+            .diff_clocks(from, to, |actor, sequence, end| {
+                if sequence < end {
+                    ranges.push((DeltaId { actor, sequence }, end - sequence));
+                }
+            });
+        Ok(ranges)
+    }
+
     pub(crate) fn get_clock(&mut self, version: &[DeltaId]) -> Result<Clock> {
         Ok(self.index.graph.get_clock(version)?)
     }

@@ -47,6 +47,8 @@ pub enum Error {
     InvalidSettings { path: PathBuf, reason: &'static str },
     #[error("cannot access the capture database")]
     Database(#[from] rusqlite::Error),
+    #[error("the capture database has format version {0}, which needs a later release of cdg")]
+    UnsupportedDatabase(u32),
     #[error("the file index in the capture database is corrupt")]
     CorruptIndex(#[from] cdg_delta::DecodeError),
     #[error(transparent)]

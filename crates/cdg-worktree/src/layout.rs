@@ -3,10 +3,12 @@
 //! ```text
 //! STATE/                   .git/cdg in a git checkout, out of reach of `git clean`; else .cdg
 //!   config.json            the current thread and branch
-//!   scan.lock, record.lock, watch.lock
+//!   scan.lock, record.lock, watch.lock, nested.lock
 //!   threads/HASH/
 //!     config.json          kept so that `cdg init` can return to this thread
 //!     capture.sqlite       file index and spool
+//!     displaced/           files that a checkout replaced in the last few seconds
+//!     nested/ID/           the STATE of a nested git worktree, whose own STATE is a symlink to it
 //!     store/               absent in a fork, which uses its parent's store
 //! ```
 
@@ -31,6 +33,8 @@ struct Config {
     thread: String,
     branch: String,
     shared_store: Option<PathBuf>,
+    /// The root of a nested git worktree, relative to its parent's root.
+    nested_path: Option<PathBuf>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -45,6 +49,8 @@ pub struct Layout {
 pub(crate) enum LockKind {
     /// Held by the one `cdg watch` process.
     Watch,
+    /// Guards the creation and deletion of nested git worktrees' state.
+    Nested,
     /// Guards the recorder's state in the store.
     Record,
     /// Guards the file index and the files on disk. Hooks take only this lock.
@@ -93,25 +99,101 @@ impl Layout {
             root: root.to_owned(),
             state_directory: get_state_directory(root),
             config: Config {
-                id: format!("{:016x}", rand::random::<u64>()),
+                id: generate_id(),
                 thread: thread.to_owned(),
                 branch: branch.to_owned(),
                 shared_store,
+                nested_path: None,
             },
         };
-        let directory = layout.get_thread_directory();
-        if let Some(existing) = Self::load_config(root, &directory)? {
+        if let Some(existing) = Self::load_config(root, &layout.get_thread_directory())? {
             return Ok(existing);
         }
+        layout.create_directories()?;
+        Ok(layout)
+    }
+
+    fn create_directories(&self) -> Result<()> {
+        let directory = self.get_thread_directory();
         let mut builder = fs::DirBuilder::new();
         builder.recursive(true).mode(0o700);
         builder
             .create(&directory)
             .add_context("create", &directory)?;
-        let ignore_file = layout.state_directory.join(".gitignore");
+        let ignore_file = self.state_directory.join(".gitignore");
         fs::write(&ignore_file, "*\n").add_context("write", &ignore_file)?;
-        write_json_file(&directory.join(CONFIG_FILE_NAME), &layout.config)?;
+        write_json_file(&directory.join(CONFIG_FILE_NAME), &self.config)
+    }
+
+    /// As [`Self::prepare`], for the git worktree at `root` inside this directory.
+    pub(crate) fn prepare_nested(&self, root: &Path, branch: &str) -> Result<Self> {
+        let id = generate_id();
+        let layout = Self {
+            root: root.to_owned(),
+            state_directory: self.get_nested_directory().join(&id),
+            config: Config {
+                id,
+                thread: self.config.thread.clone(),
+                branch: branch.to_owned(),
+                shared_store: Some(resolve_path(&self.get_store_directory())?),
+                nested_path: Some(self.get_thread_path(root)?.into()),
+            },
+        };
+        layout.create_directories()?;
+        layout.activate()?;
         Ok(layout)
+    }
+
+    /// Makes commands and hooks in a nested git worktree find its state.
+    pub(crate) fn activate_nested(&self) -> Result<()> {
+        self.deactivate_nested()?;
+        let link = get_state_directory(&self.root);
+        std::os::unix::fs::symlink(&self.state_directory, &link).add_context("create", &link)
+    }
+
+    pub(crate) fn deactivate_nested(&self) -> Result<()> {
+        let link = get_state_directory(&self.root);
+        if link.is_symlink() {
+            fs::remove_file(&link).add_context("remove", &link)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_nested(&self) -> bool {
+        self.config.nested_path.is_some()
+    }
+
+    /// Lists the nested git worktrees that have state here, including removed ones.
+    pub(crate) fn list_nested(&self) -> Result<Vec<Layout>> {
+        let mut layouts = Vec::new();
+        for entry in fs::read_dir(self.get_nested_directory())
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            if let Some(Self { config, .. }) = Self::load_config(&self.root, &entry.path())?
+                && let Some(path) = &config.nested_path
+            {
+                layouts.push(Self {
+                    root: self.root.join(path),
+                    state_directory: entry.path(),
+                    config,
+                });
+            }
+        }
+        Ok(layouts)
+    }
+
+    fn get_nested_directory(&self) -> PathBuf {
+        self.get_thread_directory().join("nested")
+    }
+
+    pub(crate) fn get_displaced_directory(&self) -> PathBuf {
+        self.get_thread_directory().join("displaced")
+    }
+
+    pub(crate) fn get_state_directory(&self) -> &Path {
+        &self.state_directory
     }
 
     pub(crate) fn activate(&self) -> Result<()> {
@@ -213,10 +295,15 @@ impl Layout {
     fn get_lock_path(&self, kind: LockKind) -> PathBuf {
         self.state_directory.join(match kind {
             LockKind::Watch => "watch.lock",
+            LockKind::Nested => "nested.lock",
             LockKind::Record => "record.lock",
             LockKind::Scan => "scan.lock",
         })
     }
+}
+
+fn generate_id() -> String {
+    format!("{:016x}", rand::random::<u64>())
 }
 
 fn open_lock_file(path: &Path) -> Result<File> {

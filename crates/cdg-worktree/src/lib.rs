@@ -23,6 +23,7 @@ mod git;
 pub mod hooks;
 mod json;
 mod layout;
+mod nested;
 mod record;
 mod setup;
 mod watch;

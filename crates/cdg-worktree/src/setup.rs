@@ -44,6 +44,10 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         .ancestors()
         .find_map(|root| Some((root, Repository::open(root)?)));
     let (root, repository) = found.ok_or_else(|| Error::NotGitCheckout(start.clone()))?;
+    if let Some(nested) = Layout::load(root)?.filter(Layout::is_nested) {
+        Worktree::open(nested.clone())?.record()?;
+        nested.deactivate_nested()?;
+    }
     let previous = Layout::load(root)?.filter(|layout| layout.get_thread() != thread);
     let mut previous = previous.map(Worktree::open).transpose()?;
     let mut worktree = create_worktree(root, thread, MAIN_BRANCH)?;
@@ -190,7 +194,7 @@ fn find_first_import(worktree: &mut Worktree, commit: &str) -> Result<DeltaId> {
 }
 
 /// Stores the blobs of `commit`, fills the file index with its files, and returns its manifest.
-fn load_commit(
+pub(crate) fn load_commit(
     worktree: &Worktree,
     repository: &Repository,
     commit: &str,

@@ -13,8 +13,8 @@ use crate::disk::scan::Scope;
 use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 use crate::record::{
-    BlockedFile, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts, list_displaced_paths,
-    read_content, state, write_updates,
+    BatchFilter, BlockedFile, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
+    list_displaced_paths, read_content, state, write_updates,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
@@ -113,7 +113,7 @@ impl Worktree {
         let head = self.get_head()?;
         let document = self.get_document();
         let mut imports = Vec::new();
-        for delta in document.list_history(&head, HistoryFilter::All)? {
+        for (delta, _) in document.list_imports(&head)? {
             if let Operation::Import { commit, manifest } =
                 document.get_run_header(delta)?.operation
                 && manifest.is_empty() == (kind == ImportKind::Diff)
@@ -136,15 +136,17 @@ impl Worktree {
     /// As [`Self::record`], but leaves a change in the spool while a tool call that may have made
     /// it is still running.
     pub fn record_settled_changes(&mut self) -> Result<Vec<String>> {
-        self.record_with_timeouts(Timeouts {
-            transcript_ms: 0,
-            ..Timeouts::BACKGROUND
-        })
+        self.record_with_timeouts(Timeouts::SETTLED)
     }
 
     fn record_with_timeouts(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
         self.capture.observe_disk(&Scope::All, |_| true)?;
-        self.open_recorder()?.drain_spool(timeouts)
+        let mut recorder = self.open_recorder()?;
+        let paths = recorder.drain_spool(timeouts)?;
+        recorder.collect_displaced_files(BatchFilter::All)?;
+        drop(recorder);
+        self.drain_nested_spools(timeouts)?;
+        Ok(paths)
     }
 
     /// Records the disk, and then updates it to the head of the branch.
@@ -152,15 +154,11 @@ impl Worktree {
         let mut report = CheckoutReport::default();
         for _ in 0..MAX_CHECKOUT_ATTEMPT_COUNT {
             self.record()?;
-            let mut updated_paths = report.updated_paths;
-            report = self.open_recorder()?.check_out_head()?;
-            report.updated_paths.append(&mut updated_paths);
+            report.append_report(self.open_recorder()?.check_out_head()?);
             if !report.has_unrecorded_changes {
                 break;
             }
         }
-        report.updated_paths.sort_unstable();
-        report.updated_paths.dedup();
         Ok(report)
     }
 
@@ -245,6 +243,7 @@ impl Worktree {
     /// keeps it, if it has unacknowledged deltas or forks.
     pub fn prune_thread(mut self) -> Result<bool> {
         self.open_recorder()?.drain_spool(Timeouts::NONE)?;
+        self.drain_nested_spools(Timeouts::NONE)?;
         let layout = self.get_layout().clone();
         let is_unused = Layout::load(layout.get_root())?.as_ref() != Some(&layout)
             && self.get_store().get_counts()?.unacknowledged_count == 0
@@ -277,19 +276,25 @@ impl Worktree {
         self.capture.list_warnings()
     }
 
-    /// Two concurrent imports insert the same lines, which is not a conflict. Warns once for each pair.
+    /// Concurrent imports of different commits can insert two revisions of one line, which is not a
+    /// conflict. Warns once for each pair.
     fn report_concurrent_imports(&mut self) -> Result<()> {
         let imports = self.list_imports(ImportKind::Diff)?;
         let (graph, database) = (
             self.replica.get_document().get_graph(),
             self.capture.get_database(),
         );
-        for ((earlier, _), (later, commit)) in imports.iter().zip(imports.iter().skip(1)) {
+        for ((earlier, earlier_commit), (later, commit)) in
+            imports.iter().zip(imports.iter().skip(1))
+        {
             let key = format!("reported_import/{later}");
-            if !graph.is_ancestor(*earlier, *later) && database.get_value::<bool>(&key)?.is_none() {
+            if earlier_commit != commit
+                && !graph.is_ancestor(*earlier, *later)
+                && database.get_value::<bool>(&key)?.is_none()
+            {
                 let message = format!(
-                    "commit {commit:.12} was imported concurrently with another import, \
-                     so lines may be duplicated; check `git diff`"
+                    "commit {commit:.12} was imported concurrently with commit {earlier_commit:.12}, \
+                     so the files hold the changes of both; check `git diff`"
                 );
                 database.add_warning(&message, 1)?;
                 database.set_value(&key, &true)?;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::disk::index::DirectoryRecord;
 use crate::disk::scan::Scope;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::hooks::event::HookEvent;
 use crate::json::{decode_json, encode_json};
 
@@ -90,8 +90,10 @@ impl Database {
         let connection = Connection::open(path)?;
         connection.busy_timeout(Duration::from_secs(20))?;
         let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        if version == 0 {
-            connection.execute_batch(SCHEMA)?;
+        match version {
+            0 => connection.execute_batch(SCHEMA)?,
+            1 => {}
+            _ => return Err(Error::UnsupportedDatabase(version)),
         }
         connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;")?;
         let mut log_path = path.to_owned();
@@ -271,5 +273,22 @@ impl Database {
 
     pub fn clear_warnings(&self) -> Result<()> {
         self.execute("DELETE FROM warnings", [])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_a_database_of_a_later_release() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("capture.sqlite");
+        let database = Database::open(&path).unwrap();
+        database.execute("PRAGMA user_version = 2", []).unwrap();
+        assert!(matches!(
+            Database::open(&path),
+            Err(Error::UnsupportedDatabase(2))
+        ));
     }
 }

@@ -188,10 +188,10 @@ impl Capture {
         let database = &self.database;
         let mut index = IndexEditor::with_records(database, scan.records);
         let mut imports = Vec::new();
+        // A new database has no earlier `HEAD` to compare with.
         if let (Some(repository), Some(head)) = (&self.repository, &new_git.head)
             && new_git != old_git
-// A new database has no earlier `HEAD` to compare with.
-&& old_git != GitState::default()
+            && old_git != GitState::default()
         {
             let old_head = old_git.head.as_deref();
             imports = extract_imports(repository, old_head, head, &mut scan.changes, &mut index)?;

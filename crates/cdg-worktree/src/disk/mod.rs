@@ -4,6 +4,7 @@
 //! with `O_NOFOLLOW`, so no path in a thread can reach a file through a symlink.
 
 pub mod content;
+pub mod displaced;
 pub mod handle;
 pub mod ignore_rules;
 pub mod index;

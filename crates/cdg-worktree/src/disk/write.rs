@@ -1,8 +1,10 @@
 //! Writes the thread's files to disk without ever destroying an unrecorded change.
 //!
 //! File systems have no compare-and-swap, so a replacement is an atomic exchange followed by a
-//! check of the displaced file. If an editor saved in between, the exchange is undone.
+//! check of the displaced file. If an editor saved in between, the exchange is undone. Nothing here
+//! deletes a file that has been at a real path; the `displaced` module does, after another check.
 
+use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -12,6 +14,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 use super::content::FileContent;
+use super::displaced::{FileSwap, compute_content_digest};
 use super::handle::DirectoryHandle;
 use super::index::IndexEntry;
 use super::{TEMPORARY_PREFIX, is_reserved_name, list_ancestors, split_path};
@@ -38,23 +41,32 @@ impl From<Errno> for WriteError {
     }
 }
 
-/// A new version of a file, written under a temporary name and not yet visible.
+/// A change to one file that is not yet visible. New content is under a temporary name.
 ///
 /// Make it durable before [`Self::install`]: after a power loss, a truncated file at the real path
 /// would be recorded as an edit.
 pub struct StagedFile<'a> {
     root: &'a DirectoryHandle,
-    path: &'a str,
-    temporary_name: Option<String>,
+    pub swap: FileSwap,
     expected: Option<IndexEntry>,
-    entry: IndexEntry,
+    /// The index entry after the change; `None` for a removal.
+    pub entry: Option<IndexEntry>,
+}
+
+/// Returns the index entry of a file whose entry was `old_entry` before `content` replaced it.
+pub fn create_entry(content: &FileContent, old_entry: Option<IndexEntry>) -> IndexEntry {
+    IndexEntry {
+        is_forced: old_entry.is_some_and(|old| old.is_forced),
+        converts_crlf: old_entry.is_some_and(|old| old.converts_crlf && content.is_convertible()),
+        ..IndexEntry::new(content)
+    }
 }
 
 impl<'a> StagedFile<'a> {
     /// Stages `content` as the replacement of `expected`, or as a new file.
     pub fn create(
         root: &'a DirectoryHandle,
-        path: &'a str,
+        path: &str,
         expected: Option<IndexEntry>,
         content: &FileContent,
         should_sync: bool,
@@ -64,110 +76,147 @@ impl<'a> StagedFile<'a> {
             remove_empty_directory(&directory, name)?;
         }
         let current = read_expected(&directory, name, expected.as_ref())?;
-        let mut entry = IndexEntry::new(content);
-        if let Some(expected) = expected {
-            entry.is_forced = expected.is_forced;
-            entry.converts_crlf = expected.converts_crlf && content.is_convertible();
-        }
+        let entry = create_entry(content, expected);
         let mut content = content.clone();
         if entry.converts_crlf && current.as_ref().is_some_and(|(old, _)| old.has_crlf()) {
             content.convert_to_crlf();
         }
-        let temporary_name = generate_temporary_name();
-        let staged = Self {
-            root,
-            path,
-            temporary_name: Some(temporary_name.clone()),
-            expected,
-            entry,
+        let swap = FileSwap {
+            id: rand::random(),
+            path: path.to_owned(),
+            old_digest: current.as_ref().map(|(old, _)| compute_content_digest(old)),
+            new_digest: Some(compute_content_digest(&content)),
         };
-        if content.mode == FileMode::Symlink {
-            rustix::fs::symlinkat(&content.bytes[..], &directory, &temporary_name)?;
-            return Ok(staged);
-        }
-        let is_executable = content.mode == FileMode::Executable;
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let mode = Mode::from_raw_mode(if is_executable { 0o777 } else { 0o666 });
-        let mut file = File::from(rustix::fs::openat(
+        let temporary_name = swap.format_temporary_name();
+        let current = current.filter(|(old, _)| old.mode != FileMode::Symlink);
+        let permissions = current.map(|(_, permissions)| permissions);
+        write_new_file(
             &directory,
             &temporary_name,
-            flags,
-            mode,
-        )?);
-        if let Some((_, permissions)) = current.filter(|(old, _)| old.mode != FileMode::Symlink) {
-            let execute_bits = if is_executable {
-                (permissions & 0o444) >> 2
-            } else {
-                0
-            };
-            file.set_permissions(Permissions::from_mode(permissions & 0o666 | execute_bits))?;
-        }
-        file.write_all(&content.bytes)?;
-        if should_sync {
-            rustix::fs::fsync(&file)?;
-        }
-        Ok(staged)
+            &content,
+            permissions,
+            should_sync,
+        )
+        .inspect_err(|_| {
+            // A leftover file is harmless: scans skip reserved names.
+            rustix::fs::unlinkat(&directory, &temporary_name, AtFlags::empty()).ok();
+        })?;
+        Ok(Self {
+            root,
+            swap,
+            expected,
+            entry: Some(entry),
+        })
     }
 
-    /// Moves the file to its path and returns its index entry.
-    pub fn install(mut self) -> Result<IndexEntry, WriteError> {
-        let (directory, name) = open_parent(self.root, self.path, false)?;
-        let temporary_name = self.temporary_name.clone().expect("set until installed");
-        let rename =
-            |flags| rustix::fs::renameat_with(&directory, &temporary_name, &directory, name, flags);
+    /// Stages the removal of `expected`.
+    pub fn create_removal(
+        root: &'a DirectoryHandle,
+        path: &str,
+        expected: IndexEntry,
+    ) -> Result<Self, WriteError> {
+        let (directory, name) = open_parent(root, path, false)?;
+        let current = read_expected(&directory, name, Some(&expected))?;
+        let swap = FileSwap {
+            id: rand::random(),
+            path: path.to_owned(),
+            old_digest: current.map(|(old, _)| compute_content_digest(&old)),
+            new_digest: None,
+        };
+        Ok(Self {
+            root,
+            swap,
+            expected: Some(expected),
+            entry: None,
+        })
+    }
+
+    /// Applies the change. With either result, the temporary name may hold an unrecorded save.
+    pub fn install(&self) -> Result<(), WriteError> {
+        let (directory, name) = open_parent(self.root, &self.swap.path, false)?;
         read_expected(&directory, name, self.expected.as_ref())?;
-        let flags = match self.expected {
+        self.apply_swap(&directory, name)?;
+        self.undo_swap_if_modified(&directory, name)
+    }
+
+    fn apply_swap(&self, directory: &DirectoryHandle, name: &str) -> Result<(), WriteError> {
+        let temporary_name = self.swap.format_temporary_name();
+        let rename = |from: &str, to: &str| rustix::fs::renameat(directory, from, directory, to);
+        let flags = match (self.expected, self.entry) {
+            (_, None) => return Ok(rename(name, &temporary_name)?),
+            (Some(_), _) => RenameFlags::EXCHANGE,
+            (None, _) => RenameFlags::NOREPLACE,
+        };
+        match rustix::fs::renameat_with(directory, &temporary_name, directory, name, flags) {
+            Err(Errno::EXIST) => Err(WriteError::Occupied),
+            // NFS and some FUSE file systems have no rename flags. A hard link keeps the old file.
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+                let link_name = format!("{temporary_name}-link");
+                let link =
+                    rustix::fs::linkat(directory, name, directory, &link_name, AtFlags::empty());
+                rename(&temporary_name, name)?;
+                link.and_then(|()| rename(&link_name, &temporary_name)).ok();
+                Ok(())
+            }
+            result => Ok(result?),
+        }
+    }
+
+    fn undo_swap_if_modified(
+        &self,
+        directory: &DirectoryHandle,
+        name: &str,
+    ) -> Result<(), WriteError> {
+        if self.expected.is_none() {
+            return Ok(());
+        }
+        let temporary_name = self.swap.format_temporary_name();
+        let flags = match self.entry {
             Some(_) => RenameFlags::EXCHANGE,
             None => RenameFlags::NOREPLACE,
         };
-        match rename(flags) {
-            Ok(()) if self.expected.is_some() => {
-                let result = read_expected(&directory, &temporary_name, self.expected.as_ref());
-                if result.is_err() && rename(RenameFlags::EXCHANGE).is_err() {
-                    // The temporary name holds the only copy of the unrecorded change.
-                    self.temporary_name = None;
-                }
-                return result.map(|_| self.entry);
-            }
-            Ok(()) => {}
-            Err(Errno::EXIST) => return Err(WriteError::Occupied),
-            // NFS and some FUSE file systems have no rename flags; the check above must suffice.
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-                rustix::fs::renameat(&directory, &temporary_name, &directory, name)?;
-            }
-            Err(error) => return Err(error.into()),
-        }
-        self.temporary_name = None;
-        Ok(self.entry)
-    }
-}
-
-impl Drop for StagedFile<'_> {
-    fn drop(&mut self) {
-        if let Some(name) = &self.temporary_name
-            && let Ok((directory, _)) = open_parent(self.root, self.path, false)
-        {
-            // A leftover file is harmless: scans skip reserved names.
-            rustix::fs::unlinkat(directory, name, AtFlags::empty()).ok();
+        let undo_swap =
+            || rustix::fs::renameat_with(directory, &temporary_name, directory, name, flags);
+        match read_expected(directory, &temporary_name, self.expected.as_ref()) {
+            Err(error) if undo_swap().is_ok() => Err(error),
+            // If the undo failed, the change stands, and the save is recorded from the displaced file.
+            _ => Ok(()),
         }
     }
 }
 
-/// Removes the file at `path` if it matches `expected`, and then its empty parent directories.
-pub fn remove_file(
-    root: &DirectoryHandle,
-    path: &str,
-    expected: &IndexEntry,
-) -> Result<(), WriteError> {
-    let (directory, name) = open_parent(root, path, false)?;
-    read_expected(&directory, name, Some(expected))?;
-    let temporary_name = generate_temporary_name();
-    rustix::fs::renameat(&directory, name, &directory, &temporary_name)?;
-    if let Err(error) = read_expected(&directory, &temporary_name, Some(expected)) {
-        rustix::fs::renameat(&directory, &temporary_name, &directory, name)?;
-        return Err(error);
+/// `permissions` are those of the file that this one will replace.
+fn write_new_file(
+    directory: &DirectoryHandle,
+    name: &str,
+    content: &FileContent,
+    permissions: Option<u32>,
+    should_sync: bool,
+) -> io::Result<()> {
+    if content.mode == FileMode::Symlink {
+        return Ok(rustix::fs::symlinkat(&content.bytes[..], directory, name)?);
     }
-    rustix::fs::unlinkat(&directory, &temporary_name, AtFlags::empty())?;
+    let is_executable = content.mode == FileMode::Executable;
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let mode = Mode::from_raw_mode(if is_executable { 0o777 } else { 0o666 });
+    let mut file = File::from(rustix::fs::openat(directory, name, flags, mode)?);
+    if let Some(permissions) = permissions {
+        let execute_bits = if is_executable {
+            (permissions & 0o444) >> 2
+        } else {
+            0
+        };
+        file.set_permissions(Permissions::from_mode(permissions & 0o666 | execute_bits))?;
+    }
+    file.write_all(&content.bytes)?;
+    if should_sync {
+        rustix::fs::fsync(&file)?;
+    }
+    Ok(())
+}
+
+/// Removes the empty directories that contain `path`.
+pub fn remove_empty_ancestors(root: &DirectoryHandle, path: &str) {
     for ancestor in list_ancestors(path).rev() {
         let Ok((parent, name)) = open_parent(root, ancestor, false) else {
             break;
@@ -176,7 +225,6 @@ pub fn remove_file(
             break;
         }
     }
-    Ok(())
 }
 
 /// Removes `name` if it is a directory that holds only empty directories. Returns whether it did.
@@ -192,13 +240,19 @@ fn remove_empty_directory(parent: &DirectoryHandle, name: &str) -> io::Result<bo
     Ok(rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_ok())
 }
 
-/// Removes the staged files that an interrupted checkout left in `directory`.
-pub fn remove_temporary_files(root: &DirectoryHandle, directory: &str) -> io::Result<()> {
+/// Removes the staged files that an interrupted checkout left in `directory`, except `kept_names`.
+pub fn remove_temporary_files(
+    root: &DirectoryHandle,
+    directory: &str,
+    kept_names: &HashSet<String>,
+) -> io::Result<()> {
     let Some(handle) = root.open_descendant(directory, false)? else {
         return Ok(());
     };
     for name in handle.list_names()? {
-        if name.starts_with(TEMPORARY_PREFIX.as_bytes()) {
+        if name.starts_with(TEMPORARY_PREFIX.as_bytes())
+            && !kept_names.contains(&*String::from_utf8_lossy(&name))
+        {
             rustix::fs::unlinkat(&handle, name, AtFlags::empty())?;
         }
     }
@@ -220,10 +274,6 @@ pub fn sync_file_system(root: &DirectoryHandle) -> io::Result<()> {
     #[cfg(not(target_os = "linux"))]
     rustix::fs::sync();
     Ok(rustix::fs::fsync(root)?)
-}
-
-fn generate_temporary_name() -> String {
-    format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>())
 }
 
 fn open_parent<'a>(
@@ -264,6 +314,7 @@ fn read_expected(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::displaced::{DisplacedFiles, DisplacedState};
 
     fn create_content(text: &'static str) -> FileContent {
         FileContent {
@@ -286,9 +337,56 @@ mod tests {
             std::fs::write(&path, "unrecorded").unwrap();
 
             assert!(staged.install().is_err());
-            assert!(remove_file(&root, "a.txt", &IndexEntry::new(&content)).is_err());
+            assert!(StagedFile::create_removal(&root, "a.txt", IndexEntry::new(&content)).is_err());
             assert_eq!(std::fs::read_to_string(&path).unwrap(), "unrecorded");
+            open_displaced_files(directory.path())
+                .remove_file(&staged.swap)
+                .unwrap();
             assert_eq!(root.list_names().unwrap().len(), 1);
+        }
+    }
+
+    fn open_displaced_files(path: &std::path::Path) -> DisplacedFiles {
+        DisplacedFiles::open(DirectoryHandle::open_root(path).unwrap(), path).unwrap()
+    }
+
+    #[test]
+    fn keeps_a_save_before_the_swap_and_another_before_its_undo() {
+        for is_removal in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("a.txt");
+            std::fs::write(&path, "recorded").unwrap();
+            let root = DirectoryHandle::open_root(directory.path()).unwrap();
+            let expected = IndexEntry::new(&create_content("recorded"));
+            let staged = match is_removal {
+                true => StagedFile::create_removal(&root, "a.txt", expected),
+                false => StagedFile::create(
+                    &root,
+                    "a.txt",
+                    Some(expected),
+                    &create_content("remote"),
+                    false,
+                ),
+            };
+            let (staged, displaced_files) =
+                (staged.unwrap(), open_displaced_files(directory.path()));
+            std::fs::write(&path, "first").unwrap();
+            assert!(!displaced_files.was_applied(&staged.swap));
+            staged.apply_swap(&root, "a.txt").unwrap();
+            std::fs::write(&path, "second").unwrap();
+            assert!(displaced_files.was_applied(&staged.swap));
+            assert_eq!(
+                staged.undo_swap_if_modified(&root, "a.txt").is_ok(),
+                is_removal
+            );
+
+            let DisplacedState::Modified(displaced) = displaced_files.inspect_file(&staged.swap)
+            else {
+                panic!("the displaced save is missing");
+            };
+            let mut saves = [std::fs::read(&path).unwrap(), displaced.bytes.to_vec()];
+            saves.sort();
+            assert_eq!(saves, [&b"first"[..], b"second"]);
         }
     }
 
@@ -298,7 +396,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let root = DirectoryHandle::open_root(directory.path()).unwrap();
         let _writer = File::create(directory.path().join("a.txt")).unwrap();
-        let result = remove_file(&root, "a.txt", &IndexEntry::new(&create_content("")));
+        let result =
+            StagedFile::create_removal(&root, "a.txt", IndexEntry::new(&create_content("")));
         assert!(matches!(result, Err(WriteError::Modified)));
     }
 

@@ -44,8 +44,19 @@ impl Repository {
 
     /// Returns the path of `info/exclude`, which linked worktrees share.
     pub(crate) fn get_exclude_path(&self) -> PathBuf {
+        self.get_common_directory().join("info/exclude")
+    }
+
+    fn get_common_directory(&self) -> PathBuf {
         let common = fs::read_to_string(self.git_directory.join("commondir")).unwrap_or_default();
-        self.git_directory.join(common.trim()).join("info/exclude")
+        self.git_directory.join(common.trim())
+    }
+
+    /// Returns whether both are worktrees of one repository.
+    pub(crate) fn shares_objects_with(&self, other: &Repository) -> bool {
+        let [own, other] =
+            [self, other].map(|repository| repository.get_common_directory().canonicalize().ok());
+        own.is_some() && own == other
     }
 
     /// Lists the ignore files outside the tree, lowest priority first.

@@ -21,6 +21,7 @@ pub(crate) use payload::compute_digest;
 use crate::capture::Capture;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
+use crate::nested::select_layout;
 use payload::Payload;
 
 /// The failure log stops growing at this size, until `cdg status --clear-warnings`.
@@ -53,7 +54,7 @@ pub fn handle_hook(agent: Agent, input: &[u8]) {
 }
 
 fn capture_payload(layout: &Layout, agent: Agent, payload: &Payload) -> Result<()> {
-    let mut capture = Capture::open(layout.clone())?;
+    let mut capture = Capture::open(select_layout(layout, &payload.resolve_target_path()?)?)?;
     match payload.create_event(agent, &capture)? {
         Some((event, text)) => capture.observe_hook(event, &masking::mask_credentials(&text)),
         None => Ok(()),

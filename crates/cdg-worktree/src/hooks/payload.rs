@@ -84,6 +84,13 @@ impl Payload {
         Ok(Some((event, text.unwrap_or_default())))
     }
 
+    /// Returns the first file that the call names, or else the agent's current directory.
+    pub fn resolve_target_path(&self) -> Result<PathBuf> {
+        let name = self.tool_name.as_deref().unwrap_or_default();
+        let (_, named_paths) = tools::classify_call(name, &self.tool_input);
+        resolve_path(&self.make_absolute(Path::new(named_paths.first().unwrap_or(&"."))))
+    }
+
     fn describe_call(&self, capture: &Capture) -> Result<(ToolCall, String)> {
         let name = self.tool_name.as_deref().unwrap_or("unknown tool");
         let (effect, mut named_paths) = tools::classify_call(name, &self.tool_input);

@@ -55,6 +55,7 @@ impl Candidate {
     }
 }
 
+#[derive(Default)]
 pub struct Attribution {
     /// Those that have ended come first, in the order in which they ended.
     candidates: Vec<Candidate>,

@@ -3,11 +3,12 @@
 //! A file is replaced only while it matches its index entry. Any other file keeps its own base
 //! version, so its unrecorded change is later diffed against what the user really edited.
 //!
-//! Three commits make a checkout safe to interrupt:
+//! These commits make a checkout safe to interrupt:
 //!
-//! 1. The store notes the target. From here, a scanned file that equals the target is not an edit.
-//! 2. After the files are durable, the capture database saves the index and the result.
-//! 3. The store adopts the result.
+//! 1. The store notes the target.
+//! 2. After a batch of files is staged, and before any is installed, the journal lists them.
+//! 3. After the files are durable, the capture database saves the index and the result.
+//! 4. The store adopts the result.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,16 +16,16 @@ use cdg_graph::Frontier;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::journal::{BatchFilter, JournalBatch};
 use super::state::PendingCheckout;
 use super::{Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
-use crate::disk::content::{FileChange, FileContent};
+use crate::clock::get_time_ms;
+use crate::disk::content::FileContent;
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::index::IndexEntry;
-use crate::disk::write::{
-    StagedFile, WriteError, remove_file, remove_temporary_files, sync_directory, sync_file_system,
-};
-use crate::disk::{list_ancestors, split_path};
+use crate::disk::list_ancestors;
+use crate::disk::write::{StagedFile, WriteError, sync_directory, sync_file_system};
 use crate::error::{IoContext, Result};
 use crate::layout::LockKind;
 
@@ -51,6 +52,14 @@ pub struct CheckoutReport {
 }
 
 impl CheckoutReport {
+    /// Adds the result of a later checkout.
+    pub fn append_report(&mut self, mut later: Self) {
+        later.updated_paths.append(&mut self.updated_paths);
+        later.updated_paths.sort_unstable();
+        later.updated_paths.dedup();
+        *self = later;
+    }
+
     fn block_file(&mut self, path: &str, error: &WriteError) {
         self.has_unrecorded_changes |= matches!(error, WriteError::Modified);
         self.blocked_files.push(BlockedFile {
@@ -74,8 +83,20 @@ struct FileWrite<'a> {
     content: FileContent,
 }
 
+/// The effects of a running checkout.
+struct CheckoutProgress<'a> {
+    checkout: &'a PendingCheckout,
+    root: &'a DirectoryHandle,
+    is_bulk: bool,
+    index: IndexEditor<'a>,
+    journal: Vec<JournalBatch>,
+    report: CheckoutReport,
+}
+
 impl Recorder<'_> {
     pub fn check_out_head(&mut self) -> Result<CheckoutReport> {
+        self.collect_displaced_files(BatchFilter::Expired)?;
+        self.remove_duplicate_imports()?;
         let mut report = CheckoutReport::default();
         let target = self.replica.get_head()?;
         let mut redaction_count = self.replica.get_document().get_redaction_count();
@@ -92,13 +113,6 @@ impl Recorder<'_> {
             report.has_unrecorded_changes = true;
             return Ok(report);
         }
-        if self.state.pending_checkout.is_some() {
-            let root = self.capture.open_root()?;
-            for directory in BTreeSet::from_iter(paths.iter().map(|path| split_path(path).0)) {
-                // A leftover file is harmless: scans skip reserved names.
-                remove_temporary_files(&root, directory).ok();
-            }
-        }
         let checkout = PendingCheckout {
             nonce: rand::random(),
             target,
@@ -106,8 +120,34 @@ impl Recorder<'_> {
         self.update_state(|state| state.pending_checkout = Some(checkout.clone()))?;
         self.replica.get_store().flush()?;
 
-        let mut index = IndexEditor::new(database);
-        self.write_files(&checkout.target, &paths, &mut index, &mut report)?;
+        let mut progress = CheckoutProgress {
+            checkout: &checkout,
+            root: &self.capture.open_root()?,
+            is_bulk: paths.len() > MAX_FSYNC_COUNT,
+            index: IndexEditor::new(database),
+            journal: self.load_journal()?,
+            report,
+        };
+        self.write_files(&paths, &mut progress)?;
+        let CheckoutProgress {
+            index,
+            mut journal,
+            report,
+            ..
+        } = progress;
+        let updated_paths = BTreeSet::from_iter(&report.updated_paths);
+        for batch in &mut journal {
+            if batch.checkout_nonce == checkout.nonce {
+                // A creation displaces nothing.
+                batch.swaps.retain(|swap| {
+                    swap.old_digest.is_some() || !updated_paths.contains(&swap.path)
+                });
+            }
+            if redaction_count != self.state.redaction_count {
+                // A displaced file may hold redacted text.
+                batch.time_ms = 0;
+            }
+        }
 
         let blocked_paths = report.blocked_files.iter().map(|file| &file.path);
         if report.has_unrecorded_changes {
@@ -115,7 +155,7 @@ impl Recorder<'_> {
             redaction_count = self.state.redaction_count;
         }
         let result = CheckoutResult {
-            checkout,
+            checkout: checkout.clone(),
             path_bases: blocked_paths
                 .map(|path| (path.clone(), self.state.get_base(path).clone()))
                 .collect(),
@@ -124,9 +164,11 @@ impl Recorder<'_> {
         };
         database.run_transaction(|| {
             database.set_value(RESULT_KEY, &result)?;
+            self.save_journal(&journal)?;
             index.save()
         })?;
         self.adopt_checkout_result()?;
+        self.collect_displaced_files(BatchFilter::Expired)?;
         Ok(report)
     }
 
@@ -156,35 +198,33 @@ impl Recorder<'_> {
 
     fn write_files(
         &mut self,
-        target: &Frontier,
         paths: &BTreeSet<String>,
-        index: &mut IndexEditor<'_>,
-        report: &mut CheckoutReport,
+        progress: &mut CheckoutProgress<'_>,
     ) -> Result<()> {
-        let root_path = self.capture.get_layout().get_root();
-        let root = self.capture.open_root()?;
-        let document = self.replica.get_document();
+        let (root, target, is_bulk) = (progress.root, &progress.checkout.target, progress.is_bulk);
         // Removals come first, because a file can replace a directory, and the reverse.
+        let mut removals = Vec::new();
         for path in paths {
-            if let (None, Some(expected)) =
-                (document.find_file(target, path)?, index.get_entry(path)?)
+            if let Some(expected) = progress.index.get_entry(path)?
+                && self
+                    .replica
+                    .get_document()
+                    .find_file(target, path)?
+                    .is_none()
             {
-                match remove_file(&root, path, &expected) {
-                    Ok(()) => {
-                        index.remove_entry(path)?;
-                        report.updated_paths.push(path.clone());
-                    }
-                    Err(error) => report.block_file(path, &error),
-                }
+                removals.push((
+                    path.as_str(),
+                    StagedFile::create_removal(root, path, expected),
+                ));
             }
         }
-        let is_bulk = paths.len() > MAX_FSYNC_COUNT;
+        self.install_batch(removals, progress)?;
         let mut remaining_paths = paths.iter().peekable();
         while remaining_paths.peek().is_some() {
             let (mut writes, mut byte_count) = (Vec::new(), 0);
             while let Some(path) = remaining_paths.next_if(|_| byte_count < MAX_BATCH_BYTES) {
-                let expected = index.get_entry(path)?;
-                if let Some(content) = read_content(document, target, path)?
+                let expected = progress.index.get_entry(path)?;
+                if let Some(content) = read_content(self.replica.get_document(), target, path)?
                     && !expected
                         .is_some_and(|entry| entry.has_same_content(&IndexEntry::new(&content)))
                 {
@@ -196,18 +236,84 @@ impl Recorder<'_> {
                     });
                 }
             }
-            let results = write_batch(&root, &writes, is_bulk).add_context("sync", root_path)?;
-            for (write, result) in writes.iter().zip(results) {
-                match result {
-                    Ok(entry) => {
-                        index.insert_entry(write.path, entry)?;
-                        report.updated_paths.push(write.path.to_owned());
-                    }
-                    Err(error) => report.block_file(write.path, &error),
-                }
+            let staged_files = writes.par_iter().map(
+                |FileWrite {
+                     path,
+                     expected,
+                     content,
+                 }| {
+                    (
+                        *path,
+                        StagedFile::create(root, path, *expected, content, !is_bulk),
+                    )
+                },
+            );
+            self.install_batch(staged_files.collect(), progress)?;
+        }
+        Ok(())
+    }
+
+    fn install_batch(
+        &self,
+        staging_results: Vec<(&str, Result<StagedFile<'_>, WriteError>)>,
+        progress: &mut CheckoutProgress<'_>,
+    ) -> Result<()> {
+        let mut files = Vec::new();
+        for (path, result) in staging_results {
+            match result {
+                Ok(file) => files.push(file),
+                Err(error) => progress.report.block_file(path, &error),
             }
         }
-        sync_names(&root, &report.updated_paths, is_bulk).add_context("sync", root_path)
+        if files.is_empty() {
+            return Ok(());
+        }
+        let root_path = self.capture.get_layout().get_root();
+        let sync_batch =
+            || sync_names(progress.root, &files, progress.is_bulk).add_context("sync", root_path);
+        sync_batch()?;
+        let path_bases = files
+            .iter()
+            .filter_map(|file| self.state.path_bases.get_key_value(&file.swap.path));
+        progress.journal.push(JournalBatch {
+            checkout_nonce: progress.checkout.nonce,
+            time_ms: get_time_ms(),
+            base: self.state.base.clone(),
+            path_bases: path_bases
+                .map(|(path, base)| (path.clone(), base.clone()))
+                .collect(),
+            swaps: files.iter().map(|file| file.swap.clone()).collect(),
+        });
+        self.save_journal(&progress.journal)?;
+
+        let results: Vec<_> = files.par_iter().map(StagedFile::install).collect();
+        let batch = progress.journal.last_mut().expect("pushed above");
+        batch.time_ms = get_time_ms();
+        let displaced_files = self.open_displaced_files()?;
+        for (file, result) in files.iter().zip(results) {
+            let path = &file.swap.path;
+            let has_temporary_file = file.swap.old_digest.is_some() || result.is_err();
+            if has_temporary_file && !displaced_files.retain_file(&file.swap) {
+                // A file that stayed in the working tree would appear in `git status`.
+                batch.time_ms = 0;
+            }
+            if let Err(error) = result {
+                progress.report.block_file(path, &error);
+                if file.entry.is_some() {
+                    // An undone exchange displaces the staged file.
+                    batch
+                        .path_bases
+                        .insert(path.clone(), progress.checkout.target.clone());
+                }
+                continue;
+            }
+            match file.entry {
+                Some(entry) => progress.index.insert_entry(path, entry)?,
+                None => progress.index.remove_entry(path)?,
+            }
+            progress.report.updated_paths.push(path.clone());
+        }
+        sync_batch()
     }
 
     /// Completes a checkout whose files and index are saved.
@@ -228,53 +334,20 @@ impl Recorder<'_> {
         }
         Ok(())
     }
-
-    /// Removes from `changes` the files that an interrupted checkout wrote.
-    pub(super) fn discard_checked_out_files(
-        &mut self,
-        changes: &mut Vec<FileChange>,
-    ) -> Result<()> {
-        let Some(PendingCheckout { target, .. }) = &self.state.pending_checkout else {
-            return Ok(());
-        };
-        let document = self.replica.get_document();
-        for change in std::mem::take(changes) {
-            let base = self.state.get_base(&change.path);
-            if !document.contains_version(base, target)?
-                && read_content(document, target, &change.path)? == change.content
-            {
-                self.state.path_bases.insert(change.path, target.clone());
-            } else {
-                changes.push(change);
-            }
-        }
-        Ok(())
-    }
 }
 
-fn write_batch(
+fn sync_names(
     root: &DirectoryHandle,
-    writes: &[FileWrite<'_>],
+    files: &[StagedFile<'_>],
     is_bulk: bool,
-) -> std::io::Result<Vec<Result<IndexEntry, WriteError>>> {
-    let staged_files: Vec<_> = writes
-        .par_iter()
-        .map(|write| StagedFile::create(root, write.path, write.expected, &write.content, !is_bulk))
-        .collect();
-    if is_bulk && !writes.is_empty() {
-        sync_file_system(root)?;
-    }
-    Ok(staged_files
-        .into_par_iter()
-        .map(|staged| staged?.install())
-        .collect())
-}
-
-fn sync_names(root: &DirectoryHandle, paths: &[String], is_bulk: bool) -> std::io::Result<()> {
-    if is_bulk && !paths.is_empty() {
+) -> std::io::Result<()> {
+    if is_bulk {
         return sync_file_system(root);
     }
-    let directories: BTreeSet<&str> = paths.iter().flat_map(|path| list_ancestors(path)).collect();
+    let directories: BTreeSet<&str> = files
+        .iter()
+        .flat_map(|file| list_ancestors(&file.swap.path))
+        .collect();
     directories
         .into_iter()
         .try_for_each(|directory| sync_directory(root, directory))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cdg_client::{Document, ErrorKind, Transaction};
 use cdg_core::Unit;
-use cdg_delta::{REDACTION_PLACEHOLDER, Role};
+use cdg_delta::{Operation, REDACTION_PLACEHOLDER, Role};
 use cdg_graph::DeltaId;
 
 use super::renames::match_renames;
@@ -13,6 +13,9 @@ use crate::diff::{compute_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::error::Result;
+
+/// Fewer adjacent placeholders are taken for ordinary text, as in `**bold**` or `char ***`.
+const MIN_SECRET_LENGTH: usize = 4;
 
 #[derive(Clone)]
 pub struct Cause {
@@ -143,6 +146,57 @@ pub fn plan_updates(
     Ok(updates)
 }
 
+/// Returns whether `change` may hold redacted text that [`reapply_redactions`] cannot tell from its edits.
+pub fn hides_redacted_text(
+    document: &mut Document,
+    base: &[DeltaId],
+    change: &FileChange,
+) -> Result<bool> {
+    let path = &change.path;
+    let entry = document
+        .find_file(base, path)?
+        .filter(|entry| entry.blob.is_none());
+    let (Some(_), Some(new)) = (entry, &change.content) else {
+        return Ok(false);
+    };
+    let (old_text, new_text) = (
+        document.read_file(base, path)?,
+        String::from_utf8_lossy(&new.bytes),
+    );
+    let marker = String::from_iter([REDACTION_PLACEHOLDER; MIN_SECRET_LENGTH]);
+    let mut replacements = diff_text(&old_text, &new_text);
+    replacements.retain(|replacement| {
+        !replacement.new.is_empty() && old_text[replacement.old.clone()].contains(&marker)
+    });
+    if replacements.is_empty() {
+        return Ok(false);
+    }
+    // An erased blob turns all imported text into placeholders, so nothing aligns with the disk.
+    for span in document.blame_file(base, path, 0, None, Unit::Scalar)? {
+        let mut characters = old_text
+            .chars()
+            .skip(span.offset as usize)
+            .take(span.length as usize);
+        if matches!(
+            document.get_run_header(span.delta)?.operation,
+            Operation::Import { .. }
+        ) && characters.all(|character| character == REDACTION_PLACEHOLDER)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(!replacements.into_iter().all(|replacement| {
+        is_redacted_form(&old_text[replacement.old], &new_text[replacement.new])
+    }))
+}
+
+fn is_redacted_form(redacted: &str, text: &str) -> bool {
+    let mut pairs = redacted.chars().zip(text.chars());
+    redacted.chars().count() == text.chars().count()
+        && pairs
+            .all(|(redacted, character)| redacted == character || redacted == REDACTION_PLACEHOLDER)
+}
+
 /// The disk still has the text that a redaction erased from `old`. Replaces it in `new` too, so
 /// that it is not recorded again as an edit.
 fn reapply_redactions(old: &FileContent, new: &mut FileContent) {
@@ -155,10 +209,7 @@ fn reapply_redactions(old: &FileContent, new: &mut FileContent) {
             &old_text[replacement.old],
             &new_text[replacement.new.clone()],
         );
-        let mut pairs = before.chars().zip(after.chars());
-        if before.chars().count() == after.chars().count()
-            && pairs.all(|(before, after)| before == after || before == REDACTION_PLACEHOLDER)
-        {
+        if is_redacted_form(before, after) {
             result.extend([&new_text[offset..replacement.new.start], before]);
             offset = replacement.new.end;
         }

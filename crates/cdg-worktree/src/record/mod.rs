@@ -8,7 +8,9 @@
 
 mod attribution;
 mod checkout;
+mod duplicates;
 mod files;
+mod journal;
 mod messages;
 mod renames;
 pub mod state;
@@ -21,6 +23,7 @@ use cdg_graph::Frontier;
 
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use files::{Cause, FileUpdate, list_displaced_paths, read_content, write_updates};
+pub use journal::BatchFilter;
 
 use crate::capture::Capture;
 use crate::capture::database::{Observation, SpoolEntry};
@@ -33,6 +36,7 @@ use attribution::Attribution;
 use state::RecorderState;
 
 pub const IMPORT_AUTHOR: &str = "git";
+const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; move it out of the directory, sync, and repeat the edit";
 /// Changes with no known cause share one `system` message for each interval of this length.
 const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
 
@@ -50,6 +54,11 @@ impl Timeouts {
         open_call_ms: 0,
         transcript_ms: 0,
     };
+    /// Waits only for running tool calls.
+    pub const SETTLED: Self = Self {
+        transcript_ms: 0,
+        ..Self::BACKGROUND
+    };
     pub const BACKGROUND: Self = Self {
         open_call_ms: 120_000,
         transcript_ms: 1_000,
@@ -60,6 +69,15 @@ impl Timeouts {
 enum Origin<'a> {
     Import { commit: &'a str },
     Disk(&'a Attribution),
+}
+
+/// Which base version in [`RecorderState`] a group of changes advances.
+#[derive(Clone, Copy)]
+enum BaseKind {
+    Directory,
+    Paths,
+    /// That of the displaced file with this swap ID.
+    Displaced(u64),
 }
 
 pub struct Recorder<'a> {
@@ -84,6 +102,7 @@ impl<'a> Recorder<'a> {
             _lock: lock,
         };
         recorder.adopt_checkout_result()?;
+        recorder.recover_checkout()?;
         Ok(recorder)
     }
 
@@ -152,30 +171,48 @@ impl<'a> Recorder<'a> {
     }
 
     fn record_files(&mut self, entry: &SpoolEntry, origin: &Origin<'_>) -> Result<()> {
-        let mut changes = self.capture.get_database().read_changes(entry.sequence)?;
-        self.discard_checked_out_files(&mut changes)?;
+        let changes = self.capture.get_database().read_changes(entry.sequence)?;
         let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
         for change in changes {
             let path_base = self.state.path_bases.get(&change.path).cloned();
             groups.entry(path_base).or_default().push(change);
         }
         for (path_base, changes) in groups {
-            self.record_group(path_base, &changes, origin, entry.time_ms)?;
+            let (kind, base) = match path_base {
+                Some(base) => (BaseKind::Paths, base),
+                None => (BaseKind::Directory, self.state.base.clone()),
+            };
+            self.record_group(kind, base, &changes, origin, entry.time_ms)?;
         }
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
-    /// Records changes to paths that all show `path_base`, or the directory's base if it is `None`.
+    /// Records changes to files that all showed `base`.
     fn record_group(
         &mut self,
-        path_base: Option<Frontier>,
+        kind: BaseKind,
+        base: Frontier,
         changes: &[FileChange],
         origin: &Origin<'_>,
         time_ms: u64,
     ) -> Result<()> {
-        let base = path_base.clone().unwrap_or_else(|| self.state.base.clone());
         let document = self.replica.get_document();
-        let has_new_redactions = document.get_redaction_count() != self.state.redaction_count;
+        // A file that a checkout has not updated can be older than any redaction.
+        let applied_count = match kind {
+            BaseKind::Directory => self.state.redaction_count,
+            BaseKind::Paths | BaseKind::Displaced(_) => 0,
+        };
+        let has_new_redactions = document.get_redaction_count() != applied_count;
+        let (mut accepted, mut refusals) = (Vec::new(), Vec::new());
+        for change in changes {
+            if has_new_redactions && files::hides_redacted_text(document, &base, change)? {
+                refusals.push((change.path.clone(), REDACTED_TEXT_REASON));
+            } else {
+                accepted.push(change.clone());
+            }
+        }
+        self.report_refusals(&refusals)?;
+        let (changes, document) = (&accepted, self.replica.get_document());
         let mut updates = files::plan_updates(document, &base, changes, has_new_redactions)?;
         if updates.is_empty() {
             return Ok(());
@@ -210,13 +247,16 @@ impl<'a> Recorder<'a> {
                         transaction.import_tree(commit, Vec::new())?;
                     }
                     let version = transaction.get_version();
-                    match path_base {
-                        Some(_) => state.path_bases.extend(
+                    match kind {
+                        BaseKind::Displaced(id) => {
+                            drop(state.displaced_bases.insert(id, version.clone()))
+                        }
+                        BaseKind::Paths => state.path_bases.extend(
                             changes
                                 .iter()
                                 .map(|change| (change.path.clone(), version.clone())),
                         ),
-                        None => state.base = version.clone(),
+                        BaseKind::Directory => state.base = version.clone(),
                     }
                     state.add_to_batch(layout, batch);
                     Ok::<_, crate::Error>(refusals)
@@ -226,7 +266,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// Removes refused files from the index, so that no checkout takes them for recorded.
-    fn report_refusals(&self, refusals: &[(String, cdg_core::Error)]) -> Result<()> {
+    fn report_refusals(&self, refusals: &[(String, impl std::fmt::Display)]) -> Result<()> {
         if refusals.is_empty() {
             return Ok(());
         }

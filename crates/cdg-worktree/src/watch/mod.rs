@@ -25,6 +25,8 @@ const SETTLE_DELAY: Duration = Duration::from_secs(1);
 /// How long a scan waits for a git command to finish.
 const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the spools of nested git worktrees are recorded.
+const NESTED_DRAIN_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a failed step.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -76,6 +78,7 @@ struct Watcher<'a> {
     notifier: Option<Notifier>,
     report: &'a mut dyn FnMut(WatchEvent<'_>),
     next_rescan_time: Instant,
+    next_nested_drain_time: Instant,
     /// When a scan first found the unsettled state that is still not recorded.
     unsettled_since: Option<Instant>,
     /// The store's end position when the disk last matched the head.
@@ -109,6 +112,7 @@ impl<'a> Watcher<'a> {
             notifier,
             report,
             next_rescan_time: Instant::now(),
+            next_nested_drain_time: Instant::now(),
             unsettled_since: None,
             checked_out_position: None,
             blocked_files: Vec::new(),
@@ -171,7 +175,8 @@ impl<'a> Watcher<'a> {
         } else if is_rescan {
             self.next_rescan_time = now + RESCAN_INTERVAL;
         }
-        if is_kept && !self.blocked_files.is_empty() && (is_rescan || self.has_spool_entries()?) {
+        // A checkout retries the blocked files and collects the displaced ones.
+        if is_kept && (is_rescan || (!self.blocked_files.is_empty() && self.has_spool_entries()?)) {
             self.checked_out_position = None;
         }
         Ok(())
@@ -205,6 +210,10 @@ impl<'a> Watcher<'a> {
             if !paths.is_empty() {
                 (self.report)(WatchEvent::Recorded(&paths));
             }
+        }
+        if Instant::now() >= self.next_nested_drain_time {
+            self.worktree.drain_nested_spools(Timeouts::BACKGROUND)?;
+            self.next_nested_drain_time = Instant::now() + NESTED_DRAIN_INTERVAL;
         }
         Ok(())
     }

@@ -88,13 +88,24 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let paths: BTreeSet<_> = changed_files
         .filter_map(|diff| Some(diff.new.or(diff.old)?.path))
         .collect();
-    let conflicts = document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?;
-    let description = describe_conflicts(&mut worktree, &merged, &conflicts)?;
+    let mut conflicts = document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?;
     let mut report = None;
     if !arguments.dry_run {
         worktree.write_at(None, |transaction| Ok(transaction.merge_branch(&branch)?))?;
         report = Some(worktree.update_files()?);
+        if !conflicts.is_empty() {
+            // The checkout clears the conflicts between a change and its duplicate from git.
+            let head = worktree.get_head()?;
+            let remaining =
+                worktree
+                    .get_document()
+                    .list_conflicts(&head, None, None, Unit::Scalar)?;
+            let remaining_paths =
+                BTreeSet::from_iter(remaining.into_iter().map(|conflict| conflict.path));
+            conflicts.retain(|conflict| remaining_paths.contains(&conflict.path));
+        }
     }
+    let description = describe_conflicts(&mut worktree, &merged, &conflicts)?;
     let result = json!({
         "branch": branch, "merged": !was_merged && !arguments.dry_run, "version": worktree.get_head()?,
         "paths": paths, "conflicts": description.conflicts, "chains": description.chains,

@@ -90,8 +90,21 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     let mut worktree = super::open_recorded_worktree()?;
     let result = arguments.transfer.sync_store(worktree.get_store());
     // A failed sync may have downloaded deltas, and a fork's sync shares this store.
-    let checkout = worktree.update_files()?;
-    let report = result.context("cannot sync; all changes are saved locally")?;
+    let mut checkout = worktree.update_files()?;
+    let context = "cannot sync; all changes are saved locally";
+    let mut report = result.context(context)?;
+    if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
+        // Updating the files has saved deltas, such as the repair of a concurrent import.
+        let second = arguments
+            .transfer
+            .sync_store(worktree.get_store())
+            .context(context)?;
+        report.uploaded_count += second.uploaded_count;
+        report.downloaded_count += second.downloaded_count;
+        report.bytes_sent += second.bytes_sent;
+        report.bytes_received += second.bytes_received;
+        checkout.append_report(worktree.update_files()?);
+    }
     let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
     let mut result = serde_json::to_value(report)?;
     result["checkout"] = json!(checkout);

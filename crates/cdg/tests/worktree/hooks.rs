@@ -343,15 +343,15 @@ fn an_edit_through_a_symlink_links_the_change_of_its_target() {
 }
 
 #[test]
-fn an_edit_in_a_nested_checkout_is_reported() {
+fn an_edit_in_another_nested_repository_is_reported() {
     let checkout = Checkout::create_thread();
-    checkout.run_git("worktree add -q .claude/worktrees/a");
+    checkout.run_git("clone -q . vendor/a");
     checkout
         .start_agent("claude")
-        .run_edit("t1", ".claude/worktrees/a/tax.py", "7", "9");
+        .run_edit("t1", "vendor/a/tax.py", "7", "9");
     assert!(
         checkout
             .run_cdg("status")
-            .contains("nested checkout .claude/worktrees/a")
+            .contains("nested checkout vendor/a")
     );
 }

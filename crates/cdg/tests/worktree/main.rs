@@ -1,11 +1,14 @@
 //! The working directory commands, through the real `cdg` and `git` programs.
 
 mod commands;
+mod concurrent_imports;
 mod editing;
 mod fixture;
 mod forks;
 mod git_imports;
 mod hooks;
+mod interrupted_checkouts;
+mod nested_worktrees;
 mod random_sessions;
 mod secrets;
 mod syncing;

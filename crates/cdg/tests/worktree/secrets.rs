@@ -137,6 +137,36 @@ fn redacting_part_of_an_imported_file_keeps_the_rest() {
 }
 
 #[test]
+fn an_unrecorded_edit_does_not_record_a_redacted_secret_again() {
+    for port in ["2", "22"] {
+        let checkout = Checkout::create_repository();
+        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 1\n"));
+        checkout.commit_all();
+        checkout.init_thread();
+        let status = checkout.run_json("status");
+        checkout.run_cdg(&format!(
+            "redact --store {} --text {SECRET}",
+            status["store"].as_str().unwrap()
+        ));
+        let edited = format!("KEY = {SECRET}\nPORT = {port}\n");
+        checkout.write_file("config.py", &edited);
+        for _ in 0..2 {
+            checkout.run_cdg("merge main");
+        }
+        assert_eq!(checkout.read_file("config.py"), edited);
+        assert_not_stored(&checkout, SECRET);
+        assert!(checkout.run_cdg("status").contains("held redacted text"));
+
+        checkout.remove_file("config.py");
+        checkout.run_cdg("merge main");
+        assert_eq!(
+            checkout.read_file("config.py"),
+            format!("KEY = {}\nPORT = 1\n", "*".repeat(SECRET.len()))
+        );
+    }
+}
+
+#[test]
 fn symlinked_directories_and_nested_repositories_are_not_read() {
     let checkout = Checkout::create_thread();
     checkout.write_file("data/file", "recorded");

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
 
-fn start_host() -> (Cluster, Checkout) {
+pub fn start_host() -> (Cluster, Checkout) {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let mut checkout = Checkout::create_thread();
     checkout.endpoint = Some(cluster.get_endpoint());
@@ -182,28 +182,4 @@ fn prune_deletes_previous_threads_that_are_acknowledged_and_have_no_forks() {
         checkout.clone_thread("reader").read_file("tax.py"),
         checkout.read_file("tax.py")
     );
-}
-
-#[test]
-fn concurrent_pulls_give_a_warning_and_git_restore_repairs_them() {
-    let (_cluster, upstream) = start_host();
-    let checkouts = ["first", "second"].map(|name| upstream.clone_repository(name, ""));
-    upstream.replace_text("tax.py", "\n", "\nLIMIT = 1\n");
-    upstream.commit_all();
-    for checkout in &checkouts {
-        checkout.init_thread();
-        checkout.run_git("pull -q");
-        checkout.run_cdg("sync");
-    }
-    assert!(
-        checkouts[1]
-            .run_cdg("status --clear-warnings")
-            .contains("imported concurrently")
-    );
-    checkouts[1].run_git("restore .");
-    assert_eq!(checkouts[1].run_json("status")["warnings"], json!([]));
-    for checkout in checkouts.iter().rev() {
-        checkout.run_cdg("sync");
-        assert_eq!(checkout.read_file("tax.py"), upstream.read_file("tax.py"));
-    }
 }

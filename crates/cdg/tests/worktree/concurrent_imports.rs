@@ -1,0 +1,169 @@
+//! One change that reaches a thread through git in several checkouts.
+
+use cdg_testkit::Cluster;
+use serde_json::json;
+
+use crate::fixture::{BINARY, Checkout, THREAD};
+use crate::syncing::start_host;
+
+fn create_checkouts<const COUNT: usize>() -> (Cluster, Checkout, [Checkout; COUNT]) {
+    let (cluster, upstream) = start_host();
+    let checkouts = std::array::from_fn(|index| {
+        let checkout = upstream.clone_repository(&format!("checkout{index}"), "");
+        checkout.init_thread();
+        checkout
+    });
+    (cluster, upstream, checkouts)
+}
+
+fn commit_changes(upstream: &Checkout) {
+    upstream.replace_text("tax.py", "\n", "\nLIMIT = 1\n");
+    upstream.replace_text("tax.py", "add_tax", "apply_tax");
+    upstream.write_file("new.py", "pass\n");
+    upstream.write_file("image.bin", [0xff, 0]);
+    upstream.commit_all();
+}
+
+/// Uploads and downloads without updating the files.
+fn sync_store(checkout: &Checkout) {
+    let status = checkout.run_json("status");
+    checkout.write_file(
+        "../request.json",
+        r#"{"jsonrpc": "2.0", "id": 1, "method": "sync"}"#,
+    );
+    let request = std::fs::File::open(checkout.root.with_file_name("request.json")).unwrap();
+    let mut command = checkout.create_command(BINARY, &format!("rpc --thread {THREAD} --store"));
+    let output = command
+        .arg(status["store"].as_str().unwrap())
+        .stdin(request)
+        .output()
+        .unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("uploaded_count"),
+        "{output:?}"
+    );
+}
+
+/// Syncs until all checkouts have all repairs, and checks that no further deltas follow.
+fn sync_all(checkouts: &[Checkout]) {
+    for checkout in checkouts.iter().cycle().take(3 * checkouts.len()) {
+        checkout.run_cdg("sync");
+    }
+    for checkout in checkouts {
+        assert_eq!(checkout.run_json("status")["unacknowledged_count"], 0);
+        assert_eq!(checkout.run_json("conflicts")["conflicts"], json!([]));
+    }
+}
+
+fn assert_clean(checkouts: &[Checkout]) {
+    for checkout in checkouts {
+        assert_eq!(checkout.run_git("diff"), "");
+        assert_eq!(checkout.run_git("status --porcelain"), "");
+    }
+}
+
+#[test]
+fn three_concurrent_pulls_of_one_commit_give_one_copy() {
+    let (_cluster, upstream, checkouts) = create_checkouts::<3>();
+    upstream.replace_text("tax.py", " / 100", "");
+    commit_changes(&upstream);
+    for checkout in &checkouts {
+        checkout.run_git("pull -q");
+    }
+    checkouts.iter().chain(&checkouts).for_each(sync_store);
+    for checkout in &checkouts {
+        // Each checkout repairs the duplicates before it receives the others' repairs.
+        checkout.run_cdg("merge main");
+    }
+    assert_clean(&checkouts);
+    sync_all(&checkouts);
+    assert_clean(&checkouts);
+    assert_eq!(checkouts[0].run_json("status")["warnings"], json!([]));
+    let reader = checkouts[0].clone_thread("reader");
+    assert_eq!(reader.read_file("tax.py"), upstream.read_file("tax.py"));
+    assert_eq!(reader.get_delta_count(), checkouts[0].get_delta_count());
+}
+
+#[test]
+fn edits_after_concurrent_pulls_are_kept() {
+    let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+    commit_changes(&upstream);
+    for checkout in &checkouts {
+        checkout.run_git("pull -q");
+    }
+    for checkout in [&checkouts[0], &upstream] {
+        checkout.replace_text("tax.py", "7", "9");
+        checkout.replace_text("new.py", "pass", "return");
+    }
+    for checkout in [&checkouts[1], &upstream] {
+        checkout.replace_text("tax.py", "price *", "cost *");
+    }
+    sync_all(&checkouts);
+    for checkout in &checkouts {
+        assert_eq!(checkout.run_git("diff"), upstream.run_git("diff"));
+        assert_eq!(
+            checkout.run_git("status --porcelain"),
+            " M new.py\n M tax.py\n"
+        );
+    }
+}
+
+#[test]
+fn an_edit_inside_either_copy_is_kept_with_its_line() {
+    for (editor_index, is_repaired_first) in [(0, false), (1, false), (0, true), (0, true)] {
+        let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+        commit_changes(&upstream);
+        for checkout in &checkouts {
+            checkout.run_git("pull -q");
+        }
+        if is_repaired_first {
+            checkouts[0].run_cdg("sync");
+            checkouts[1].run_cdg("sync");
+        }
+        for checkout in [&checkouts[1 - editor_index], &upstream] {
+            checkout.replace_text("tax.py", "LIMIT", "MAXIMUM");
+        }
+        for checkout in [&checkouts[editor_index], &upstream] {
+            checkout.replace_text("new.py", "pass", "return");
+            checkout.replace_text("tax.py", "apply_tax", "compute_tax");
+            checkout.replace_text("tax.py", "= 1", "= 2");
+        }
+        sync_all(&checkouts);
+        for checkout in &checkouts {
+            assert_eq!(checkout.run_git("diff"), upstream.run_git("diff"));
+            checkout.assert_unexplained("tax.py:2:11");
+        }
+    }
+}
+
+#[test]
+fn one_pull_and_two_pulls_to_the_same_commit_give_one_copy() {
+    for replacement in ["LIMIT = 2\n", "LIMIT = 1\nMINIMUM = 0\n", ""] {
+        let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+        commit_changes(&upstream);
+        checkouts[0].run_git("pull -q");
+        checkouts[0].run_cdg("status");
+        upstream.replace_text("tax.py", "LIMIT = 1\n", replacement);
+        upstream.replace_text("new.py", "pass", "return");
+        upstream.commit_all();
+        for checkout in &checkouts {
+            checkout.run_git("pull -q");
+        }
+        sync_all(&checkouts);
+        assert_clean(&checkouts);
+    }
+}
+
+#[test]
+fn pulling_a_commit_of_unsynced_edits_keeps_only_the_edits() {
+    let (_cluster, upstream, [checkout]) = create_checkouts::<1>();
+    upstream
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "7", "9");
+    commit_changes(&upstream);
+    checkout.run_git("pull -q");
+    let checkouts = [upstream, checkout];
+    sync_all(&checkouts);
+    assert_clean(&checkouts);
+    assert_eq!(checkouts[1].list_causes("tax.py:1:8"), ["tool: Edit"]);
+}
