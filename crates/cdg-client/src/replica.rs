@@ -27,6 +27,8 @@ pub struct Replica {
     writer: Writer,
     /// The document holds exactly the runs before this store position.
     end_position: u64,
+    /// Where [`Self::prepare_merges`] continues, if it is behind `end_position`.
+    prepare_position: Option<u64>,
     checkpointer: Checkpointer,
     is_flush_deferred: bool,
 }
@@ -60,6 +62,7 @@ impl Replica {
             document,
             writer: Writer::new(ActorId(rand::random()), author, MAIN_BRANCH),
             end_position,
+            prepare_position: None,
             checkpointer,
             is_flush_deferred: false,
         };
@@ -69,6 +72,15 @@ impl Replica {
 
     pub fn get_store(&self) -> &Store {
         self.document.get_source()
+    }
+
+    /// Does a few milliseconds of the work of merging the runs that arrived since the last read.
+    /// Call it during a large download. Returns whether another call has work at once.
+    pub fn prepare_merges(&mut self) -> Result<bool, Error> {
+        let position = self.prepare_position.take().unwrap_or(self.end_position);
+        self.refresh()?;
+        self.prepare_position = self.document.prepare_merges(position)?;
+        Ok(self.prepare_position.is_some())
     }
 
     /// Ingests the runs that others have stored. Returns whether there were any.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cdg_delta::{Run, RunHeader, RunSeries};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 
-use crate::cache::{Loader, WeaveCache};
+use crate::cache::{Loader, PreparedMerges, WeaveCache};
 use crate::index::Index;
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
@@ -16,6 +16,7 @@ pub const MAIN_BRANCH: &str = "main";
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The memory budget of merged files. The most recently used file stays even if it is larger.
+    /// [`Document::prepare_merges`] may use as much again.
     pub weave_cache_bytes: usize,
     /// The memory budget of decompressed chunks.
     pub chunk_cache_bytes: usize,
@@ -50,6 +51,7 @@ pub struct Document<S> {
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
+    pub(crate) prepared: PreparedMerges,
 }
 
 impl<S: Source> Document<S> {
@@ -60,6 +62,7 @@ impl<S: Source> Document<S> {
             tree: Tree::default(),
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
+            prepared: PreparedMerges::default(),
         }
     }
 

@@ -20,6 +20,7 @@ mod tree;
 mod view;
 mod weave;
 
+pub use merge::PreparedForks;
 pub use read::{Deleter, Fragment, Span, TextChange};
 pub use weave::{SpliceRun, Weave};
 

@@ -63,8 +63,12 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
     let driver = start_driver(ServerConfig::from_environment(None)?, &store)?;
     let started_ms = get_elapsed_ms();
     driver.set_live(true);
-    let report = driver.sync(STEP_TIMEOUT)?;
+    let (report_sender, reports) = mpsc::channel();
+    driver.start_sync(STEP_TIMEOUT, move |result| _ = report_sender.send(result));
     while store.get_counts()?.delta_count < arguments.delta_count {
+        if replica.prepare_merges()? {
+            continue;
+        }
         commits.recv_timeout(STEP_TIMEOUT).with_context(|| {
             format!(
                 "the download stalled; last error: {:?}",
@@ -72,6 +76,7 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
             )
         })?;
     }
+    let report = reports.recv()??;
     let downloaded_ms = get_elapsed_ms();
     store.flush()?;
     let stored_ms = get_elapsed_ms();

@@ -4,11 +4,13 @@ mod batches;
 mod chunks;
 mod loader;
 mod lru;
+mod prepared;
 mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
 pub(crate) use self::loader::Loader;
+pub(crate) use self::prepared::PreparedMerges;
 pub(crate) use self::weaves::{Overflow, WeaveCache};
 
 /// Maps `items` in order, on the `rayon` pool if `is_parallel` and there is more than one.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cdg_delta::limits::MAX_BLOB_BYTES;
 use cdg_delta::{FileId, REDACTION_PLACEHOLDER};
 use cdg_graph::{Clock, DeltaId};
-use cdg_text::{SpliceRun, Weave};
+use cdg_text::{PreparedForks, SpliceRun, Weave};
 
 use super::batches::{Batch, estimate_weave_bytes, plan_batches};
 use super::lru::LruMap;
@@ -87,7 +87,7 @@ impl<S: Source> Document<S> {
             .loader
             .load_splice_runs(&self.index, vec![missing_series])?
             .remove(0);
-        cached.merge_runs(&self.index, runs);
+        cached.merge_runs(&self.index, runs, self.prepared.take_forks(cached.file));
         let result = read(&self.index, &mut cached.weave, &mut cached.offsets);
         self.cache_weave(cached);
         self.evict_weaves(self.options.weave_cache_bytes);
@@ -120,31 +120,42 @@ impl<S: Source> Document<S> {
             let (weaves, missing_series): (Vec<_>, Vec<_>) = weaves.collect::<Result<_>>()?;
             self.evict_weaves(options.weave_cache_bytes.saturating_sub(byte_count));
             let runs = self.loader.load_splice_runs(&self.index, missing_series)?;
-            let jobs = file_indexes.iter().zip(weaves).zip(runs).collect();
+            let prepared = file_indexes
+                .iter()
+                .map(|&file_index| self.prepared.take_forks(states[file_index].entry.file));
+            let jobs = file_indexes
+                .iter()
+                .zip(weaves)
+                .zip(runs.into_iter().zip(prepared))
+                .collect();
 
             let (index, kept_bytes) = (&self.index, AtomicUsize::new(0));
             let is_parallel = options.is_parallel && byte_count >= MIN_PARALLEL_BYTES;
-            let outputs = map_items(jobs, is_parallel, |((&file_index, mut cached), runs)| {
-                cached.merge_runs(index, runs);
-                let result = read(
-                    index,
-                    &states[file_index],
-                    &mut cached.weave,
-                    &mut cached.offsets,
-                );
-                // Large splices make weaves much larger than the batch's estimate.
-                let is_kept = batches.is_empty()
-                    && overflow != Overflow::SaveAll
-                    && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
-                        <= options.weave_cache_bytes;
-                let is_saved =
-                    !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
-                (
-                    result,
-                    is_saved.then(|| cached.encode_snapshot(index)),
-                    is_kept.then_some(cached),
-                )
-            });
+            let outputs = map_items(
+                jobs,
+                is_parallel,
+                |((&file_index, mut cached), (runs, prepared))| {
+                    cached.merge_runs(index, runs, prepared);
+                    let result = read(
+                        index,
+                        &states[file_index],
+                        &mut cached.weave,
+                        &mut cached.offsets,
+                    );
+                    // Large splices make weaves much larger than the batch's estimate.
+                    let is_kept = batches.is_empty()
+                        && overflow != Overflow::SaveAll
+                        && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
+                            <= options.weave_cache_bytes;
+                    let is_saved =
+                        !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
+                    (
+                        result,
+                        is_saved.then(|| cached.encode_snapshot(index)),
+                        is_kept.then_some(cached),
+                    )
+                },
+            );
             let mut snapshots = Vec::new();
             for (file_index, (result, snapshot, cached)) in file_indexes.into_iter().zip(outputs) {
                 results[file_index] = Some(result);
@@ -362,9 +373,10 @@ impl<S: Source> Document<S> {
 }
 
 impl CachedWeave {
-    fn merge_runs(&mut self, index: &Index, runs: Vec<SpliceRun>) {
+    fn merge_runs(&mut self, index: &Index, runs: Vec<SpliceRun>, prepared: PreparedForks) {
         if !runs.is_empty() {
-            self.weave.merge_runs(&index.graph, &runs);
+            self.weave
+                .merge_prepared_runs(&index.graph, &runs, prepared);
         }
         for run in runs {
             self.replay_cost +=

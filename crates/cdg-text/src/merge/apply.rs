@@ -33,7 +33,7 @@ impl<'a> TreeWriter<'a> {
 
 impl EditTarget for TreeWriter<'_> {
     #[inline]
-    fn get_text_length(&self) -> u32 {
+    fn probe_text_length(&mut self, _required_length: u64) -> u32 {
         self.tree.get_text_length()
     }
 

@@ -10,119 +10,74 @@
 
 use std::ops::Range;
 
-use cdg_graph::Graph;
-
-use super::Fork;
+use super::OrderedRun;
 use super::apply::{Successor, place_piece};
-use super::compose::Composer;
-use super::edits::apply_run;
-use super::resolved::{Deletion, Point, ResolvedForks, Subtree};
+use super::composed::{Change, ComposedFork};
+use super::resolved::{Deletion, ForkPieces, Point, ResolvedForks, Subtree};
 use crate::Weave;
 use crate::piece::Stamp;
-use crate::stretches::BASE_STRETCH;
+use crate::stretches::RESERVED_STRETCH_COUNT;
 use crate::tree::{PieceTree, Position};
 
 /// The changes whose cache misses overlap.
-const BATCH_CHANGE_COUNT: usize = if cfg!(test) { 3 } else { 30 };
+const BATCH_CHANGE_COUNT: usize = if cfg!(test) { 3 } else { 32 };
 /// A smaller tree stays in the CPU cache.
 const MIN_PREFETCH_LEAF_COUNT: usize = if cfg!(test) { 2 } else { 256 };
 
-/// What a fork did at one tree offset of its placeholder.
-enum Change {
-    /// The indexes of the pieces that follow that character.
-    Insertion(Range<u32>),
-    /// The length of the range that starts with that character.
-    Deletion(u16, Stamp),
-}
-
-struct Resolver {
+pub(super) struct Resolver {
     /// The ordinal of the first piece of each leaf of the weave's tree.
     leaf_ordinals: Vec<u32>,
     output: ResolvedForks,
 }
 
-pub(super) fn resolve_forks(
-    weave: &mut Weave,
-    graph: &Graph,
-    forks: &[Fork<'_>],
-    edit_count: usize,
-) -> ResolvedForks {
-    let Weave {
-        tree,
-        content,
-        invalid_deltas,
-        ..
-    } = weave;
-    let mut resolver = Resolver {
-        leaf_ordinals: tree.compute_leaf_ordinals(),
-        output: ResolvedForks::default(),
-    };
-    resolver.output.pieces.reserve(edit_count * 5 / 4);
-    resolver.output.subtrees.reserve(edit_count / 4);
-    resolver.output.deletions.reserve(edit_count * 3 / 4);
-    let mut composer = Composer::default();
-    for fork in forks {
-        tree.select_version(graph, fork.runs[0].1);
-        composer.reset(tree.get_text_length(), tree.stretches.counts.len() as u32);
-        fork.runs
-            .iter()
-            .for_each(|(run, _)| apply_run(&mut composer, run, content, invalid_deltas));
-        resolver.resolve_fork(tree, &composer);
-    }
-    resolver.output.sort_by_point();
-    resolver.output
-}
-
 impl Resolver {
+    pub fn new(tree: &PieceTree, edit_count: usize) -> Self {
+        let mut output = ResolvedForks::default();
+        output.subtrees.reserve(edit_count / 5);
+        output.deletions.reserve(edit_count * 3 / 5);
+        Self {
+            leaf_ordinals: tree.compute_leaf_ordinals(),
+            output,
+        }
+    }
+
+    pub fn finish(mut self) -> ResolvedForks {
+        self.output.sort_by_point();
+        self.output
+    }
+
     fn get_point(&self, position: Position, offset: u16) -> Point {
         (u64::from(self.leaf_ordinals[position.leaf as usize]) + position.index as u64) << 16
             | u64::from(offset)
     }
 
-    fn resolve_fork(&mut self, tree: &mut PieceTree, composer: &Composer) {
-        for &stretch in &composer.stretches {
+    /// Resolves `fork`, the composition of `runs`, at the selected version of `weave`.
+    pub fn resolve_fork(&mut self, weave: &mut Weave, runs: &[OrderedRun<'_>], fork: ComposedFork) {
+        let tree = &mut weave.tree;
+        let stretch_shift = (tree.stretches.counts.len() - RESERVED_STRETCH_COUNT) as u32;
+        self.output.forks.push(ForkPieces {
+            pieces: fork.pieces,
+            content_shift: weave.content.get_length(),
+            stretch_shift,
+        });
+        for (run, _) in runs {
+            weave.content.append_text(run.body.get_text());
+        }
+        for stretch in fork.stretches {
             tree.stretches.add_stretch(stretch);
         }
-        let (mut offset, mut subtree_start) = (0, self.output.pieces.len() as u32);
-        let mut changes = Vec::with_capacity(BATCH_CHANGE_COUNT + 1);
-        for piece in composer.list_pieces() {
-            if piece.get_insertion().stretch != BASE_STRETCH {
-                self.output.pieces.push(*piece);
-                continue;
+        weave.invalid_deltas.extend(fork.invalid_deltas);
+        for changes in fork.changes.chunks(BATCH_CHANGE_COUNT) {
+            if tree.get_leaf_count() >= MIN_PREFETCH_LEAF_COUNT {
+                tree.prefetch_offsets(changes.iter().map(|(offset, _)| *offset));
             }
-            let subtree_end = self.output.pieces.len() as u32;
-            if subtree_start < subtree_end {
-                changes.push((offset, Change::Insertion(subtree_start..subtree_end)));
-                subtree_start = subtree_end;
-            }
-            if piece.has_deletion() {
-                changes.push((
-                    offset + 1,
-                    Change::Deletion(piece.length, piece.get_first_deletion()),
-                ));
-            }
-            offset += u32::from(piece.length);
-            if changes.len() >= BATCH_CHANGE_COUNT {
-                self.resolve_changes(tree, &mut changes);
-            }
-        }
-        changes.push((
-            offset,
-            Change::Insertion(subtree_start..self.output.pieces.len() as u32),
-        ));
-        self.resolve_changes(tree, &mut changes);
-    }
-
-    /// Resolves and removes `changes`, which have ascending tree offsets.
-    fn resolve_changes(&mut self, tree: &mut PieceTree, changes: &mut Vec<(u32, Change)>) {
-        if tree.get_leaf_count() >= MIN_PREFETCH_LEAF_COUNT {
-            tree.prefetch_offsets(changes.iter().map(|(offset, _)| *offset));
-        }
-        for (offset, change) in changes.drain(..) {
-            match change {
-                Change::Insertion(pieces) => self.resolve_subtree(tree, offset, pieces),
-                Change::Deletion(length, stamp) => {
-                    self.resolve_deletion(tree, offset, length, stamp)
+            for (offset, change) in changes.iter().cloned() {
+                match change {
+                    Change::Insertion(pieces) => self.resolve_subtree(tree, offset, pieces),
+                    Change::Deletion(length, mut stamp) => {
+                        stamp.stretch += stretch_shift;
+                        self.resolve_deletion(tree, offset, length, stamp);
+                    }
                 }
             }
         }
@@ -130,44 +85,28 @@ impl Resolver {
 
     #[inline]
     fn resolve_subtree(&mut self, tree: &mut PieceTree, offset: u32, pieces: Range<u32>) {
-        let (start, end) = (pieces.start as usize, pieces.end as usize);
-        // In the placeholder, a character's right depth is its tree offset. Left children precede their parent.
-        let private_depth = offset + 1;
-        let Some(&private_root) = self.output.pieces[start..end]
-            .iter()
-            .rfind(|piece| piece.right_depth == private_depth)
-        else {
-            return;
-        };
+        let fork = self.output.forks.len() - 1;
+        let root = self.output.forks[fork]
+            .list_pieces(&pieces)
+            .rfind(|piece| piece.right_depth == 0);
+        let mut root = root.expect("an insertion has a root");
         let (position, visible_range) = tree.seek_character(offset);
-        let mut root = private_root;
         let point = match place_piece(tree, position, visible_range.start + 1, &mut root) {
             Successor::SamePiece => self.get_point(position, visible_range.start + 1),
             Successor::NextPiece => self.get_point(tree.get_next_position(position), 0),
             Successor::Concurrent(successor) => self.get_point(successor, 0),
         };
-        let left_shift = root.left_depth.wrapping_sub(private_root.left_depth);
-        for piece in &mut self.output.pieces[start..end] {
-            piece.left_depth =
-                piece
-                    .left_depth
-                    .wrapping_add(if piece.right_depth == private_depth {
-                        left_shift
-                    } else {
-                        0
-                    });
-            piece.right_depth = root.right_depth + (piece.right_depth - private_depth);
-        }
         self.output.subtrees.push(Subtree {
             point,
             right_depth: root.right_depth,
             left_depth: root.left_depth,
             actor: tree.summarize_piece(&root).min_key.actor,
+            fork: fork as u32,
             pieces,
         });
     }
 
-    #[inline(never)]
+    #[inline]
     fn resolve_deletion(
         &mut self,
         tree: &mut PieceTree,

@@ -7,13 +7,14 @@
 use cdg_graph::DeltaId;
 
 use super::edits::EditTarget;
-use crate::piece::{Piece, Stamp, list_base_pieces};
-use crate::stretches::{MAX_STRETCH_LENGTH, Stretch};
+use crate::piece::{MAX_PIECE_LENGTH, Piece, Stamp};
+use crate::stretches::{BASE_STRETCH, MAX_STRETCH_LENGTH, RESERVED_STRETCH_COUNT, Stretch};
 
 const GROUP_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
 /// A seek skips this many groups at a time, with one vectorized sum.
 const SEEK_STRIDE: usize = if cfg!(test) { 2 } else { 16 };
-/// A run continues the previous stretch while that has added fewer pieces.
+/// A run continues the previous stretch while that has added fewer pieces. The threshold rises with
+/// each stretch, which keeps their number small enough to pack.
 const MIN_STRETCH_PIECE_COUNT: usize = if cfg!(test) { 3 } else { 32 };
 
 /// Consecutive visible pieces. The arrays are padded for copies of fixed size.
@@ -68,13 +69,17 @@ pub struct Composer {
     cursor: Cursor,
     text_length: u32,
     pub stretches: Vec<Stretch>,
-    first_stretch: u32,
     stretch_start_piece: usize,
+    /// The placeholder grows on demand, up to `file_length`, and always extends past every edit.
+    placeholder_length: u32,
+    file_length: u32,
+    /// The shortest file for which every edit so far is in range.
+    pub min_file_length: u64,
 }
 
 impl Composer {
-    /// Starts a fork on a file of `text_length` characters. Its stretches count from `first_stretch`.
-    pub fn reset(&mut self, text_length: u32, first_stretch: u32) {
+    /// Starts a fork on a file of `file_length` characters.
+    pub fn reset(&mut self, file_length: u32) {
         self.pieces.clear();
         self.pieces.push(Piece::new(Stamp::BASE, 0, 1));
         self.groups.clear();
@@ -89,8 +94,33 @@ impl Composer {
             list.push(value);
         }
         self.stretches.clear();
-        (self.cursor, self.text_length, self.first_stretch) = (Cursor::default(), 0, first_stretch);
-        list_base_pieces(text_length).for_each(|piece| self.insert_piece(self.text_length, piece));
+        (self.cursor, self.file_length) = (Cursor::default(), file_length);
+        (
+            self.text_length,
+            self.placeholder_length,
+            self.min_file_length,
+        ) = (0, 0, 0);
+    }
+
+    #[cold]
+    fn extend_placeholder(&mut self, required_length: u64) {
+        while required_length >= self.text_length.into()
+            && self.placeholder_length < self.file_length
+        {
+            let length = (self.file_length - self.placeholder_length).min(MAX_PIECE_LENGTH);
+            self.insert_piece(
+                self.text_length,
+                Piece::new(Stamp::BASE, self.placeholder_length, length as u16),
+            );
+            self.placeholder_length += length;
+        }
+    }
+
+    pub fn count_inserted_pieces(&self) -> usize {
+        self.pieces
+            .iter()
+            .filter(|piece| piece.get_insertion().stretch != BASE_STRETCH)
+            .count()
     }
 
     /// Lists the pieces in order. Those of the placeholder are in the base stretch.
@@ -202,16 +232,24 @@ impl Composer {
 }
 
 impl EditTarget for Composer {
-    #[inline]
-    fn get_text_length(&self) -> u32 {
+    #[inline(always)]
+    fn probe_text_length(&mut self, required_length: u64) -> u32 {
+        if required_length >= self.text_length.into() {
+            self.extend_placeholder(required_length);
+        }
+        let file_length = (required_length + u64::from(self.placeholder_length))
+            .saturating_sub(self.text_length.into());
+        self.min_file_length = self.min_file_length.max(file_length);
         self.text_length
     }
 
     #[inline(always)]
     fn append_deltas(&mut self, id: DeltaId, count: u32, is_run_start: bool) -> (u32, u16) {
         let is_continued = self.stretches.last().is_some_and(|stretch| {
-            let is_small =
-                || self.pieces.len() - self.stretch_start_piece < MIN_STRETCH_PIECE_COUNT;
+            let is_small = || {
+                self.pieces.len() - self.stretch_start_piece
+                    < MIN_STRETCH_PIECE_COUNT + 4 * self.stretches.len()
+            };
             (!is_run_start || (stretch.start.actor == id.actor && is_small()))
                 && id.sequence + count - stretch.start.sequence <= MAX_STRETCH_LENGTH
         });
@@ -225,7 +263,7 @@ impl EditTarget for Composer {
         let last = self.stretches.len() - 1;
         let index = id.sequence - self.stretches[last].start.sequence;
         self.stretches[last].length = (index + count) as u16;
-        (self.first_stretch + last as u32, index as u16)
+        ((RESERVED_STRETCH_COUNT + last) as u32, index as u16)
     }
 
     #[inline(always)]

@@ -1,15 +1,18 @@
 //! The meaning of a run's edits, including which of its deltas are out of range.
 
+use std::ops::Range;
+
 use cdg_delta::{Edit, EditKind};
 use cdg_graph::DeltaId;
 
 use crate::SpliceRun;
-use crate::content::Content;
+
 use crate::piece::{MAX_PIECE_LENGTH, Piece, Stamp};
 
 /// The text at the parents of a run. Offsets are text offsets, and are in range.
 pub trait EditTarget {
-    fn get_text_length(&self) -> u32;
+    /// Returns the text length, or a smaller value that is at least `required_length`.
+    fn probe_text_length(&mut self, required_length: u64) -> u32;
     /// Adds `count` deltas from `id` to the version. Returns their stretch and the first one's index.
     fn append_deltas(&mut self, id: DeltaId, count: u32, is_run_start: bool) -> (u32, u16);
     fn delete_range(&mut self, offset: u32, count: u32, deletion: Stamp);
@@ -17,14 +20,13 @@ pub trait EditTarget {
     fn insert_piece(&mut self, offset: u32, piece: Piece);
 }
 
-/// Applies `run`, whose text goes to `content` and whose out-of-range deltas go to `invalid_deltas`.
+/// Applies `run`, whose text is at `content` and whose out-of-range deltas go to `invalid_deltas`.
 pub fn apply_run(
     target: &mut impl EditTarget,
     run: &SpliceRun,
-    content: &mut Content,
+    mut content: Range<u32>,
     invalid_deltas: &mut Vec<DeltaId>,
 ) {
-    let mut content = content.append_text(run.body.get_text());
     let mut writer = RunWriter {
         target,
         is_run_start: true,
@@ -64,23 +66,20 @@ impl<T: EditTarget> RunWriter<'_, T> {
 
     #[inline]
     fn apply_edit(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
-        let is_in_range = u64::from(edit.offset) + u64::from(edit.delete_count)
-            <= self.target.get_text_length().into();
-        if is_in_range && edit.get_delta_count() <= MAX_PIECE_LENGTH {
+        let end = u64::from(edit.offset) + u64::from(edit.delete_count);
+        let text_length = self.target.probe_text_length(end);
+        if end <= text_length.into() && edit.get_delta_count() <= MAX_PIECE_LENGTH {
             self.apply_valid_edit(id, edit, content_start);
         } else {
-            self.apply_in_parts(id, edit, content_start);
+            self.apply_in_parts(id, edit, content_start, text_length);
         }
     }
 
     /// Drops the deltas of `edit` that are out of range, and applies the others in short edits.
     #[cold]
-    fn apply_in_parts(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
+    fn apply_in_parts(&mut self, id: DeltaId, edit: Edit, content_start: u32, text_length: u32) {
         let delta_count = edit.get_delta_count();
-        let valid_count = match (
-            edit.kind,
-            self.target.get_text_length().checked_sub(edit.offset),
-        ) {
+        let valid_count = match (edit.kind, text_length.checked_sub(edit.offset)) {
             (EditKind::Type, Some(_)) => delta_count,
             (EditKind::Backspace | EditKind::ForwardDelete, Some(available_count)) => {
                 delta_count.min(available_count)

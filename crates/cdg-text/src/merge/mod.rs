@@ -7,14 +7,20 @@
 mod apply;
 mod bulk;
 mod compose;
+mod composed;
 mod deletion_sweep;
 mod edits;
+mod packed;
 mod resolved;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
 use self::apply::TreeWriter;
+use self::bulk::Resolver;
+use self::compose::Composer;
+use self::composed::ComposedFork;
+pub use self::composed::PreparedForks;
 pub use self::resolved::ResolvedForks;
 use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
@@ -23,7 +29,7 @@ use crate::{SpliceRun, Weave};
 const MIN_FORK_EDIT_COUNT: usize = if cfg!(test) { 3 } else { 12 };
 const MIN_BULK_FORK_COUNT: usize = if cfg!(test) { 2 } else { 4 };
 /// A composer's seeks take linear time, with a small factor, so longer forks merge in place.
-const MAX_MEAN_FORK_EDIT_COUNT: usize = 1 << 19;
+const MAX_FORK_EDIT_COUNT: usize = 1 << 19;
 /// A bulk merge rebuilds the tree, so it needs at least one edit for this many leaves.
 const MAX_BULK_LEAVES_PER_EDIT: usize = if cfg!(test) { 20 } else { 1 };
 
@@ -46,6 +52,7 @@ struct Fork<'a> {
 struct Scheduler<'a> {
     weave: &'a mut Weave,
     graph: &'a Graph,
+    prepared: PreparedForks,
     /// In replay order. The waiting ones are pairwise concurrent, and the merged ones are empty.
     forks: Vec<Fork<'a>>,
     /// For each actor with waiting runs: their fork, and their sequence range.
@@ -54,14 +61,32 @@ struct Scheduler<'a> {
     checked_clock: Clock,
 }
 
-pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
+fn sort_runs<'a>(graph: &Graph, runs: &'a [SpliceRun]) -> Vec<OrderedRun<'a>> {
     let order = graph.sort_for_replay(runs.iter().map(|run| run.id));
     let mut order: Vec<_> = order
         .into_iter()
         .map(|(index, clock)| (&runs[index as usize], clock))
         .collect();
-    order.retain(|(run, _)| !weave.contains_run(run.id));
     order.dedup_by_key(|(run, _)| run.id);
+    order
+}
+
+/// Returns whether the actor of `previous` created `next` without merging anything in between.
+fn is_same_segment(
+    (previous, previous_clock): &OrderedRun<'_>,
+    (next, next_clock): &OrderedRun<'_>,
+) -> bool {
+    previous.id.actor == next.id.actor
+        && previous_clock.advance_by(next.id.sequence - previous.id.sequence) == *next_clock
+}
+
+fn count_edits(runs: &[OrderedRun<'_>]) -> usize {
+    runs.iter().map(|(run, _)| run.body.get_edit_count()).sum()
+}
+
+pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun], prepared: PreparedForks) {
+    let mut order = sort_runs(graph, runs);
+    order.retain(|(run, _)| !weave.contains_run(run.id));
     if order.is_empty() {
         return;
     }
@@ -76,14 +101,10 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
     let mut scheduler = Scheduler {
         weave,
         graph,
+        prepared,
         forks: Vec::new(),
         waiting: FxHashMap::default(),
         checked_clock: Clock::default(),
-    };
-    let is_same_segment = |(previous, previous_clock): &OrderedRun<'_>,
-                           (next, next_clock): &OrderedRun<'_>| {
-        previous.id.actor == next.id.actor
-            && previous_clock.advance_by(next.id.sequence - previous.id.sequence) == *next_clock
     };
     order
         .chunk_by(is_same_segment)
@@ -97,7 +118,7 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
 impl<'a> Scheduler<'a> {
     fn add_segment(&mut self, runs: &[OrderedRun<'a>]) {
         let ((first, clock), (last, _)) = (runs[0], runs[runs.len() - 1]);
-        let edit_count: usize = runs.iter().map(|(run, _)| run.body.get_edit_count()).sum();
+        let edit_count = count_edits(runs);
         let required = self.list_included_forks(clock, edit_count);
         let index = match required[..] {
             [index] if self.is_continuation(index, clock) => index,
@@ -189,16 +210,30 @@ impl<'a> Scheduler<'a> {
         self.weave.select_version(self.graph, first.runs[0].1);
         let edit_count: usize = forks.iter().map(|fork| fork.edit_count).sum();
         if forks.len() >= MIN_BULK_FORK_COUNT
-            && edit_count / forks.len() <= MAX_MEAN_FORK_EDIT_COUNT
             && self.weave.tree.get_leaf_count() <= edit_count * MAX_BULK_LEAVES_PER_EDIT
         {
-            let resolved = bulk::resolve_forks(self.weave, self.graph, &forks, edit_count);
-            self.weave.deferred = Some(Deferred::Forks(resolved));
-        } else {
-            forks
-                .iter()
-                .for_each(|fork| self.apply_in_place(&fork.runs));
+            self.merge_in_bulk(&mut forks, edit_count);
         }
+        forks
+            .iter()
+            .for_each(|fork| self.apply_in_place(&fork.runs));
+    }
+
+    /// Merges and removes `forks`, except those that are too large to compose.
+    fn merge_in_bulk(&mut self, forks: &mut Vec<Fork<'_>>, edit_count: usize) {
+        let mut resolver = Resolver::new(&self.weave.tree, edit_count);
+        let mut composer = Composer::default();
+        forks.retain(|Fork { runs, .. }| {
+            self.weave.tree.select_version(self.graph, runs[0].1);
+            let file_length = self.weave.tree.get_text_length();
+            let fork = self
+                .prepared
+                .take_fork(runs, file_length)
+                .or_else(|| ComposedFork::compose(&mut composer, runs, file_length));
+            fork.map(|fork| resolver.resolve_fork(self.weave, runs, fork))
+                .is_none()
+        });
+        self.weave.deferred = Some(Deferred::Forks(resolver.finish()));
     }
 
     fn apply_in_place(&mut self, runs: &[OrderedRun<'_>]) {
@@ -213,7 +248,7 @@ impl<'a> Scheduler<'a> {
             edits::apply_run(
                 &mut TreeWriter::new(tree, run.id.actor),
                 run,
-                content,
+                content.append_text(run.body.get_text()),
                 invalid_deltas,
             );
             tree.stretches.set_clock(parent_clock.advance_by(run.count));

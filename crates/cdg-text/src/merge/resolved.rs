@@ -7,6 +7,7 @@ use std::ops::Range;
 use cdg_graph::ActorId;
 
 use super::deletion_sweep::DeletionSweep;
+use super::packed::PackedPiece;
 use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 use crate::stretches::RESERVED_STRETCH_COUNT;
@@ -24,6 +25,7 @@ pub(super) struct Subtree {
     pub right_depth: u32,
     pub left_depth: u32,
     pub actor: ActorId,
+    pub fork: u32,
     pub pieces: Range<u32>,
 }
 
@@ -52,9 +54,26 @@ impl Deletion {
     }
 }
 
+pub(super) struct ForkPieces {
+    pub pieces: Vec<PackedPiece>,
+    pub content_shift: u32,
+    pub stretch_shift: u32,
+}
+
+impl ForkPieces {
+    /// Lists the pieces of one subtree, with depths relative to its root.
+    #[inline(always)]
+    pub fn list_pieces(&self, range: &Range<u32>) -> impl DoubleEndedIterator<Item = Piece> {
+        let pieces = &self.pieces[range.start as usize..range.end as usize];
+        pieces
+            .iter()
+            .map(|piece| piece.unpack(self.content_shift, self.stretch_shift))
+    }
+}
+
 #[derive(Default)]
 pub struct ResolvedForks {
-    pub(super) pieces: Vec<Piece>,
+    pub(super) forks: Vec<ForkPieces>,
     pub(super) subtrees: Vec<Subtree>,
     pub(super) deletions: Vec<Deletion>,
 }
@@ -97,16 +116,9 @@ fn sort_by_point<T: Clone, K: Ord>(items: &mut Vec<T>, get_key: impl Fn(&T) -> (
     *items = sorted;
 }
 
-/// Not inlined, so that the loop stays small for a version that includes every delta.
-#[inline(never)]
-fn get_partial_range(tree: &PieceTree, piece: &Piece) -> Range<u16> {
-    tree.deletions
-        .get_visible_range(piece, &tree.stretches.counts)
-}
-
 impl ResolvedForks {
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.pieces[..])
+        self.count_pieces() * size_of::<PackedPiece>()
             + size_of_val(&self.subtrees[..])
             + size_of_val(&self.deletions[..])
     }
@@ -126,8 +138,8 @@ impl ResolvedForks {
         sort_by_point(&mut self.deletions, |deletion| (deletion.get_point(), ()));
     }
 
-    fn get_pieces(&self, subtree: &Subtree) -> &[Piece] {
-        &self.pieces[subtree.pieces.start as usize..subtree.pieces.end as usize]
+    fn count_pieces(&self) -> usize {
+        self.forks.iter().map(|fork| fork.pieces.len()).sum()
     }
 
     /// Visits the pieces of the merged weave in order. `lists` starts as the lists of `tree`.
@@ -144,7 +156,14 @@ impl ResolvedForks {
             let mut remainder = *piece;
             loop {
                 while let Some(subtree) = subtrees.next_if(|subtree| subtree.point == point) {
-                    visit(self.get_pieces(subtree), lists);
+                    for mut piece in self.forks[subtree.fork as usize].list_pieces(&subtree.pieces)
+                    {
+                        piece.left_depth = piece
+                            .left_depth
+                            .wrapping_add(u32::from(piece.right_depth == 0) * subtree.left_depth);
+                        piece.right_depth += subtree.right_depth;
+                        visit(&[piece], lists);
+                    }
                 }
                 if remainder.length == 0 {
                     return;
@@ -177,13 +196,23 @@ impl ResolvedForks {
             .zip(counts)
             .skip(RESERVED_STRETCH_COUNT)
             .all(|(stretch, &count)| count == stretch.length);
-        let get_visible_range = |piece: &Piece| {
-            if includes_all {
+        if includes_all {
+            self.list_visible_slices(tree, |piece| {
                 0..u16::from(!piece.has_deletion()) * piece.length
-            } else {
-                get_partial_range(tree, piece)
-            }
-        };
+            })
+        } else {
+            self.list_visible_slices(tree, |piece| {
+                tree.deletions.get_visible_range(piece, counts)
+            })
+        }
+    }
+
+    fn list_visible_slices(
+        &self,
+        tree: &PieceTree,
+        get_visible_range: impl Fn(&Piece) -> Range<u16>,
+    ) -> Vec<Slice> {
+        let counts = &tree.stretches.counts[..];
         let get_deleted_range = |deletion: &Deletion| {
             let range = deletion
                 .stamp
@@ -204,7 +233,7 @@ impl ResolvedForks {
         let mut deleted = deleted.into_iter().peekable();
         let mut subtrees = self.subtrees.iter().peekable();
         let mut upcoming_subtrees = self.subtrees.iter().skip(PREFETCH_DISTANCE);
-        let mut slices = Vec::with_capacity(self.pieces.len());
+        let mut slices = Vec::with_capacity(self.count_pieces());
         visit_tree_pieces(tree, |piece_point, piece| {
             let visible = get_visible_range(piece);
             let mut start = visible.start;
@@ -225,11 +254,12 @@ impl ResolvedForks {
                 push_slice(&mut slices, piece, std::mem::replace(&mut start, end)..end);
                 let Some(subtree) = subtree else { return };
                 if let Some(upcoming) = upcoming_subtrees.next() {
-                    prefetch_value(&self.pieces[upcoming.pieces.start as usize]);
-                    prefetch_value(&self.pieces[upcoming.pieces.end as usize - 1]);
+                    let pieces = &self.forks[upcoming.fork as usize].pieces;
+                    prefetch_value(&pieces[upcoming.pieces.start as usize]);
+                    prefetch_value(&pieces[upcoming.pieces.end as usize - 1]);
                 }
-                for piece in self.get_pieces(subtree) {
-                    push_slice(&mut slices, piece, get_visible_range(piece));
+                for piece in self.forks[subtree.fork as usize].list_pieces(&subtree.pieces) {
+                    push_slice(&mut slices, &piece, get_visible_range(&piece));
                 }
             }
         });

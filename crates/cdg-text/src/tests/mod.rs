@@ -11,7 +11,7 @@ use cdg_graph::{ActorId, DeltaId, Graph};
 use rand::prelude::*;
 
 use self::model::Model;
-use crate::{Span, SpliceRun, Weave};
+use crate::{PreparedForks, Span, SpliceRun, Weave};
 
 struct History {
     rng: StdRng,
@@ -218,7 +218,12 @@ fn random_histories_match_the_model() {
                 .sum::<usize>();
             let mut batch = history.runs[run_count.saturating_sub(2)..end].to_vec();
             batch.shuffle(&mut history.rng);
-            weave.merge_runs(&history.graph, &batch);
+            let mut prepared = PreparedForks::default();
+            prepared.add_runs(
+                &history.graph,
+                &batch[..history.rng.random_range(0..=batch.len())],
+            );
+            weave.merge_prepared_runs(&history.graph, &batch, prepared);
             run_count = end;
             assert_eq!(weave.get_run_count(), run_count as u64);
             history.reload_randomly(&mut weave);

@@ -8,6 +8,7 @@ use cdg_protocol::client::{SyncError, SyncReport};
 use parking_lot::FairMutex;
 use serde_json::value::RawValue;
 
+use super::merge_preparation::MergePreparer;
 use super::session::Session;
 use super::snapshots::{LARGE_DOWNLOAD_DELTA_COUNT, SnapshotScheduler};
 
@@ -48,12 +49,14 @@ pub fn run_background_loop(
     let mut poll_interval = Duration::MAX;
     let mut snapshots = SnapshotScheduler::new();
     let mut hashes = StateHashReporter::new(session.lock().replica.get_store().clone());
+    let mut merges = MergePreparer::default();
     let mut finished_syncs = Vec::new();
     loop {
         let first_event = events
             .recv_timeout(
                 snapshots
                     .get_delay(!finished_syncs.is_empty())
+                    .min(merges.get_delay())
                     .min(poll_interval),
             )
             .ok();
@@ -87,6 +90,7 @@ pub fn run_background_loop(
         }
         let idle_time = session.get_idle_time();
         let downloaded_count = session.get_downloaded_count();
+        merges.run_due_work(&mut session.replica, downloaded_count);
         snapshots.run_due_work(&mut session.replica, idle_time, downloaded_count);
         // Both workers would merge the same files.
         if let Some(driver) = &session.driver

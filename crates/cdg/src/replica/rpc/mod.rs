@@ -8,6 +8,7 @@
 mod background;
 mod error;
 mod input;
+mod merge_preparation;
 mod methods;
 mod output;
 mod reads;
