@@ -85,6 +85,9 @@ impl Replica {
 
     /// Ingests the runs that others have stored. Returns whether there were any.
     pub fn refresh(&mut self) -> Result<bool, Error> {
+        let erasure_count = self.get_store().get_foreign_erasure_count()?;
+        self.document
+            .set_foreign_erasure_count(erasure_count as usize);
         let start = self.end_position;
         self.get_store()
             .clone()
@@ -210,7 +213,7 @@ impl Replica {
         let report = StateHashReport {
             key: self.document.compute_state_key(version),
             hash: std::array::from_fn(|index| hash.0[index]),
-            redaction_count: self.document.get_redaction_count() as u64,
+            redaction_count: self.document.get_redaction_run_count() as u64,
         };
         let is_comparable =
             self.get_store().count_redacted_blobs()? == self.document.get_redacted_blob_count();

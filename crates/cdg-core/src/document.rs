@@ -52,6 +52,7 @@ pub struct Document<S> {
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
     pub(crate) prepared: PreparedMerges,
+    pub(crate) foreign_erasure_count: usize,
 }
 
 impl<S: Source> Document<S> {
@@ -63,6 +64,7 @@ impl<S: Source> Document<S> {
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
             prepared: PreparedMerges::default(),
+            foreign_erasure_count: 0,
         }
     }
 
@@ -106,11 +108,22 @@ impl<S: Source> Document<S> {
         let redaction_count = self.get_redaction_count();
         self.index.add_series(position, series)?;
         if self.get_redaction_count() != redaction_count {
-            self.loader.clear_bodies();
-            self.weaves = WeaveCache::default();
-            self.tree = Tree::default();
+            self.clear_caches();
         }
         Ok(self.index.graph.get_delta_count() - delta_count)
+    }
+
+    /// Reports how often the source has erased blobs that another thread redacted.
+    pub fn set_foreign_erasure_count(&mut self, count: usize) {
+        if std::mem::replace(&mut self.foreign_erasure_count, count) != count {
+            self.clear_caches();
+        }
+    }
+
+    fn clear_caches(&mut self) {
+        self.loader.clear_bodies();
+        self.weaves = WeaveCache::default();
+        self.tree = Tree::default();
     }
 
     pub fn get_graph(&self) -> &Graph {
@@ -149,8 +162,13 @@ impl<S: Source> Document<S> {
         self.contains_version(&head, version)
     }
 
-    /// Returns the number of known redactions. State hashes are comparable only at equal counts.
+    /// Returns a number that increases whenever content is erased, by this thread or another.
     pub fn get_redaction_count(&self) -> usize {
+        self.get_redaction_run_count() + self.foreign_erasure_count
+    }
+
+    /// Returns the number of known redaction runs. State hashes are comparable only at equal counts.
+    pub fn get_redaction_run_count(&self) -> usize {
         self.index.redactions.ids.len()
     }
 

@@ -16,6 +16,15 @@ impl Store {
             .use_connection(|connection| has_blob(connection, id))
     }
 
+    pub(super) fn has_blobs(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM blobs LIMIT 1";
+        let row: Option<(bool,)> = self
+            .shared
+            .database
+            .use_connection(|connection| connection.find_row(sql, []))?;
+        Ok(row.is_some())
+    }
+
     pub fn is_blob_redacted(&self, id: BlobId) -> Result<bool> {
         let sql = "SELECT pack_offset IS NULL AND data IS NULL FROM blobs WHERE id = ?1";
         let row = self

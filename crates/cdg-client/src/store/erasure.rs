@@ -10,14 +10,18 @@ use std::ops::ControlFlow;
 use cdg_delta::{BlobId, Operation, RunHeader, TextRange};
 use rusqlite::Connection;
 
-use super::Store;
 use super::actors::ActorTable;
 use super::blobs::redact_blob;
 use super::boundary::read_boundary;
 use super::chunks::{ChunkFilter, DecodedChunk, read_chunk, report_corrupt_chunk, scan_chunks};
 use super::database::CachedQueries;
 use super::error::{IoContext, Result};
+use super::metadata::{read_metadata, write_metadata};
 use super::pack::Pack;
+use super::{Commit, Store};
+
+/// The part of `state.redaction_count` that no run accounts for.
+const FOREIGN_ERASURE_COUNT_KEY: &str = "erasure/foreign_count";
 
 /// The targets of the redaction runs in one commit.
 #[derive(Default)]
@@ -84,7 +88,42 @@ impl Redactions {
     }
 }
 
+fn read_foreign_erasure_count(connection: &Connection) -> Result<u32> {
+    let bytes = read_metadata(connection, FOREIGN_ERASURE_COUNT_KEY)?.unwrap_or_default();
+    Ok(bytes.try_into().map_or(0, u32::from_le_bytes))
+}
+
 impl Store {
+    /// Erases the stored blobs among `ids`, which another thread has redacted.
+    pub(super) fn erase_blobs(&self, ids: &[BlobId]) -> Result<()> {
+        let mut redactions = Redactions {
+            run_count: 1,
+            ..Redactions::default()
+        };
+        for &id in ids {
+            if self.has_blob(id)? && !self.is_blob_redacted(id)? {
+                redactions.blobs.push(id);
+            }
+        }
+        if redactions.blobs.is_empty() {
+            return Ok(());
+        }
+        self.shared.database.write(|connection| {
+            let count = (read_foreign_erasure_count(connection)? + 1).to_le_bytes();
+            write_metadata(connection, FOREIGN_ERASURE_COUNT_KEY, Some(&count))?;
+            redactions.apply(connection, &self.shared.pack)
+        })?;
+        self.try_finish_erasure();
+        self.shared.listeners.notify(&Commit::default());
+        Ok(())
+    }
+
+    pub(crate) fn get_foreign_erasure_count(&self) -> Result<u32> {
+        self.shared
+            .database
+            .use_connection(|connection| read_foreign_erasure_count(connection))
+    }
+
     /// Removes the remaining copies of redacted bytes from the store's files, if there are any.
     /// Commits and opens do this by themselves, but only log a failure.
     pub fn finish_erasure(&self) -> Result<()> {

@@ -4,7 +4,7 @@
 -- Exactly one row.
 CREATE TABLE state (
     thread TEXT NOT NULL,
-    -- The number of redaction runs. Snapshots are tagged with it.
+    -- The number of redaction runs, plus erasures by other threads. Snapshots are tagged with it.
     redaction_count INTEGER NOT NULL DEFAULT 0,
     -- Redacted bytes may remain in free pages, the write-ahead log, the pack file or snapshots.
     is_erasure_pending INTEGER NOT NULL DEFAULT 0

@@ -124,6 +124,14 @@ impl ReplicaStore for Store {
         Ok(Store::read_blob(self, *id)?)
     }
 
+    fn has_blobs(&mut self) -> Result<bool> {
+        Ok(Store::has_blobs(self)?)
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<()> {
+        Ok(Store::erase_blobs(self, ids)?)
+    }
+
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<()> {
         let mut batch = Batch::default();
         for (id, content) in blobs {

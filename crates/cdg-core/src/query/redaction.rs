@@ -140,6 +140,32 @@ impl<S: Source> Document<S> {
         Ok(redaction.normalize())
     }
 
+    /// Returns whether the file shows content of a blob that only another thread has redacted.
+    pub fn has_foreign_erasure(&mut self, version: &[DeltaId], path: &str) -> Result<bool> {
+        self.check_out(version)?;
+        let Ok(state) = self.tree.get_file(path) else {
+            return Ok(false);
+        };
+        let is_binary = state.entry.blob.is_some();
+        let Some(blob) = state.entry.blob.or(state.base.map(|base| base.blob)) else {
+            return Ok(false);
+        };
+        if self.index.redactions.blobs.contains(&blob)
+            || !self.loader.source.is_blob_erased(blob)?
+        {
+            return Ok(false);
+        }
+        let length = if is_binary {
+            0
+        } else {
+            self.get_file_length(version, path, Unit::Scalar)?
+        };
+        Ok(!self
+            .locate_file_range(version, path, 0, length)?
+            .blobs
+            .is_empty())
+    }
+
     /// Locates the whole text of `message`, its chunks and its aliases.
     pub fn locate_message(&mut self, message: DeltaId) -> Result<Redaction> {
         let index = &self.index;

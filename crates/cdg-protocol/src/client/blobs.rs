@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cdg_delta::{BlobId, Operation, RunHeader, decode_manifest_part};
 
 use super::dialer::Failure;
+use super::erasure_check::ErasureCheck;
 use super::socket::Socket;
 use super::{ReplicaStore, SyncError};
 use crate::wire::{
@@ -225,6 +226,7 @@ enum Transfer {
         id_count: usize,
     },
     Download,
+    ErasureCheck,
 }
 
 /// The connection to the leader of the project's shard. It has one request in flight.
@@ -249,6 +251,7 @@ impl BlobConnection {
         project: &str,
         upload: &mut BlobUpload,
         download: &mut BlobDownload,
+        erasure_check: &mut ErasureCheck,
     ) -> Result<bool, Failure> {
         let frame = self.socket.receive_frame()?;
         let has_response = frame.is_some();
@@ -274,6 +277,7 @@ impl BlobConnection {
                 Transfer::Upload { step, id_count } => {
                     upload.handle_response(store, step, id_count, response)?
                 }
+                Transfer::ErasureCheck => erasure_check.handle_response(store, response)?,
                 Transfer::Download => {
                     download.handle_response(store, response)?;
                     download.find_missing(store)?;
@@ -286,7 +290,13 @@ impl BlobConnection {
                 None => upload.create_request(store, project.to_owned())?,
                 next => next,
             };
-            if let Some((request, transfer)) = next {
+            let create_check = || {
+                Some((
+                    erasure_check.create_request(project)?,
+                    Transfer::ErasureCheck,
+                ))
+            };
+            if let Some((request, transfer)) = next.or_else(create_check) {
                 self.socket
                     .send_frame(&ClientFrame::Request { id: 0, request });
                 self.transfer = Some(transfer);

@@ -254,6 +254,17 @@ impl ReplicaStore for MemoryStore {
         Ok(self.blobs.get(id).cloned().flatten())
     }
 
+    fn has_blobs(&mut self) -> Result<bool, StoreError> {
+        Ok(!self.blobs.is_empty())
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<(), StoreError> {
+        for &id in ids {
+            self.blobs.entry(id).and_modify(|content| *content = None);
+        }
+        Ok(())
+    }
+
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
         for (id, content) in blobs {
             self.blobs.entry(id).or_insert(content);

@@ -2,6 +2,7 @@
 
 mod blobs;
 mod dialer;
+mod erasure_check;
 mod error;
 mod follower;
 mod inbox;
@@ -142,6 +143,9 @@ impl SyncClient {
             self.blob_dialer.reset_backoff();
         }
         self.handle_saved();
+        if let Some(session) = &mut self.session {
+            session.erasure_check.schedule_now();
+        }
         self.requests
             .add_request(now_ms, timeout_ms, self.get_status())
     }
@@ -297,6 +301,9 @@ impl SyncClient {
             return Ok(());
         };
         if is_active {
+            session
+                .erasure_check
+                .start_if_due(self.transport.now_ms, store)?;
             session.uploader.send_uploads(
                 self.transport.now_ms,
                 &mut session.socket,
@@ -307,7 +314,7 @@ impl SyncClient {
         }
         session.set_subscribed(self.is_live);
         self.requests.send_barrier(&mut session.socket);
-        if session.is_open && !self.requests.is_empty() {
+        if session.is_open && !self.requests.is_empty() && !session.erasure_check.is_running() {
             let (stored, status) = (session.inbox.stored, self.get_status());
             self.requests
                 .finish_completed(&mut self.transport, store, &stored, &status)?;
@@ -377,6 +384,7 @@ impl SyncClient {
                 self.thread.get_project(),
                 &mut session.uploader.blobs,
                 &mut session.inbox.blobs,
+                &mut session.erasure_check,
             )
         });
         match result {

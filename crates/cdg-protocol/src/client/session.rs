@@ -2,6 +2,7 @@
 //! the store.
 
 use super::dialer::Failure;
+use super::erasure_check::ErasureCheck;
 use super::follower::FollowerConnection;
 use super::inbox::Inbox;
 use super::requests::SyncRequests;
@@ -20,6 +21,7 @@ pub struct Session {
     sent_state_hash: Option<ClientFrame>,
     pub uploader: Uploader,
     pub inbox: Inbox,
+    pub erasure_check: ErasureCheck,
 }
 
 impl Session {
@@ -38,6 +40,7 @@ impl Session {
             sent_state_hash: None,
             uploader: Uploader::default(),
             inbox: Inbox::new(state),
+            erasure_check: ErasureCheck::default(),
         }
     }
 
@@ -204,12 +207,16 @@ impl Session {
 
     pub fn needs_blobs(&self) -> bool {
         !(self.uploader.blobs.is_finished() && self.inbox.blobs.is_finished())
+            || self.erasure_check.is_running()
     }
 
     /// `is_uploading` is false while the session only lingers.
     pub fn get_deadline_ms(&self, now_ms: u64, is_uploading: bool) -> u64 {
         let deadlines = [
             self.inbox.get_commit_ms(),
+            self.erasure_check
+                .get_deadline_ms()
+                .filter(|_| is_uploading),
             self.uploader
                 .get_deadline_ms()
                 .filter(|_| is_uploading && !self.inbox.has_acknowledgements),

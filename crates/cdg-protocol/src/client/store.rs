@@ -148,4 +148,14 @@ pub trait ReplicaStore {
 
     /// Saves verified blobs, before the deltas that need them. `None` marks a redacted blob.
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError>;
+
+    /// Returns whether any blob is stored. If none is, [`Self::erase_blobs`] is not called.
+    fn has_blobs(&mut self) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
+    /// Erases those of `ids` that are stored, because the cluster has erased them.
+    fn erase_blobs(&mut self, _ids: &[BlobId]) -> Result<(), StoreError> {
+        Ok(())
+    }
 }

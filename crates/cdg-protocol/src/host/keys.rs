@@ -6,6 +6,7 @@
 //! 't' thread 0 'e' end_offset       log entry (big-endian offset)
 //! 't' thread 0 'h' slot             reported state hash
 //! 'b' project 0 'm' blob_id         marker: the blob is stored or was redacted
+//! 'b' project 0 'r' blob_id         empty: the blob was redacted
 //! 'b' project 0 'v' blob_id         compressed blob
 //! 'z'                               erasure version
 //! ```
@@ -67,4 +68,8 @@ pub fn build_blob_key(project: &str, id: &BlobId) -> Vec<u8> {
 
 pub fn build_blob_marker_key(project: &str, id: &BlobId) -> Vec<u8> {
     [b"b", project.as_bytes(), b"\0m", &id.0].concat()
+}
+
+pub fn build_redacted_blob_key(project: &str, id: &BlobId) -> Vec<u8> {
+    [b"b", project.as_bytes(), b"\0r", &id.0].concat()
 }

@@ -3,13 +3,15 @@
 use cdg_delta::BlobId;
 
 use super::catalog::{self, ThreadStatus};
-use super::keys::{build_blob_key, build_blob_marker_key};
+use super::keys::{build_blob_key, build_blob_marker_key, build_redacted_blob_key};
 use super::sessions::create_deletion_refusal;
 use super::shards::{Completion, ConfirmedRead};
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
 use super::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::wire::{BlobContent, Request, Response, ServerFrame, TARGET_BLOB_BATCH_BYTES};
+use crate::wire::{
+    BlobContent, MAX_ITEM_COUNT, Request, Response, ServerFrame, TARGET_BLOB_BATCH_BYTES,
+};
 use crate::{AccessRole, Refusal, ShardId, get_project_shard, get_thread_shard};
 
 enum Outcome {
@@ -60,7 +62,9 @@ impl Host {
                 .map(|()| get_project_shard(project, shard_count))
         };
         let shard = match request {
-            Request::FindMissingBlobs { project, .. } | Request::GetBlobs { project, .. } => {
+            Request::FindMissingBlobs { project, .. }
+            | Request::GetBlobs { project, .. }
+            | Request::ListRedactedBlobs { project, .. } => {
                 route_project(project, AccessRole::Read)?
             }
             Request::PutBlobs { project, .. } | Request::RedactBlobs { project, .. } => {
@@ -173,6 +177,14 @@ impl Host {
                 }
                 .read_contents(&ids)?);
             }
+            Request::ListRedactedBlobs { project, start } => {
+                return Ok(BlobReader {
+                    reader,
+                    shard,
+                    project: &project,
+                }
+                .list_redacted(&start)?);
+            }
             Request::PutBlobs { project, blobs } => {
                 self.shards[shard as usize].check_no_pending_erasure()?;
                 self.check_bulk_capacity()?;
@@ -197,6 +209,7 @@ impl Host {
                 for id in &ids {
                     batch.delete(build_blob_key(&project, id));
                     batch.put(build_blob_marker_key(&project, id), vec![REDACTED_MARKER]);
+                    batch.put(build_redacted_blob_key(&project, id), Vec::new());
                 }
             }
             Request::DeleteThread { thread } => {
@@ -258,6 +271,19 @@ impl BlobReader<'_> {
         }
         let byte_count = size_of_val(&missing[..]);
         Ok(Outcome::Reply(Response::MissingBlobs(missing), byte_count))
+    }
+
+    fn list_redacted(&mut self, start: &BlobId) -> Result<Outcome, ReadError> {
+        let start = build_redacted_blob_key(self.project, start);
+        let mut end = build_redacted_blob_key(self.project, &BlobId([u8::MAX; 32]));
+        end.push(0);
+        let mut ids = Vec::new();
+        self.reader.scan(self.shard, &start, &end, &mut |key, _| {
+            ids.extend(key.last_chunk().copied().map(BlobId));
+            ids.len() < MAX_ITEM_COUNT
+        })?;
+        let byte_count = size_of_val(&ids[..]);
+        Ok(Outcome::Reply(Response::RedactedBlobs(ids), byte_count))
     }
 
     fn read_contents(&mut self, ids: &[BlobId]) -> Result<Outcome, ReadError> {

@@ -43,6 +43,11 @@ pub enum Request {
         project: String,
         ids: Vec<BlobId>,
     },
+    /// Lists the project's redacted blobs in ascending order, from `start` inclusive.
+    ListRedactedBlobs {
+        project: String,
+        start: BlobId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +64,8 @@ pub enum Response {
     MissingBlobs(Vec<BlobId>),
     /// The contents of a non-empty prefix of the requested IDs.
     Blobs(Vec<BlobContent>),
+    /// One page, which is the last unless it has [`MAX_ITEM_COUNT`] IDs.
+    RedactedBlobs(Vec<BlobId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -113,6 +120,11 @@ impl Request {
             Self::FindMissingBlobs { project, ids } => write_blob_request(0, project, ids),
             Self::GetBlobs { project, ids } => write_blob_request(1, project, ids),
             Self::RedactBlobs { project, ids } => write_blob_request(2, project, ids),
+            Self::ListRedactedBlobs { project, start } => {
+                output.push(7);
+                write_str(output, project);
+                output.extend_from_slice(&start.0);
+            }
             Self::PutBlobs { project, blobs } => {
                 output.push(3);
                 write_str(output, project);
@@ -168,6 +180,10 @@ impl Request {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
+            7 => Self::ListRedactedBlobs {
+                project: read_name_prefix(reader)?,
+                start: BlobId(reader.read_array()?),
+            },
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })
     }
@@ -179,6 +195,10 @@ impl Response {
             Self::Done => output.push(0),
             Self::MissingBlobs(ids) => {
                 output.push(1);
+                write_blob_ids(output, ids);
+            }
+            Self::RedactedBlobs(ids) => {
+                output.push(5);
                 write_blob_ids(output, ids);
             }
             Self::Blobs(contents) => {
@@ -239,6 +259,7 @@ impl Response {
                 next_after: read_name_prefix(reader)?,
             },
             4 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
+            5 => Self::RedactedBlobs(read_blob_ids(reader)?),
             _ => return Err(DecodeError::Invalid("unknown response tag")),
         })
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cdg_delta::{BlobId, FileMode, ManifestEntry, Operation, RunBody, encode_manifest};
 use cdg_protocol::client::{MemoryStore, ReplicaStore};
-use cdg_protocol::wire::{Request, Response};
+use cdg_protocol::wire::{MAX_ITEM_COUNT, Request, Response};
 
 use crate::harness::{THREAD, WRITER_TOKEN, World};
 use crate::writer::Writer;
@@ -134,4 +134,35 @@ fn missing_blob_does_not_stall_the_thread() {
     };
     world.save_run(author, writer.write_run(operation, RunBody::default()));
     world.assert_convergence();
+}
+
+#[test]
+fn blobs_that_another_thread_redacts_leave_syncing_and_live_replicas() {
+    let mut world = World::new();
+    let file_count = 2 * MAX_ITEM_COUNT + 2;
+    let (redactor, mut writer, ids) = import_repository(&mut world, THREAD, file_count);
+    let (laptop, ..) = import_repository(&mut world, "project/laptop", file_count);
+    let (watcher, ..) = import_repository(&mut world, "project/watcher", file_count);
+    world.set_live(watcher, true);
+    for replica in [redactor, laptop, watcher] {
+        world.sync_replica(replica).unwrap();
+    }
+    let operation = Operation::Redact {
+        ranges: [].into(),
+        blobs: ids[1..].into(),
+    };
+    world.save_run(redactor, writer.write_run(operation, RunBody::default()));
+    world.sync_replica(redactor).unwrap();
+
+    let list_stored = |world: &mut World, replica: usize| {
+        let store = &mut world.replicas[replica].store;
+        Vec::from_iter(
+            ids.iter()
+                .filter(|id| store.read_blob(id).unwrap().is_some()),
+        )
+    };
+    world.sync_replica(laptop).unwrap();
+    assert_eq!(list_stored(&mut world, laptop), [&ids[0]]);
+    world.advance_time(70_000);
+    assert_eq!(list_stored(&mut world, watcher), [&ids[0]]);
 }

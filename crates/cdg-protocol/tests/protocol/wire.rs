@@ -73,6 +73,10 @@ fn list_client_frames() -> Vec<ClientFrame> {
             project: "p".into(),
             ids: vec![BlobId([2; 32])],
         },
+        Request::ListRedactedBlobs {
+            project: "project".into(),
+            start: BlobId([1; 32]),
+        },
         Request::RedactBlobs {
             project: "p".into(),
             ids: vec![BlobId([3; 32])],
@@ -150,6 +154,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
             threads,
             next_after: THREAD.into(),
         },
+        Response::RedactedBlobs(vec![BlobId([1; 32])]),
         Response::MissingBlobs(vec![BlobId([1; 32])]),
         Response::Blobs(vec![
             BlobContent::Missing,

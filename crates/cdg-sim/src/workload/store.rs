@@ -63,6 +63,14 @@ impl ReplicaStore for CheckedStore<'_> {
         self.store.read_blob(id)
     }
 
+    fn has_blobs(&mut self) -> Result<bool, StoreError> {
+        self.store.has_blobs()
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<(), StoreError> {
+        self.store.erase_blobs(ids)
+    }
+
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
         self.check_space()?;
         self.store.save_blobs(blobs)

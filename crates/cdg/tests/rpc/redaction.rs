@@ -1,7 +1,7 @@
 //! `cdg redact` erases its target from the files of every node and replica.
 
 use cdg_client::Replica;
-use cdg_delta::{BlobId, FileMode};
+use cdg_delta::{BlobId, FileMode, ManifestEntry};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_json_command, wait_until};
 
 use super::*;
@@ -166,4 +166,45 @@ fn a_range_or_a_message_is_redacted_but_not_by_a_dry_run() {
             .status
             .success()
     );
+}
+
+#[test]
+fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = Some(&cluster.get_endpoint());
+    let (directory, mut holder) = create_replica(endpoint);
+    let other_directory = TempDir::new().unwrap();
+    let blob = BlobId::compute(SECRET.as_bytes());
+    for (directory, thread) in [
+        (&directory, THREAD.to_owned()),
+        (&other_directory, format!("{THREAD}/other")),
+    ] {
+        let entry = ManifestEntry {
+            path: PATH.into(),
+            mode: FileMode::Regular,
+            blob,
+            scalar_count: Some(SECRET.len() as u32),
+        };
+        let mut library = Replica::open(directory.path(), &thread, "joelle").unwrap();
+        let result = library.write_with(|transaction, batch| {
+            batch.blobs.push((blob, SECRET.into()));
+            Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry])?)
+        });
+        result.unwrap();
+    }
+    holder.splice_text(0, 0, "key=");
+    holder.sync();
+    assert_eq!(holder.read_text(), format!("key={SECRET}"));
+    holder.get_state_hash();
+
+    run_redact(other_directory.path(), endpoint, &["--text", SECRET]);
+    let (_newcomer_directory, mut newcomer) = create_replica(endpoint);
+    newcomer.sync();
+    holder.sync();
+    assert_eq!(
+        holder.read_text(),
+        format!("key={}", "*".repeat(SECRET.len()))
+    );
+    assert_eq!(holder.get_state_hash(), newcomer.get_state_hash());
+    assert!(!is_secret_stored(directory.path()));
 }
