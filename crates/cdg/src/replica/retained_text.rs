@@ -70,8 +70,17 @@ fn list_import_splices(
                 .any(|&character| character != REDACTION_PLACEHOLDER)
             {
                 // Inserting inside the old line keeps concurrent insertions between lines in order.
-                splices.push((offset + 1, line.len() as u64 - 1, String::from_iter(line)));
-                splices.push((offset, 1, String::new()));
+                // A single character has no inside, so its replacement goes before it.
+                let prefix_length = u64::from(line.len() > 1);
+                let suffix_length = line.len() as u64 - prefix_length;
+                splices.push((
+                    offset + prefix_length,
+                    suffix_length,
+                    String::from_iter(line),
+                ));
+                if prefix_length > 0 {
+                    splices.push((offset, prefix_length, String::new()));
+                }
             }
             offset += line.len() as u64;
         }
