@@ -31,6 +31,11 @@ pub enum WriteError {
         "the name is in use by an ignored file, or by one that differs only in case or Unicode form"
     )]
     Occupied,
+    #[error(
+        "another thread redacted its content; move it out of this directory, sync, \
+         and put it back without the redacted text"
+    )]
+    ForeignErasure,
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -228,6 +228,17 @@ impl Recorder<'_> {
                     && !expected
                         .is_some_and(|entry| entry.has_same_content(&IndexEntry::new(&content)))
                 {
+                    if expected.is_some()
+                        && self
+                            .replica
+                            .get_document()
+                            .has_foreign_erasure(target, path)?
+                    {
+                        progress
+                            .report
+                            .block_file(path, &WriteError::ForeignErasure);
+                        continue;
+                    }
                     byte_count += content.bytes.len();
                     writes.push(FileWrite {
                         path,

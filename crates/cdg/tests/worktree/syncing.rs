@@ -46,6 +46,42 @@ fn a_clone_has_the_same_files_and_blame_and_shows_relayed_authors() {
 }
 
 #[test]
+fn a_redaction_in_another_thread_erases_the_store_but_keeps_the_file() {
+    for content in [TAX_SOURCE.to_owned(), TAX_SOURCE.replace('7', "19")] {
+        check_foreign_erasure(&content);
+    }
+}
+
+/// `later_content` is saved after the erasure has arrived.
+fn check_foreign_erasure(later_content: &str) {
+    let (_cluster, checkout) = start_host();
+    checkout.run_cdg("sync");
+    let other = checkout.clone_repository("other", "--quiet");
+    other.run_cdg(&format!("init --thread {THREAD}-other"));
+    other.run_cdg("redact --text add_tax");
+
+    assert!(checkout.run_cdg("sync").contains("another thread redacted"));
+    assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE);
+    checkout.write_file("tax.py", later_content);
+    for _ in 0..2 {
+        checkout.run_cdg("sync");
+    }
+    assert_eq!(checkout.read_file("tax.py"), later_content);
+    let state_directory = checkout.root.join(".git/cdg");
+    assert!(cdg_testkit::search_files(&state_directory, &["add_tax"]).is_empty());
+
+    checkout.remove_file("tax.py");
+    checkout.run_cdg("sync");
+    let expected = TAX_SOURCE.replace("add_tax", "apply_tax");
+    checkout.write_file("tax.py", &expected);
+    assert!(!checkout.run_cdg("sync").contains("warning"));
+    assert_eq!(
+        checkout.clone_thread("reader").read_file("tax.py"),
+        expected
+    );
+}
+
+#[test]
 fn two_offline_imports_of_one_commit_give_one_copy() {
     let (_cluster, first) = start_host();
     let second = first.clone_repository("second", "-c core.autocrlf=true");
