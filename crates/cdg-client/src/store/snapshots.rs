@@ -74,14 +74,16 @@ impl Store {
             blocks: Vec::new(),
         };
         let (suffix, index_offset) = encode_suffix(name, redaction_count, blocks, &empty);
-        let temporary_path = directory.join(".new");
+        // An incomplete file reads as absent, so only a replacement needs a temporary name. A name
+        // that disappears would fail a concurrent copy of the store.
+        let output_path = directory.join(if path.exists() { ".new" } else { name });
         let result = fs::create_dir_all(&directory)
-            .and_then(|()| File::create(&temporary_path))
+            .and_then(|()| File::create(&output_path))
             .and_then(|file| write_suffix(&file, HEADER_BYTES, &suffix, index_offset))
-            .and_then(|()| fs::rename(&temporary_path, &path));
-        if result.is_err() && temporary_path.exists() {
+            .and_then(|()| fs::rename(&output_path, &path));
+        if result.is_err() && output_path.exists() {
             // A partial cache file must not take the space that saves need.
-            fs::remove_file(&temporary_path).describe("remove", &temporary_path)?;
+            fs::remove_file(&output_path).describe("remove", &output_path)?;
         }
         result.describe("write", &path)
     }
