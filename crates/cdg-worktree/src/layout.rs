@@ -4,6 +4,7 @@
 //! STATE/                   .git/cdg in a git checkout, out of reach of `git clean`; else .cdg
 //!   config.json            the current thread and branch
 //!   scan.lock, record.lock, watch.lock, nested.lock
+//!   queries/               FIFOs on which the watcher answers hooks
 //!   threads/HASH/
 //!     config.json          kept so that `cdg init` can return to this thread
 //!     capture.sqlite       file index and spool
@@ -186,6 +187,10 @@ impl Layout {
 
     fn get_nested_directory(&self) -> PathBuf {
         self.get_thread_directory().join("nested")
+    }
+
+    pub(crate) fn get_query_directory(&self) -> PathBuf {
+        self.state_directory.join("queries")
     }
 
     pub(crate) fn get_displaced_directory(&self) -> PathBuf {

@@ -165,6 +165,12 @@ impl Database {
         Ok(records)
     }
 
+    pub fn get_directory_count(&self) -> Result<u32> {
+        Ok(self
+            .connection
+            .query_row("SELECT count(*) FROM directories", [], |row| row.get(0))?)
+    }
+
     pub fn list_directories(&self) -> Result<Vec<String>> {
         self.query_rows("SELECT path FROM directories", [], |row| Ok(row.get(0)?))
     }

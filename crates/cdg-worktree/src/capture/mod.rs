@@ -23,6 +23,7 @@ use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent};
 use crate::layout::{Layout, LockKind};
+use crate::watch::change_log::query_changed_paths;
 use database::{Database, Observation};
 use imports::{GitState, extract_imports};
 use index_editor::IndexEditor;
@@ -41,8 +42,10 @@ pub struct Warning {
 /// A scan, and the repository at the previous scan and at this one.
 struct DiskState {
     scan: Scan,
-    /// Whether the scan covered the whole tree.
+    /// Whether the scan covered every changed file.
     is_complete: bool,
+    /// Whether it also covered the unchanged files.
+    is_exhaustive: bool,
     old_git: GitState,
     new_git: GitState,
 }
@@ -141,6 +144,7 @@ impl Capture {
                 return Ok(DiskState {
                     scan,
                     is_complete: false,
+                    is_exhaustive: false,
                     old_git,
                     new_git,
                 });
@@ -149,12 +153,14 @@ impl Capture {
         // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
         let mut attempt_count = 1;
         loop {
-            let scan = scan_scope(&Scope::All)?;
+            let scope = self.widen_scope(scope)?;
+            let scan = scan_scope(&scope)?;
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count == MAX_SCAN_ATTEMPT_COUNT {
                 return Ok(DiskState {
                     scan,
                     is_complete: true,
+                    is_exhaustive: matches!(scope, Scope::All),
                     old_git,
                     new_git,
                 });
@@ -162,6 +168,20 @@ impl Capture {
             new_git = latest_git;
             attempt_count += 1;
         }
+    }
+
+    /// Returns a scope that has `scope` and every changed file.
+    fn widen_scope(&self, scope: &Scope) -> Result<Scope> {
+        if !matches!(scope, Scope::All)
+            && let Some(mut changed) = query_changed_paths(&self.layout)
+            && changed.watched_directory_count == self.database.get_directory_count()? as usize
+        {
+            if let Scope::Paths(paths) = scope {
+                changed.paths.extend(paths.iter().cloned());
+            }
+            return Ok(Scope::from_paths(&changed.paths));
+        }
+        Ok(Scope::All)
     }
 
     /// Runs git only if the repository has changed since `known`.
@@ -182,6 +202,7 @@ impl Capture {
         let DiskState {
             mut scan,
             is_complete,
+            is_exhaustive,
             old_git,
             new_git,
         } = state;
@@ -215,6 +236,8 @@ impl Capture {
             }
             if is_complete {
                 database.set_value(GIT_STATE_KEY, &new_git)?;
+            }
+            if is_exhaustive {
                 database.set_value(SKIPPED_PATHS_KEY, &scan.skipped)?;
             }
             index.save()

@@ -23,10 +23,13 @@ use crate::layout::STATE_DIRECTORY_NAME;
 
 /// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
+const RESERVED_DESCRIPTOR_COUNT: i32 = 512;
 
 #[derive(Clone)]
 pub enum Scope {
     All,
+    /// The paths that a watcher has seen change or, without one, all.
+    Changed,
     /// Some files and all their ancestor directories.
     Paths(HashSet<String>),
 }
@@ -38,6 +41,8 @@ impl Scope {
             paths
                 .into_iter()
                 .flat_map(expand)
+                // Every scan needs the root's record, even if `paths` is empty.
+                .chain([""])
                 .map(str::to_owned)
                 .collect(),
         )
@@ -45,7 +50,7 @@ impl Scope {
 
     pub fn contains(&self, directory: &str, name: &str) -> bool {
         match self {
-            Self::All => true,
+            Self::All | Self::Changed => true,
             Self::Paths(paths) => paths.contains(&join_path(directory, name)),
         }
     }
@@ -73,6 +78,11 @@ pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>)
     }
     let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
     let needs_pool = thread_count > 1 && matches!(scope, Scope::All);
+    let handle = DirectoryHandle::open_root(root).add_context("open", root)?;
+    if needs_pool {
+        // Once a process has threads, Linux waits for an RCU grace period to grow its descriptor table.
+        rustix::io::fcntl_dupfd_cloexec(&handle, RESERVED_DESCRIPTOR_COUNT).ok();
+    }
     let pool = needs_pool.then(|| builder.build().ok()).flatten();
     let scanner = Scanner {
         is_parallel: pool.is_some(),
@@ -81,7 +91,6 @@ pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>)
         time_ms: get_time_ms(),
         scan: Mutex::default(),
     };
-    let handle = DirectoryHandle::open_root(root).add_context("open", root)?;
     let scan_root = || scanner.scan_directory("", &handle, &IgnoreRules::create_base(root));
     pool.map_or_else(scan_root, |pool| pool.install(scan_root))?;
     let mut scan = scanner.scan.into_inner();

@@ -95,9 +95,9 @@ impl HookEvent {
             EventKind::ToolStart(call) | EventKind::ToolEnd(call) => match call.effect {
                 ToolEffect::ReadsOnly | ToolEffect::SpawnsSubagent => None,
                 ToolEffect::WritesNamedPaths => Some(Scope::from_paths(&call.paths)),
-                ToolEffect::WritesAnyPath => Some(Scope::All),
+                ToolEffect::WritesAnyPath => Some(Scope::Changed),
             },
-            EventKind::Prompt => Some(Scope::All),
+            EventKind::Prompt => Some(Scope::Changed),
             EventKind::SubagentStart | EventKind::Stop | EventKind::SessionEnd => None,
         }
     }

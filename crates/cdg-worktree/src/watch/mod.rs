@@ -1,5 +1,6 @@
 //! The loop of `cdg watch`: records saves, syncs, and writes remote changes to disk.
 
+pub mod change_log;
 mod notifier;
 
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ const SETTLE_DELAY: Duration = Duration::from_secs(1);
 /// How long a scan waits for a git command to finish.
 const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// The time between full scans, as a multiple of their duration. Hooks wait while one runs.
+const FULL_SCAN_INTERVAL_FACTOR: u32 = 500;
 /// How often the spools of nested git worktrees are recorded.
 const NESTED_DRAIN_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a failed step.
@@ -78,6 +81,10 @@ struct Watcher<'a> {
     notifier: Option<Notifier>,
     report: &'a mut dyn FnMut(WatchEvent<'_>),
     next_rescan_time: Instant,
+    /// From this time, a rescan inspects every file instead of relying on the change log.
+    next_full_scan_time: Instant,
+    /// Every directory that existed at this sequence number of the change log has a watch.
+    watched_sequence: u64,
     next_nested_drain_time: Instant,
     /// When a scan first found the unsettled state that is still not recorded.
     unsettled_since: Option<Instant>,
@@ -99,7 +106,7 @@ impl<'a> Watcher<'a> {
             .map(|server| start_sync_driver(worktree.get_store(), server))
             .transpose()?;
         driver.iter().for_each(|driver| driver.set_live(true));
-        let notifier = Notifier::start(layout.get_root());
+        let notifier = Notifier::start(&layout);
         report(WatchEvent::Started(&layout));
         let notifier = notifier
             .inspect_err(|error| report_polling(report, error))
@@ -112,6 +119,8 @@ impl<'a> Watcher<'a> {
             notifier,
             report,
             next_rescan_time: Instant::now(),
+            next_full_scan_time: Instant::now(),
+            watched_sequence: 0,
             next_nested_drain_time: Instant::now(),
             unsettled_since: None,
             checked_out_position: None,
@@ -155,18 +164,29 @@ impl<'a> Watcher<'a> {
         };
 
         let unsettled_duration = now - self.unsettled_since.unwrap_or(now);
-        let scope = if self.unsettled_since.is_some() {
-            Scope::All
-        } else {
-            scope
+        let (sequence, has_gap) = self.get_change_log_status();
+        let is_full_scan = is_rescan && (has_gap || now >= self.next_full_scan_time);
+        let scope = match scope {
+            _ if is_full_scan => Scope::All,
+            Scope::Paths(_) if self.unsettled_since.is_none() => scope,
+            _ => Scope::Changed,
         };
         let repository = self.repository.as_ref();
         let is_kept = self.worktree.capture.observe_disk(&scope, |scan| {
             unsettled_duration >= get_required_delay(scan, repository)
         })?;
         self.unsettled_since = (!is_kept).then(|| now - unsettled_duration);
-        let has_new_directories =
-            self.watch_directories(is_rescan && unsettled_duration.is_zero())?;
+        if is_full_scan {
+            self.next_full_scan_time = now + now.elapsed() * FULL_SCAN_INTERVAL_FACTOR;
+        }
+        let has_new_directories = self.watch_directories(is_full_scan && is_kept)?;
+        if let (true, Some(notifier)) = (is_kept, &self.notifier) {
+            let mut change_log = notifier.lock_change_log();
+            change_log.remove_paths(sequence, |path| scope.contains("", path));
+            if is_full_scan {
+                change_log.close_gap(std::mem::replace(&mut self.watched_sequence, sequence));
+            }
+        }
         if !is_kept || self.notifier.is_none() {
             self.next_rescan_time = now + SETTLE_DELAY;
         } else if has_new_directories {
@@ -175,11 +195,20 @@ impl<'a> Watcher<'a> {
         } else if is_rescan {
             self.next_rescan_time = now + RESCAN_INTERVAL;
         }
+        if cfg!(target_os = "linux") && self.get_change_log_status().1 {
+            self.next_rescan_time = self.next_rescan_time.min(Instant::now() + SETTLE_DELAY);
+        }
         // A checkout retries the blocked files and collects the displaced ones.
         if is_kept && (is_rescan || (!self.blocked_files.is_empty() && self.has_spool_entries()?)) {
             self.checked_out_position = None;
         }
         Ok(())
+    }
+
+    /// Returns the change log's sequence number, and whether it has a gap.
+    fn get_change_log_status(&self) -> (u64, bool) {
+        let change_log = self.notifier.as_ref().map(Notifier::lock_change_log);
+        change_log.map_or((0, true), |log| (log.get_sequence(), log.has_gap()))
     }
 
     fn watch_directories(&mut self, should_renew: bool) -> Result<bool> {

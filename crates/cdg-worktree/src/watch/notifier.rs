@@ -5,11 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+use notify::event::{AccessKind, AccessMode, ModifyKind};
 use notify::{EventKind, RecommendedWatcher, RecursiveMode, Watcher};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::disk::is_reserved_name;
+use super::change_log::ChangeLog;
 use crate::disk::scan::Scope;
+use crate::disk::{is_reserved_name, split_path};
+use crate::layout::Layout;
 
 /// With more changed paths than this, scanning the whole tree is as fast.
 const MAX_HINT_COUNT: usize = 256;
@@ -33,17 +36,48 @@ pub struct Notifier {
     watcher: RecommendedWatcher,
     watched_directories: HashSet<String>,
     hints: Arc<Mutex<Option<Hints>>>,
+    change_log: Arc<Mutex<ChangeLog>>,
+    query_directory: PathBuf,
+}
+
+impl Drop for Notifier {
+    fn drop(&mut self) {
+        // If the directory remains, a hook waits for its timeout and then scans.
+        std::fs::remove_dir_all(&self.query_directory).ok();
+    }
 }
 
 impl Notifier {
-    pub fn start(root: &Path) -> notify::Result<Self> {
+    pub fn start(layout: &Layout) -> notify::Result<Self> {
+        let (root, query_directory) = (layout.get_root(), layout.get_query_directory());
         let hints = Arc::new(Mutex::new(None));
-        let (shared_hints, shared_root) = (hints.clone(), root.to_owned());
+        let change_log = Arc::new(Mutex::new(ChangeLog::new()));
+        let shared = (
+            hints.clone(),
+            change_log.clone(),
+            root.to_owned(),
+            query_directory.clone(),
+        );
         let mut watcher =
             notify::recommended_watcher(move |event: notify::Result<notify::Event>| {
-                add_event(&mut shared_hints.lock(), &shared_root, event.ok());
+                let (hints, change_log, root, query_directory) = &shared;
+                let event = event.ok();
+                let mut paths = event
+                    .iter()
+                    .flat_map(|event| event.paths.iter().map(|path| (path, event.kind)));
+                match paths.find(|(path, _)| path.starts_with(query_directory)) {
+                    // The write fails only if the hook has timed out.
+                    Some((path, EventKind::Modify(ModifyKind::Name(_)))) => {
+                        drop(change_log.lock().answer_query(path))
+                    }
+                    Some(_) => {}
+                    None => add_event(&mut hints.lock(), &mut change_log.lock(), root, event),
+                }
             })?;
-        if !cfg!(target_os = "linux") {
+        if cfg!(target_os = "linux") {
+            std::fs::create_dir_all(&query_directory)?;
+            watcher.watch(&query_directory, RecursiveMode::NonRecursive)?;
+        } else {
             watcher.watch(root, RecursiveMode::Recursive)?;
         }
         Ok(Self {
@@ -51,6 +85,8 @@ impl Notifier {
             watcher,
             watched_directories: HashSet::new(),
             hints,
+            change_log,
+            query_directory,
         })
     }
 
@@ -75,8 +111,17 @@ impl Notifier {
                 return Err(error);
             }
         }
+        let mut change_log = self.change_log.lock();
+        change_log.set_watched_directory_count(directories.len());
+        if has_new_path {
+            change_log.add_gap();
+        }
         self.watched_directories = HashSet::from_iter(directories);
         Ok(has_new_path)
+    }
+
+    pub fn lock_change_log(&self) -> MutexGuard<'_, ChangeLog> {
+        self.change_log.lock()
     }
 
     pub fn lock_hints(&self) -> MutexGuard<'_, Option<Hints>> {
@@ -85,13 +130,18 @@ impl Notifier {
 }
 
 /// `event` is `None` for an error, after which anything may have changed.
-fn add_event(hints: &mut Option<Hints>, root: &Path, event: Option<notify::Event>) {
+fn add_event(
+    hints: &mut Option<Hints>,
+    change_log: &mut ChangeLog,
+    root: &Path,
+    event: Option<notify::Event>,
+) {
     let event = event.filter(|event| !event.need_rescan());
     let paths: Option<Vec<&str>> = event.as_ref().map(|event| {
-        let written = event
-            .paths
-            .iter()
-            .filter(|_| !matches!(event.kind, EventKind::Access(_)));
+        // A write through a memory mapping raises no event until the file is closed.
+        let is_write = !event.kind.is_access()
+            || event.kind == EventKind::Access(AccessKind::Close(AccessMode::Write));
+        let written = event.paths.iter().filter(|_| is_write);
         let relative = written.filter_map(|path| path.strip_prefix(root).ok()?.to_str());
         relative
             .filter(|path| !path.split('/').any(is_reserved_name))
@@ -99,6 +149,20 @@ fn add_event(hints: &mut Option<Hints>, root: &Path, event: Option<notify::Event
     });
     if paths.as_ref().is_some_and(Vec::is_empty) {
         return;
+    }
+    // The files in a new directory, or in one that a rule no longer ignores, have no watch yet.
+    let exposes_files = |path: &&str| {
+        split_path(path).1 == ".gitignore"
+            || root
+                .join(path)
+                .symlink_metadata()
+                .is_ok_and(|metadata| metadata.is_dir())
+    };
+    match &paths {
+        Some(paths) if !paths.iter().any(exposes_files) => {
+            paths.iter().for_each(|path| change_log.add_path(path))
+        }
+        _ => change_log.add_gap(),
     }
     let now = Instant::now();
     let hints = hints.get_or_insert(Hints {

@@ -355,3 +355,45 @@ fn an_edit_in_another_nested_repository_is_reported() {
             .contains("nested checkout vendor/a")
     );
 }
+
+#[test]
+fn shell_calls_beside_a_watcher_claim_exactly_their_own_changes() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("a/b/log.txt", "start\n");
+    checkout.run_cdg("status");
+    let _watcher = checkout.start_watcher();
+    let agent = checkout.start_agent("claude");
+    let mut expected = Vec::new();
+    for (round, (setup, directory)) in [
+        ("true", "a/b"),
+        ("mv a c", "c/b"),
+        ("rm -r c; mkdir -p c/b", "c/b"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        // After two full scans, hooks rely on the watcher. The result must be the same either way.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        for index in 0..4 {
+            let (marker, path) = (
+                format!("call{round}{index}"),
+                format!("{directory}/{round}{index}.txt"),
+            );
+            let setup = if index == 0 { setup } else { "true" };
+            checkout.replace_text("tax.py", "RATE", "typed\nRATE");
+            agent.run_shell(&marker, &format!("{setup}; echo {marker} > {path}"));
+            expected.push((marker, path));
+        }
+        for (marker, path) in expected.drain(..) {
+            let blame = checkout.get_blame(&format!("{path}:1:1"));
+            assert!(
+                blame["messages"][0]["text"]
+                    .as_str()
+                    .unwrap()
+                    .contains(&marker),
+                "{blame}"
+            );
+        }
+    }
+    (1..=12).for_each(|line| checkout.assert_unexplained(&format!("tax.py:{line}:1")));
+}
