@@ -14,6 +14,7 @@ use rusqlite::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::large_values::LargeValues;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::disk::index::DirectoryRecord;
 use crate::disk::scan::Scope;
@@ -66,6 +67,7 @@ pub struct SpoolEntry {
 pub struct Database {
     connection: Connection,
     log_path: PathBuf,
+    large_values: LargeValues,
 }
 
 impl Drop for Database {
@@ -101,6 +103,9 @@ impl Database {
         Ok(Self {
             connection,
             log_path,
+            large_values: LargeValues {
+                directory: path.with_file_name(""),
+            },
         })
     }
 
@@ -191,14 +196,20 @@ impl Database {
         text: &str,
         changes: &[FileChange],
     ) -> Result<()> {
-        let sql = "INSERT INTO spool (time_ms, observation, text) VALUES (?, ?, ?)";
-        self.execute(sql, params![time_ms as i64, encode_json(observation), text])?;
+        let sql = "INSERT INTO spool (time_ms, observation, text) VALUES (?, ?, x'')";
+        self.execute(sql, params![time_ms as i64, encode_json(observation)])?;
         let sequence = self.connection.last_insert_rowid();
+        let text = self.large_values.write_value(sequence, text.as_bytes())?;
+        self.execute(
+            "UPDATE spool SET text = ? WHERE sequence = ?",
+            params![text, sequence],
+        )?;
         for FileChange { path, content } in changes {
             let mode = content
                 .as_ref()
                 .map_or(0, |content| encode_mode(content.mode));
             let bytes = content.as_ref().map_or(&[][..], |content| &content.bytes);
+            let bytes = self.large_values.write_value(sequence, bytes)?;
             let sql = "INSERT INTO spooled_files VALUES (?, ?, ?, ?)";
             self.execute(sql, params![sequence, path, mode, bytes])?;
         }
@@ -231,10 +242,11 @@ impl Database {
 
     pub fn read_text(&self, sequence: i64) -> Result<String> {
         let sql = "SELECT text FROM spool WHERE sequence = ?";
-        Ok(self
-            .connection
-            .prepare_cached(sql)?
-            .query_row([sequence], |row| row.get(0))?)
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let bytes = statement.query_row([sequence], |row| {
+            Ok(self.large_values.read_value(row.get_ref(0)?))
+        })??;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 
     pub fn list_changed_paths(&self, sequence: i64) -> Result<Vec<String>> {
@@ -245,7 +257,7 @@ impl Database {
     pub fn read_changes(&self, sequence: i64) -> Result<Vec<FileChange>> {
         let sql = "SELECT path, mode, bytes FROM spooled_files WHERE sequence = ? ORDER BY path";
         self.query_rows(sql, [sequence], |row| {
-            let bytes = row.get::<_, Vec<u8>>(2)?.into();
+            let bytes = self.large_values.read_value(row.get_ref(2)?)?.into();
             let content = decode_mode(row.get(1)?).map(|mode| FileContent { mode, bytes });
             Ok(FileChange {
                 path: row.get(0)?,
@@ -261,6 +273,7 @@ impl Database {
             self.execute("DELETE FROM spool WHERE sequence <= ?", [sequence])?;
             self.execute("DELETE FROM spooled_files WHERE sequence <= ?", [sequence])
         })?;
+        self.large_values.remove_values(sequence)?;
         Ok(self
             .connection
             .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)

@@ -6,6 +6,7 @@
 pub mod database;
 mod imports;
 pub mod index_editor;
+mod large_values;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;

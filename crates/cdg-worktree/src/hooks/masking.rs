@@ -1,11 +1,14 @@
 //! Masks well-known credential shapes in captured messages, before they are written to any disk.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::sync::OnceLock;
 
 use regex::bytes::{Regex, RegexBuilder};
 
 const PLACEHOLDER: &str = "[masked]";
+/// From this length, one search for all literals repays the cost of compiling it.
+const MIN_COMBINED_SEARCH_BYTES: usize = 256 << 10;
 
 /// `(literals, pattern)`. A pattern is compiled only if the text contains one of its literals,
 /// because each hook is a new process. The group that matched is masked, else the whole match.
@@ -71,8 +74,12 @@ const RULES: [(&[&str], &str); 13] = [
 pub fn mask_credentials(text: &str) -> Cow<'_, str> {
     static REGEXES: [OnceLock<Regex>; RULES.len()] = [const { OnceLock::new() }; RULES.len()];
     let mut ranges = Vec::new();
+    let found_literals = find_literals(text);
     for ((literals, pattern), regex) in RULES.iter().zip(&REGEXES) {
-        if literals.iter().any(|literal| text.contains(literal)) {
+        if literals
+            .iter()
+            .any(|literal| found_literals.contains(literal.as_bytes()))
+        {
             let regex = regex.get_or_init(|| {
                 RegexBuilder::new(pattern)
                     .unicode(false)
@@ -99,6 +106,26 @@ pub fn mask_credentials(text: &str) -> Cow<'_, str> {
     }
     masked.push_str(&text[offset..]);
     masked.into()
+}
+
+/// Lists the literals of [`RULES`] that `text` contains. None is a prefix of another.
+fn find_literals(text: &str) -> HashSet<&[u8]> {
+    let literals = RULES
+        .iter()
+        .flat_map(|(literals, _)| literals.iter().copied());
+    if text.len() < MIN_COMBINED_SEARCH_BYTES {
+        return literals
+            .filter(|literal| text.contains(literal))
+            .map(str::as_bytes)
+            .collect();
+    }
+    let pattern = Vec::from_iter(literals.map(regex::escape)).join("|");
+    let regex = Regex::new(&pattern).expect("the pattern is valid");
+    // Literals can overlap, so each search starts one byte after the start of the last match.
+    let matches = std::iter::successors(regex.find(text.as_bytes()), |last| {
+        regex.find_at(text.as_bytes(), last.start() + 1)
+    });
+    matches.map(|found| found.as_bytes()).collect()
 }
 
 #[cfg(test)]
@@ -132,6 +159,8 @@ mod tests {
                 mask_credentials(&text),
                 format!("{prefix}{PLACEHOLDER}{suffix}")
             );
+            let padded = " ".repeat(MIN_COMBINED_SEARCH_BYTES) + &text;
+            assert_eq!(find_literals(&padded), find_literals(&text));
         }
     }
 

@@ -397,3 +397,27 @@ fn shell_calls_beside_a_watcher_claim_exactly_their_own_changes() {
     }
     (1..=12).for_each(|line| checkout.assert_unexplained(&format!("tax.py:{line}:1")));
 }
+
+#[test]
+fn large_spooled_values_are_recorded_and_then_deleted() {
+    let checkout = Checkout::create_thread();
+    let content = "value = 1\n".repeat(200_000);
+    let input = json!({ "file_path": checkout.root.join("large.py"), "content": content });
+    checkout
+        .start_agent("claude")
+        .with_call("t1", "Write", input)
+        .run_call(|| checkout.write_file("large.py", &content));
+    let list_spool_files = || {
+        cdg_testkit::run_command(&mut checkout.create_command("find", ".git/cdg -name spool-*"))
+            .unwrap()
+    };
+    assert_ne!(list_spool_files(), "");
+    assert_eq!(checkout.run_cdg("show HEAD:large.py"), content);
+    assert!(
+        checkout.get_blame("large.py:1:1")["messages"][0]["text"]
+            .as_str()
+            .unwrap()
+            .ends_with(&content)
+    );
+    assert_eq!(list_spool_files(), "");
+}

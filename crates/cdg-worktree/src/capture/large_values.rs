@@ -1,0 +1,68 @@
+//! Large spooled values are files beside the database. In the database, each would be written
+//! twice, one page at a time: to the write-ahead log, and by the checkpoint.
+//!
+//! A spool column holds either the value as a blob, or the name of its file as text.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+
+use rusqlite::types::{ToSqlOutput, ValueRef};
+
+use crate::error::{IoContext, Result};
+
+const MAX_INLINE_BYTES: usize = 1 << 20;
+
+pub struct LargeValues {
+    pub directory: PathBuf,
+}
+
+impl LargeValues {
+    /// Returns the column value for `bytes`. If that names a file, the file is durable.
+    pub fn write_value<'a>(&self, sequence: i64, bytes: &'a [u8]) -> Result<ToSqlOutput<'a>> {
+        if bytes.len() <= MAX_INLINE_BYTES {
+            return Ok(bytes.into());
+        }
+        let name = format!("spool-{sequence}-{:016x}", rand::random::<u64>());
+        let path = self.directory.join(&name);
+        let write = || {
+            let mut file = File::create_new(&path)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            File::open(&self.directory)?.sync_all()
+        };
+        write().add_context("write", &path)?;
+        Ok(name.into())
+    }
+
+    pub fn read_value(&self, value: ValueRef<'_>) -> Result<Vec<u8>> {
+        let Ok(name) = value.as_str() else {
+            return Ok(value.as_blob().map_err(rusqlite::Error::from)?.to_vec());
+        };
+        let path = self.directory.join(name);
+        fs::read(&path).add_context("read", &path)
+    }
+
+    /// Removes the files of the entries up to `sequence`, including those of aborted transactions.
+    pub fn remove_values(&self, sequence: i64) -> Result<()> {
+        let parse_sequence = |name: &str| {
+            name.strip_prefix("spool-")?
+                .split_once('-')?
+                .0
+                .parse::<i64>()
+                .ok()
+        };
+        for entry in fs::read_dir(&self.directory).add_context("list", &self.directory)? {
+            let entry = entry.add_context("list", &self.directory)?;
+            if entry
+                .file_name()
+                .to_str()
+                .and_then(parse_sequence)
+                .is_some_and(|found| found <= sequence)
+            {
+                fs::remove_file(entry.path()).add_context("remove", entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}
