@@ -167,3 +167,30 @@ fn pulling_a_commit_of_unsynced_edits_keeps_only_the_edits() {
     assert_clean(&checkouts);
     assert_eq!(checkouts[1].list_causes("tax.py:1:8"), ["tool: Edit"]);
 }
+
+#[test]
+fn pulls_through_random_intermediate_commits_give_the_last_commit() {
+    use rand::prelude::*;
+
+    for seed in 0..6 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (_cluster, upstream, checkouts) = create_checkouts::<3>();
+        for step in 0..5 {
+            let text = upstream.read_file("tax.py");
+            let mut lines = Vec::from_iter(text.split_inclusive('\n').map(str::to_owned));
+            for _ in 0..3 {
+                let start = random.random_range(0..lines.len());
+                let end = start + random.random_range(0..2);
+                lines.splice(start..end, [format!("value = {step} + {start}\n")]);
+            }
+            upstream.write_file("tax.py", lines.concat());
+            upstream.commit_all();
+            for checkout in checkouts.iter().filter(|_| step == 4 || random.random()) {
+                checkout.run_git("pull -q");
+                checkout.run_cdg("status");
+            }
+        }
+        sync_all(&checkouts);
+        assert_clean(&checkouts);
+    }
+}

@@ -12,6 +12,7 @@
 
 mod alignment;
 mod comparison;
+mod known_content;
 mod later_edits;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -153,6 +154,10 @@ impl Recorder<'_> {
 
     /// Two imports that delete the same text overlap. Resolves the files that have no other conflict.
     fn resolve_repeated_changes(&mut self, shared: SharedChanges) -> Result<()> {
+        if shared.paths.is_empty() {
+            return Ok(());
+        }
+        let known_paths = self.restore_known_content(&shared.paths)?;
         let head = self.replica.get_head()?;
         let document = self.replica.get_document();
         let mut resolved_paths = Vec::new();
@@ -164,7 +169,8 @@ impl Recorder<'_> {
             let mut should_resolve = !conflicts.is_empty();
             for conflict in &conflicts {
                 should_resolve = should_resolve
-                    && is_repeated_change(document, &head, conflict, &shared.kept_deltas)?;
+                    && ((conflict.kind == ConflictKind::Overlap && known_paths.contains(&path))
+                        || is_repeated_change(document, &head, conflict, &shared.kept_deltas)?);
             }
             resolved_paths.extend(should_resolve.then_some(path));
         }
