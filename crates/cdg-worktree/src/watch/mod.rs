@@ -1,6 +1,8 @@
 //! The loop of `cdg watch`: records saves, syncs, and writes remote changes to disk.
 
 pub mod change_log;
+#[cfg(target_os = "linux")]
+mod inotify;
 mod notifier;
 
 use std::time::{Duration, Instant};

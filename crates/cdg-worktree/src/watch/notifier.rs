@@ -5,11 +5,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use notify::event::{AccessKind, AccessMode, ModifyKind};
-use notify::{EventKind, RecommendedWatcher, RecursiveMode, Watcher};
+use notify::event::ModifyKind;
+use notify::{EventKind, RecursiveMode};
+#[cfg(not(target_os = "linux"))]
+use notify::{
+    RecommendedWatcher as PlatformWatcher, Watcher, recommended_watcher as start_watcher,
+};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::change_log::ChangeLog;
+#[cfg(target_os = "linux")]
+use super::inotify::{InotifyWatcher as PlatformWatcher, start_watcher};
 use crate::disk::scan::Scope;
 use crate::disk::{is_reserved_name, split_path};
 use crate::layout::Layout;
@@ -33,7 +39,7 @@ impl Hints {
 
 pub struct Notifier {
     root: PathBuf,
-    watcher: RecommendedWatcher,
+    watcher: PlatformWatcher,
     watched_directories: HashSet<String>,
     hints: Arc<Mutex<Option<Hints>>>,
     change_log: Arc<Mutex<ChangeLog>>,
@@ -58,22 +64,21 @@ impl Notifier {
             root.to_owned(),
             query_directory.clone(),
         );
-        let mut watcher =
-            notify::recommended_watcher(move |event: notify::Result<notify::Event>| {
-                let (hints, change_log, root, query_directory) = &shared;
-                let event = event.ok();
-                let mut paths = event
-                    .iter()
-                    .flat_map(|event| event.paths.iter().map(|path| (path, event.kind)));
-                match paths.find(|(path, _)| path.starts_with(query_directory)) {
-                    // The write fails only if the hook has timed out.
-                    Some((path, EventKind::Modify(ModifyKind::Name(_)))) => {
-                        drop(change_log.lock().answer_query(path))
-                    }
-                    Some(_) => {}
-                    None => add_event(&mut hints.lock(), &mut change_log.lock(), root, event),
+        let mut watcher = start_watcher(move |event: notify::Result<notify::Event>| {
+            let (hints, change_log, root, query_directory) = &shared;
+            let event = event.ok();
+            let mut paths = event
+                .iter()
+                .flat_map(|event| event.paths.iter().map(|path| (path, event.kind)));
+            match paths.find(|(path, _)| path.starts_with(query_directory)) {
+                // The write fails only if the hook has timed out.
+                Some((path, EventKind::Modify(ModifyKind::Name(_)))) => {
+                    drop(change_log.lock().answer_query(path))
                 }
-            })?;
+                Some(_) => {}
+                None => add_event(&mut hints.lock(), &mut change_log.lock(), root, event),
+            }
+        })?;
         if cfg!(target_os = "linux") {
             std::fs::create_dir_all(&query_directory)?;
             watcher.watch(&query_directory, RecursiveMode::NonRecursive)?;
@@ -138,10 +143,7 @@ fn add_event(
 ) {
     let event = event.filter(|event| !event.need_rescan());
     let paths: Option<Vec<&str>> = event.as_ref().map(|event| {
-        // A write through a memory mapping raises no event until the file is closed.
-        let is_write = !event.kind.is_access()
-            || event.kind == EventKind::Access(AccessKind::Close(AccessMode::Write));
-        let written = event.paths.iter().filter(|_| is_write);
+        let written = event.paths.iter().filter(|_| !event.kind.is_access());
         let relative = written.filter_map(|path| path.strip_prefix(root).ok()?.to_str());
         relative
             .filter(|path| !path.split('/').any(is_reserved_name))
@@ -176,5 +178,32 @@ fn add_event(
             known.extend(paths.into_iter().map(str::to_owned))
         }
         (known, _) => *known = None,
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::layout::LockKind;
+    use crate::watch::change_log::query_changed_paths;
+
+    #[test]
+    fn an_answer_has_every_earlier_write_and_a_new_directory_prevents_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::prepare(directory.path(), "shop/tax", "main", None).unwrap();
+        let _lock = layout.acquire_lock(LockKind::Watch).unwrap();
+        let mut notifier = Notifier::start(&layout).unwrap();
+        notifier
+            .watch_directories(vec![String::new()], true)
+            .unwrap();
+        notifier.lock_change_log().close_gap(u64::MAX);
+        for count in 1..=100 {
+            std::fs::write(directory.path().join(count.to_string()), "text").unwrap();
+            // Under load, a query can time out.
+            let answer = (0..200).find_map(|_| query_changed_paths(&layout));
+            assert_eq!(answer.unwrap().paths.len(), count);
+        }
+        std::fs::create_dir(directory.path().join("new")).unwrap();
+        assert!(query_changed_paths(&layout).is_none());
     }
 }
