@@ -94,9 +94,14 @@ impl Group {
     }
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
+        let log = &self.raft.raft_log;
+        // A sole voter wins at once, and the library asserts that a new leader's log is fsynced.
+        let would_lead_unsynced =
+            self.replicas.voters.len() == 1 && log.persisted < log.last_index();
         !context.is_shutting_down
             && self.replicas.voters.contains(&self.raft.id)
-            && self.raft.raft_log.persisted > 0
+            && log.persisted > 0
+            && !would_lead_unsynced
             && self.has_reached_floor()
     }
 
