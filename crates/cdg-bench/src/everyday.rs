@@ -53,6 +53,8 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     let (short_thread, _) = SeededThread::upload(&target, arguments, &generator.base_runs)?;
     let sample_count = arguments.samples.get();
     let head = history.get_head();
+    let measure_join =
+        |params| thread.measure_start(&head, sample_count.div_ceil(10), Some(&params));
     let mut report = json!({
         "workload": arguments.size,
         "corpus": generator.corpus.source,
@@ -60,8 +62,9 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         "actor_count": history.tips.len(),
         "handshake": thread.measure_handshake()?,
         "handshake_with_one_actor": short_thread.measure_handshake()?,
-        "start_from_empty_store_ms": thread.measure_start(&head, sample_count.div_ceil(10), true)?,
-        "start_as_new_process_ms": thread.measure_start(&head, sample_count, false)?,
+        "start_from_empty_store_ms": measure_join(json!({}))?,
+        "start_from_empty_store_without_snapshots_ms": measure_join(json!({ "wait_for_snapshots": false }))?,
+        "start_as_new_process_ms": thread.measure_start(&head, sample_count, None)?,
         "subagent": thread.measure_subagents(&generator, &mut history, sample_count)?,
         "save_to_peer_ms": thread.measure_keystrokes(5 * sample_count)?,
         "save_to_peer_with_one_actor_ms": short_thread.measure_keystrokes(5 * sample_count)?,
@@ -155,23 +158,21 @@ impl<'a> SeededThread<'a> {
         }))
     }
 
-    /// Times a new process until it is on its own branch, on the seeded store or on an empty one.
+    /// Times a new process until it is on its own branch. It opens the seeded store, or with
+    /// `sync_params` fills an empty one.
     fn measure_start(
         &self,
         head: &Frontier,
         sample_count: usize,
-        is_store_empty: bool,
+        sync_params: Option<&Value>,
     ) -> Result<Distribution> {
-        let measure_sample = |index| {
-            let branch = format!("start-{is_store_empty}-{index}");
+        let measure_sample = |_| {
+            let branch = format!("start-{:x}", rand::random::<u64>());
             let (_process, time_ms) = measure_time(|| {
-                let mut process = self.start_process(if is_store_empty {
-                    &branch
-                } else {
-                    Self::SEEDED_STORE
-                })?;
-                if is_store_empty {
-                    call_sync(&mut process)?;
+                let mut process =
+                    self.start_process(sync_params.map_or(Self::SEEDED_STORE, |_| &branch))?;
+                if let Some(params) = sync_params {
+                    process.call("sync", params.clone())?;
                 }
                 process.call(
                     "create_branch",
