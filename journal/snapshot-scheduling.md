@@ -40,3 +40,7 @@ The choice is therefore between two targets, and opening an old version is the f
 `sync` that uploaded anything never waits, which keeps snapshots out of storm rejoin and merge-back. And a subagent can
 pass `wait_for_snapshots: false`. In both cases a low-priority thread builds the snapshots once the process is idle, or
 after 5 s, and a kill before then leaves the next process to replay what it reads.
+
+The first rule had a gap: a rejoining replica that calls `sync` twice downloads most of the storm in the second call, which
+uploads nothing. With 40 replicas over RPC, the two calls took 2.6 to 2.9 s instead of 0.3 to 0.9 s. A process that has
+uploaded therefore no longer waits by default.

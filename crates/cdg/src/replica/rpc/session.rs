@@ -192,9 +192,18 @@ impl Session {
             .get_optional("timeout_ms")?
             .unwrap_or(DEFAULT_SYNC_TIMEOUT_MS);
         let timeout = Duration::from_millis(timeout_ms);
-        let snapshot_timeout = match parameters.get_optional("wait_for_snapshots")? {
-            Some(false) => Duration::ZERO,
-            _ => timeout.min(MAX_SNAPSHOT_TIMEOUT),
+        // A process that has uploaded is rejoining, and its reads would repeat the same merges.
+        let has_uploaded = self
+            .driver
+            .as_ref()
+            .is_some_and(|driver| driver.get_status().uploaded_count > 0);
+        let snapshot_timeout = if parameters
+            .get_optional("wait_for_snapshots")?
+            .unwrap_or(!has_uploaded)
+        {
+            timeout.min(MAX_SNAPSHOT_TIMEOUT)
+        } else {
+            Duration::ZERO
         };
         let snapshot_deadline = Instant::now() + snapshot_timeout;
         let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
