@@ -36,8 +36,39 @@ Three changes lie between them. They were not timed separately, but the rows iso
    only thread start-up on small trees; it also accounts for most of the 35 ms gained at 20,000 files.
 3. A created file widened the scan to the whole tree, to find the other half of a move. A tool that names its files names both halves.
 
-Two misses remain. At 100,000 files, a shell hook takes 100 ms; the profile at 20,000 files is mostly the kernel's `fstatat` path, so
-the next step is to ask a running watcher which paths changed. A 13 MB payload takes 160 to 310 ms, mostly in page faults and copies.
+## Shell hooks on 100,000 files
+
+One scan used about 450 ms of CPU, four fifths of it in the kernel, so no tuning of it can reach 30 ms on a laptop. Each cell is one run
+of 100 hooks, as median / p99 in ms, with small files, on the same VM at a load average of 53 to 109.
+
+| Design | Runs |
+| --- | --- |
+| Full scan, no watcher | 62 / 132, 113 / 255, 59 / 96, 67 / 143 |
+| The same, with the descriptor table grown before the threads start | 66 / 134, 75 / 321, 56 / 114, 54 / 102 |
+| Full scan beside a watcher | 85 / 252, 91 / 295, 77 / 265 |
+| Ask the watcher, with the `notify` crate (9a84207) | 11 / 37, 82 / 184, 74 / 163, 9 / 30, 75 / 150, 74 / 146 |
+| Ask the watcher, with write events only (892e124) | 8 / 13, 8 / 14, 13 / 38 |
+
+`strace` showed threads waiting 8 ms for descriptor 64, which the second row removes; the gain is within the noise.
+
+The first run of the query looked like a success, and most later ones fell back to the full scan. `notify` subscribes to `open` events,
+so one scan of 10,000 directories raises about 20,000, and the kernel's queue holds 16,384. An overflow was inferred, not observed: the
+fallbacks ended once only writes were subscribed to.
+
+Skipping the scan in the opening hook was rejected without being built, because the command would then claim earlier typing.
+
+## Payloads of 13 MB
+
+The profile had 21% in one substring search for each credential prefix, and 12,000 `pwrite` calls, because SQLite writes a value to its
+log and again at the checkpoint. Now one search finds all prefixes, and a value over 1 MiB is a file. The two changes were timed only
+together. Cells are the medians of three alternating runs, in ms, at a load average of 65.
+
+| Payload | Before | After |
+| --- | --- | --- |
+| Prompt | 187-219 | 64-71 |
+| `Write`, whose closing hook also spools the file | 262-291 | 95-108 |
+
+Piping the same bytes to `dd conv=fsync` took 32 to 45 ms, so no hook that saves the payload durably reached 30 ms in this setup.
 
 ## Mistakes that tests found
 

@@ -7,20 +7,29 @@ that is not recorded, and diffing a stale file against the branch's head, which 
 
 ## Options
 
-These were compared by reasoning; only the last was built.
+These were compared by reasoning; only the last two were built.
 
 | Option | Result |
 | --- | --- |
 | Check the file, then rename over it | Loses a save between the two steps |
 | Exchange atomically, check the displaced file, and exchange back if it changed | Loses the later writes of a process that has the file open |
-| The same, and refuse while Linux reports a writer (a read lease fails) | Chosen. What remains is an `open` call in progress during the exchange, or a second save during an undo. |
+| The same, and refuse while Linux reports a writer (a read lease fails) | Loses a write whose `open` call is in progress during the exchange, and a second save during an undo |
+| The same, and keep every displaced file for 10 s; record any write to it as a concurrent edit | Chosen |
 
 A file that cannot be written keeps its own base version. Its next change takes that version as parents and is therefore concurrent with
 the remote edit, so the engine merges the two, and no three-way text merge is needed.
 
-The target version is saved before the first write. After a crash, a scanned file that equals the target is recognized and not recorded
-again. A file that is both written by the interrupted checkout and edited before the next scan is not recognized, and gets the remote
-insertions twice.
+The undo stays although displaced files are now recorded. Without it, an editor's second save from the same buffer would be diffed
+against the remote version, which repeats the first save's insertions.
+
+## Recovery
+
+The first design saved only the target version, and recognized a file after a crash by its being equal to the target. A file that was
+written and then edited was not recognized, and got the remote insertions twice. Comparing inode numbers would fail for a save by
+rename, and choosing the closer version is a guess.
+
+The file at the temporary name gives an exact answer, because no user touches it: it has the new content before the exchange, and the
+old content after it. A journal lists the temporary names and both digests, and is durable before the first exchange.
 
 ## Cost
 

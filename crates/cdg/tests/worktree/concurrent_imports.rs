@@ -44,6 +44,14 @@ fn sync_store(checkout: &Checkout) {
     );
 }
 
+/// Makes each checkout repair the duplicates before it receives the others' repairs.
+fn repair_concurrently(checkouts: &[Checkout]) {
+    checkouts.iter().chain(checkouts).for_each(sync_store);
+    for checkout in checkouts {
+        checkout.run_cdg("merge main");
+    }
+}
+
 /// Syncs until all checkouts have all repairs, and checks that no further deltas follow.
 fn sync_all(checkouts: &[Checkout]) {
     for checkout in checkouts.iter().cycle().take(3 * checkouts.len()) {
@@ -70,11 +78,7 @@ fn three_concurrent_pulls_of_one_commit_give_one_copy() {
     for checkout in &checkouts {
         checkout.run_git("pull -q");
     }
-    checkouts.iter().chain(&checkouts).for_each(sync_store);
-    for checkout in &checkouts {
-        // Each checkout repairs the duplicates before it receives the others' repairs.
-        checkout.run_cdg("merge main");
-    }
+    repair_concurrently(&checkouts);
     assert_clean(&checkouts);
     sync_all(&checkouts);
     assert_clean(&checkouts);
@@ -189,6 +193,9 @@ fn pulls_through_random_intermediate_commits_give_the_last_commit() {
                 checkout.run_git("pull -q");
                 checkout.run_cdg("status");
             }
+        }
+        for _ in 0..seed % 3 {
+            repair_concurrently(&checkouts);
         }
         sync_all(&checkouts);
         assert_clean(&checkouts);
