@@ -10,9 +10,10 @@ use socket2::{Domain, Socket, Type};
 
 use crate::{Error, Result};
 
-const FIRST_PORT: u16 = 21_000;
+/// Some systems start their ephemeral range at 16,000, so every port stays below that.
+const FIRST_PORT: u16 = 10_000;
 const BLOCK_SIZE: u16 = 10;
-const BLOCK_COUNT: u16 = 1_000;
+const BLOCK_COUNT: u16 = 500;
 const FIRST_LOCK_PORT: u16 = FIRST_PORT + BLOCK_SIZE * BLOCK_COUNT;
 const MAX_ATTEMPT_COUNT: usize = 200;
 
