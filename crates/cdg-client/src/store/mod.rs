@@ -103,7 +103,20 @@ impl Store {
             .watermark
             .check_database(|| store.get_end_position())?;
         store.try_finish_erasure();
+        if let Err(error) = store.flush_earlier_commits() {
+            // A store on a full disk must still open for reading.
+            tracing::debug!(%error, "failed to fsync the commits of an earlier process");
+        }
         Ok(store)
+    }
+
+    /// A process can die between a commit and its fsync. Its caller then finds that write in the
+    /// reopened store and does not repeat it, so it must be durable by then.
+    fn flush_earlier_commits(&self) -> Result<()> {
+        if self.extend_flush_to_all_runs()? {
+            self.flush()?;
+        }
+        Ok(())
     }
 
     pub fn get_thread(&self) -> &str {

@@ -86,22 +86,31 @@ fn a_newer_format_is_refused() {
 
 #[test]
 fn saves_lost_to_a_damaged_log_are_reported_until_the_loss_is_accepted() {
-    check_damaged_log(false);
+    check_damaged_log(|store, batch| drop(store.commit(batch).unwrap()));
 }
 
 #[test]
 fn flushed_downloads_lost_to_a_damaged_log_are_reported_too() {
-    check_damaged_log(true);
-}
-
-fn check_damaged_log(is_download: bool) {
-    let (directory, store) = create_store();
-    for sequence in 0..20 {
-        let mut batch = create_batch(&[create_message(1, sequence, "text")]);
+    check_damaged_log(|store, mut batch| {
         batch
             .acknowledged
-            .extend(is_download.then(|| create_id(1, sequence)));
+            .push(batch.chunks[0].decode_headers().unwrap()[0].id);
         store.commit(batch).unwrap();
+    });
+}
+
+#[test]
+fn opening_a_store_saves_the_commits_of_a_process_that_died_before_its_fsync() {
+    check_damaged_log(|store, batch| {
+        store.commit_unsynced(batch).unwrap();
+        Store::open_existing(store.get_directory()).unwrap();
+    });
+}
+
+fn check_damaged_log(commit_batch: impl Fn(&Store, Batch)) {
+    let (directory, store) = create_store();
+    for sequence in 0..20 {
+        commit_batch(&store, create_batch(&[create_message(1, sequence, "text")]));
     }
     // A copy of an open store is what a crash leaves behind.
     let copy = tempfile::tempdir().unwrap();
