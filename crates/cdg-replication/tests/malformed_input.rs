@@ -9,10 +9,10 @@ use cdg_replication::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-const NODE_COUNT: u64 = 4;
+const MEMBER_COUNT: u64 = 4;
 
 fn create_config(node: NodeId) -> Config {
-    let seeds = (1..=NODE_COUNT)
+    let seeds = (1..=MEMBER_COUNT)
         .map(|seed| (seed, seed.to_string()))
         .collect();
     Config {
@@ -83,7 +83,7 @@ impl TestNode {
 
 /// Runs elections, writes, reads and replica moves, and damages `damage_probability` of the packets.
 fn run_cluster(random: &mut StdRng, damage_probability: f64) -> Vec<TestNode> {
-    let mut nodes: Vec<TestNode> = (1..=NODE_COUNT).map(TestNode::create).collect();
+    let mut nodes: Vec<TestNode> = (1..=MEMBER_COUNT).map(TestNode::create).collect();
     for round in 0..200 {
         for TestNode { replication, .. } in nodes.iter_mut().filter(|_| round % 4 == 0) {
             replication.handle_tick();

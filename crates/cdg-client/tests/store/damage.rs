@@ -86,7 +86,9 @@ fn a_newer_format_is_refused() {
 
 #[test]
 fn saves_lost_to_a_damaged_log_are_reported_until_the_loss_is_accepted() {
-    check_damaged_log(|store, batch| drop(store.commit(batch).unwrap()));
+    check_damaged_log(|store, batch| {
+        store.commit(batch).unwrap();
+    });
 }
 
 #[test]
