@@ -1,0 +1,68 @@
+# Fleet traffic: CPU for each upload, failover and scale-out
+
+## Problem
+
+The first fleet run on three 8-core VMs held 104,000 uploads/s (1.25M deltas/s) over 50,000
+plaintext connections, but the node thread was 80% busy and the acknowledgement p99 was 147 ms, against
+a target of 10 ms. With TLS, opening the connections took 12 to 18 s.
+
+Three setups were used. CPU is summed over all nodes and divided by the offered uploads.
+
+| Setup | Properties |
+| --- | --- |
+| VMs | 8 cores a node. Traffic passes through a single-threaded tunnel process on each VM. At the full rate, a UDP echo between two VMs takes 6 to 19 ms at p50 and 20 to 67 ms at p99. |
+| Idle machine | 32 cores and loopback: 8 cores for each node and 8 for the load (`scripts/benchmark-fleet`). |
+| Shared machine | The same, with a load average of 15 to 50 from other work. |
+
+An acknowledgement needs two round trips and one sync, so latency on the VMs mostly measures the
+tunnel: at only 1,000 uploads/s the p99 was already 11 ms. The first guess, that the node thread
+caused the 147 ms and several node threads were needed, was wrong. With that thread reduced to 50%,
+the p99 was 141 ms. One node thread remains.
+
+## Changes to the steady state
+
+Single runs unless three figures are given. On the VMs, total CPU varies by about 3% between runs.
+
+| Change | Commit | Setup | Without | With |
+| --- | --- | --- | --- | --- |
+| X25519 and P-256 instead of the libraries' default, P-384 | `0c2faba`, `f30eef6` | VMs | P-384 took three quarters of the client workers' time while connecting | 50,000 connections open within 12 s in every run |
+| Broadcast entries up to 32 KiB at commit, instead of reading them from the store | `0dcde1d` | VMs | node thread 20.1 µs | 17.3 µs |
+| Reuse log files ([node-storage.md](node-storage.md)) | `cac0700` | VMs | log sync p99 11.5 ms | 5.4 to 7.7 ms |
+| Double the idle ping interval from 2 s up to 16 s | `4fd822f` | VMs | client workers 39.4 µs | 36.9 to 38.6 µs |
+| Reuse packet buffers, cache the write role | `97b5128` | VMs | node thread 18.7 µs | 17.9 to 18.4 µs, near the noise |
+| At most 2,500 node turns a second, after a burst of 64 | `efb033e` | shared, 52,000 uploads/s | total 118, 133, 137 µs | 109, 113, 118 µs |
+| The last five together | `d5a15fe` to `01ac1ce` | idle, plaintext | p99 77.8, 24.8, 20.7 ms; total 109, 104, 102 µs | p99 16.0, 16.9, 17.4 ms; total 92, 91, 93 µs |
+
+Costs:
+
+- Pacing added 0.9 ms to the p50 in two of three pairs. On the VMs it saved only 2%, and a 1 ms
+  interval saved 10% for 2.6 ms more.
+- After a silent cut, a replica that only listens notices later: the slowest edit became visible
+  after 5.6 s, and the bound is 17 s. A replica that saves still reconnects after 1.5 s.
+
+Tried as temporary switches, and not kept:
+
+| Variant | Result |
+| --- | --- |
+| No repacking of small entries | Node thread 17.3 to 14.8 µs, and its p99 turn 4.9 to 3.2 ms. That bounds the gain of moving it to another thread, which is not built. |
+| Four client workers instead of eight | 68.0 to 66.3 µs, within the noise. |
+| The allocator never returns memory | 68.0 to 65.4 µs. |
+| zstd level -1 and 16 MiB sync steps for segments | 1.3 µs less user time in the flush, and no change in total. |
+
+What remains on the idle machine: of 92 µs, 49 are the client workers (one read and two writes for
+each upload), 18 the node threads, 12 flush and compaction, 10 the peer connections and 4 the log.
+The load generator's own lag is 2.4 to 2.8 ms of the p99.
+
+## Reconnection
+
+Every client of a shard reconnects when its leader changes. On the VMs, 11,000 simultaneous TLS
+handshakes made the tunnel drop packets, so clients timed out and started again.
+
+| Change | Commit | Setup | Without | With |
+| --- | --- | --- | --- | --- |
+| A session that opens during an election waits up to 500 ms, instead of being refused | `825236f` | shared, 25,000 connections, one node killed; p99 of the following second | 1,278, 1,081, 1,130 ms | 893, 975, 1,130 ms |
+| The same, p99 of the second after that | | | 631, 655, 532 ms | 240, 150, 393 ms |
+| The same | | VMs, 34,000 connections; p99 of the worst second | 2.9, 3.6, 3.8 s | 1.6 s, 5.6 s, and one run that did not finish |
+| Planned handovers move about 2,500 connections a second | `467773e` | VMs, 34,000 connections, rolling restart; p99 over 45 s | 3.5, 4.7, 5.0 s | 1.1, 0.3, 0.6 s |
+
+The cost of paced handovers is a slower shutdown: at least one shard moves every 100 ms.
