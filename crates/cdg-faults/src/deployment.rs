@@ -19,6 +19,16 @@ pub const SLOT_COUNT: usize = 5;
 const PORTS_PER_SLOT: usize = 3;
 /// Nodes dial each other's client port and peer port.
 const DIALED_PORT_OFFSETS: [usize; 2] = [0, 1];
+/// Limits that the workload exceeds.
+const LOW_LIMITS: &str = "
+[limits]
+max_connections = 10
+max_frames_per_second = 30
+receive_buffer_mib = 1
+backlog_mib = 1
+download_buffer_mib = 1
+entry_cache_mib = 1
+";
 
 struct Node {
     id: usize,
@@ -31,6 +41,7 @@ pub struct Deployment {
     directory: PathBuf,
     ports: PortRange,
     admin_token: String,
+    has_low_limits: bool,
     nodes: BTreeMap<usize, Node>,
     /// Keyed by source slot, destination slot and port offset.
     links: BTreeMap<(usize, usize, usize), Proxy>,
@@ -42,12 +53,14 @@ impl Deployment {
         directory: &Path,
         node_count: usize,
         shard_count: u32,
+        has_low_limits: bool,
     ) -> Result<Self> {
         let mut deployment = Self {
             binary: binary.to_owned(),
             directory: directory.to_owned(),
             ports: reserve_ports((SLOT_COUNT * PORTS_PER_SLOT) as u16)?,
             admin_token: String::new(),
+            has_low_limits,
             nodes: BTreeMap::new(),
             links: BTreeMap::new(),
         };
@@ -108,6 +121,9 @@ impl Deployment {
                 self.get_address(destination, offset),
                 proxy.get_address()
             );
+        }
+        if self.has_low_limits {
+            config += LOW_LIMITS;
         }
         fs::write(path, config)?;
         self.start_node(slot)

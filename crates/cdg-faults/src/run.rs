@@ -49,8 +49,17 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
     let recorder = Recorder::create(&options.get_history_path())?;
     let node_count = random.random_range(REPLICA_COUNT..=REPLICA_COUNT + 1);
     let shard_count = 1 << random.random_range(0..6);
-    let mut deployment =
-        Deployment::start(&options.binary, &options.directory, node_count, shard_count)?;
+    let has_low_limits = random.random_bool(0.25);
+    if has_low_limits {
+        recorder.record_fault(format_args!("LowLimits"), "all nodes".to_owned());
+    }
+    let mut deployment = Deployment::start(
+        &options.binary,
+        &options.directory,
+        node_count,
+        shard_count,
+        has_low_limits,
+    )?;
     deployment.recover_cluster()?;
     let workload = Workload::prepare(options, &recorder, &deployment.get_endpoint(), 0, 1)?;
     let mut injector =
