@@ -23,8 +23,6 @@ pub(super) struct Balancer {
     /// The threads that may have downloads with a source.
     threads: BTreeSet<ThreadId>,
     next_balance_ms: u64,
-    /// The sessions that are queued again at the next tick.
-    postponed: BTreeSet<ConnectionId>,
 }
 
 /// The node that serves one session's large downloads.
@@ -61,25 +59,6 @@ impl Source {
 }
 
 impl Host {
-    /// Postpones the session's download during a burst of offers, and returns whether it did. The
-    /// burst's uploads are small beside their fan-out, so they go first, on idle links.
-    pub(super) fn postpone_download(&mut self, connection: ConnectionId) -> bool {
-        let now_ms = self.now_ms;
-        let is_postponed = self
-            .find_session(connection)
-            .is_some_and(|context| context.thread.negotiation.burst.is_active(now_ms));
-        if is_postponed {
-            self.balancer.postponed.insert(connection);
-        }
-        is_postponed
-    }
-
-    pub(super) fn resume_postponed_downloads(&mut self) {
-        for connection in std::mem::take(&mut self.balancer.postponed) {
-            self.schedule_download(connection);
-        }
-    }
-
     /// Delegates the session's download if its source is a follower, and returns whether it did.
     pub(super) fn delegate_download(&mut self, connection: ConnectionId) -> bool {
         let Some(session) = self

@@ -352,7 +352,7 @@ impl Host {
             return Ok(Turn::Blocked);
         };
         if context.is_fan_out(reader, min_bytes, min_fan_out_bytes)?
-            && (self.postpone_download(connection) || self.delegate_download(connection))
+            && self.delegate_download(connection)
         {
             return Ok(Turn::Blocked);
         }

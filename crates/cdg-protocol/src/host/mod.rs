@@ -213,7 +213,6 @@ impl Host {
     pub fn handle_tick(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
         self.retry_read_requests();
-        self.resume_postponed_downloads();
         self.balance_downloads();
         for thread in self.negotiating_threads.clone() {
             self.answer_offers(thread);

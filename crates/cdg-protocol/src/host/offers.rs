@@ -17,11 +17,6 @@ use crate::wire::ServerFrame;
 /// A lease expires when its holder has uploaded nothing for this long.
 const LEASE_DURATION_MS: u64 = 2000;
 
-// Offers form a burst while they are at most `BURST_GAP_MS` apart.
-const BURST_GAP_MS: u64 = 80;
-const MIN_BURST_OFFER_COUNT: u32 = 16;
-const MAX_BURST_MS: u64 = 400;
-
 type Offer = Vec<(ActorId, u32)>;
 
 struct Lease {
@@ -29,31 +24,8 @@ struct Lease {
     offer: Offer,
 }
 
-/// The start of a storm: many replicas that are about to upload.
-#[derive(Default)]
-pub struct OfferBurst {
-    start_ms: u64,
-    last_ms: u64,
-    offer_count: u32,
-}
-
-impl OfferBurst {
-    fn add_offer(&mut self, now_ms: u64) {
-        if now_ms > self.last_ms + BURST_GAP_MS {
-            (self.start_ms, self.offer_count) = (now_ms, 0);
-        }
-        (self.last_ms, self.offer_count) = (now_ms, self.offer_count.saturating_add(1));
-    }
-
-    pub fn is_active(&self, now_ms: u64) -> bool {
-        self.offer_count >= MIN_BURST_OFFER_COUNT
-            && now_ms <= (self.last_ms + BURST_GAP_MS).min(self.start_ms + MAX_BURST_MS)
-    }
-}
-
 #[derive(Default)]
 pub struct Negotiation {
-    pub burst: OfferBurst,
     leases: FxHashMap<ConnectionId, Lease>,
     /// The lease holder of each actor, and the length that it offered.
     holders: FxHashMap<ActorId, (ConnectionId, u32)>,
@@ -128,7 +100,6 @@ impl Host {
         connection: ConnectionId,
         offer: Offer,
     ) -> Result<(), Refusal> {
-        let now_ms = self.now_ms;
         let context = self.get_session(connection, SessionKind::Host)?;
         // A reader may learn that others have uploaded the deltas that it holds.
         if offer
@@ -136,7 +107,6 @@ impl Host {
             .any(|&(actor, length)| length > context.thread.index.get_length(actor))
         {
             context.check_write_role()?;
-            context.thread.negotiation.burst.add_offer(now_ms);
         }
         context.session.upload.is_refused = false;
         context.thread.negotiation.remove_connection(connection);

@@ -97,27 +97,3 @@ fn downloads_move_away_from_a_slow_follower() {
         "{served_bytes:?}"
     );
 }
-
-#[test]
-fn burst_of_uploads_is_acknowledged_before_its_fan_out() {
-    let mut world = World::new();
-    for actor in 0..40 {
-        let replica = world.add_replica();
-        world.save_run(replica, Writer::new(actor).write_random_message(50_000));
-        world.set_live(replica, true);
-    }
-    world.advance_time(50);
-    assert!(
-        world
-            .replicas
-            .iter()
-            .all(|replica| replica.store.get_unacknowledged_count() == 0)
-    );
-    assert_eq!(world.get_metrics().delegation_count, 0);
-    world.wait_until(|world| {
-        world
-            .replicas
-            .iter()
-            .all(|replica| replica.store.get_delta_count() == 40)
-    });
-}
