@@ -156,6 +156,11 @@ impl LogIndex {
         reader.expect_version(FORMAT_VERSION)?;
         let end = Cursor::decode(reader)?;
         let (end_position, packed_offset) = (reader.read_varint()?, reader.read_varint()?);
+        if packed_offset > end.offset {
+            return Err(DecodeError::Invalid(
+                "packed_offset is past the end of the log",
+            ));
+        }
         let redaction_count = reader.read_varint()?;
         let actors: FxHashMap<_, _> = reader.read_list("actor count", usize::MAX, |reader| {
             let (actor, length, sample_position) = (
