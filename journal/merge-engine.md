@@ -34,6 +34,14 @@ and C1 and C2 have about 100,000 merges of one or two edits.
 | The same | scattered, 2M | 556 ms | 403 ms |
 | Resolve in batches with prefetch | storm of scattered edits | 12.8 s | 10.3 s |
 
+## Overlap with the download
+
+I first dismissed overlap, because I assumed a 1.3 s merge after a 6 s download. On separate machines the merge took 2.7 s at p50 and
+3.7 s at p99, which was more than the download. Keeping every file's weave merged as forks arrive would take about 400 MB. Composing
+needs no weave, only a lower bound on the file's length, and composed pieces pack into 16 bytes (813bfba). That moves a third of the
+merge into the download. It cut rejoin p99 by 0.7 s and costs 60 MiB, which puts a replica over its 300 MiB target; rejoin time is
+the more important number ([storm-downloads.md](storm-downloads.md)). Packing alone took the peak from 266 to 244 MiB at equal time.
+
 ## What failed
 
 - **Forks in arrival order.** Typing has one fork point, so it hid this. In the storm, each fork jumped across the deep thread, and
