@@ -66,3 +66,17 @@ handshakes made the tunnel drop packets, so clients timed out and started again.
 | Planned handovers move about 2,500 connections a second | `467773e` | VMs, 34,000 connections, rolling restart; p99 over 45 s | 3.5, 4.7, 5.0 s | 1.1, 0.3, 0.6 s |
 
 The cost of paced handovers is a slower shutdown: at least one shard moves every 100 ms.
+
+## Scale-out
+
+With 8,000 connections and 417,000 offered deltas/s for each node, 3, 12 and 30 VMs acknowledged
+1.25M, 4.95M and 11.3M deltas/s over 10 s. CPU for each upload did not grow with the cluster: at half
+that rate it was 100 to 114, 96 and 97 µs. Latency did grow: the p99 was 164, 442 and 7,537 ms, and
+the 30 nodes were accumulating a backlog. A UDP echo beside the load took up to 14, 29 and 552 ms at
+p50 while the node threads stayed under 75%, so the network was saturated. How the system scales on a
+faster network is not measured.
+
+The first attempt used 16,700 connections for each node. The VMs' descriptor limit allows 17,952,
+and a node that leads 9 of 256 shards gets 17,600 on average. No 30-node run finished connecting in
+time, and two of three 12-node runs at the full rate did not finish. The limit is the likely cause,
+but refusals were not counted. With half the connections, every run finished.
