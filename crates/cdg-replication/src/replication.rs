@@ -434,11 +434,11 @@ impl Replication {
             .find_map(|(&node, member)| {
                 let is_lost =
                     context.peers.get_silent_ticks(node) >= context.config.lost_node_ticks;
+                // Without a recent announcement, a group's replica set may be unknown or outdated.
                 let is_drained = || {
-                    !self
-                        .groups
-                        .iter()
-                        .any(|group| group.get_replicas().contains(node))
+                    self.groups.iter().all(|group| {
+                        group.get_health(context).is_serving && !group.get_replicas().contains(node)
+                    })
                 };
                 let new_state = match member.state {
                     MemberState::Active if is_lost => Some(MemberState::Lost),

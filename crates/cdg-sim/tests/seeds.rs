@@ -24,3 +24,11 @@ fn a_seed_determines_the_whole_run() {
         assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
     }
 }
+
+/// In this run, a new node leads the membership group before it learns a shard's replica set.
+#[test]
+fn a_voter_of_an_unknown_replica_set_stays_a_member() {
+    let seed = 84_922_078_227_405;
+    let violations = run_seeds(seed..seed + 1).violations;
+    assert!(violations.is_empty(), "{violations:#?}");
+}
