@@ -86,3 +86,10 @@ probes, 1.58M node starts, 1.25M leader changes, 435,193 shard transfers and 35,
 | `power_loss_during_start` | 116,129 | `client_store_copy` | 159,842 |
 | `cluster_power_loss` | 105,705 | `client_store_rollback` | 147,092 |
 | `slow_disk` | 122,487 | | |
+
+## Two more runs of 100,000
+
+At 5e40951, from seed 84922078161949, one seed failed the liveness check (84922078227405). A new node became the leader of the
+membership group before it had heard of a shard's replica set. It took the empty set to mean that a leaving node was drained, and
+deleted a member that was still a voter. No data was lost, but an operator would have switched off one of three copies. Removal now
+needs a recent announcement from every group's leader (7c675d8). With that fix, 100,000 new seeds from 224051284300744 passed.
