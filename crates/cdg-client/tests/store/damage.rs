@@ -44,6 +44,45 @@ fn a_flipped_bit_is_detected_or_harmless() {
     }
 }
 
+/// A replica with an index snapshot reads single chunks, and never scans their rows in order.
+#[test]
+fn a_flipped_bit_never_moves_a_run_to_another_position() {
+    let (directory, store) = create_store();
+    let runs: Vec<_> = (0..12)
+        .map(|sequence| create_message(1, sequence, "text"))
+        .collect();
+    for range in [0..2, 2..5, 5..8, 8..9, 9..10, 10..12] {
+        store.commit(create_batch(&runs[range])).unwrap();
+    }
+    let first_chunk = store.read_chunk(0).unwrap().1;
+    drop(store);
+
+    let path = directory.path().join("store.db");
+    let original = fs::read(&path).unwrap();
+    // SQLite fills a page from its end, so the other rows precede the first one.
+    let end = (0..)
+        .find(|&offset| original[offset..].starts_with(first_chunk.as_bytes()))
+        .unwrap();
+    for (offset, bit) in (end - 600..end).flat_map(|offset| [(offset, 0), (offset, 1)]) {
+        let mut damaged = original.clone();
+        damaged[offset] ^= 1 << bit;
+        fs::write(&path, damaged).unwrap();
+        let Ok(store) = Store::open_existing(directory.path()) else {
+            continue;
+        };
+        for (position, expected) in (0..).zip(&runs) {
+            if let Ok((start, chunk)) = store.read_chunk(position) {
+                let stored_runs = chunk.decode_runs().unwrap();
+                let run = stored_runs.get((position - start) as usize);
+                assert!(
+                    run.is_none_or(|run| run == expected),
+                    "offset {offset}, bit {bit}, position {position}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn a_truncated_file_is_corrupt() {
     for name in ["store.db", "pack"] {

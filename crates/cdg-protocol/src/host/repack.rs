@@ -42,7 +42,8 @@ impl Host {
         } else {
             1
         };
-        let run_count = (thread.index.committed.offset - thread.index.packed_offset) as usize;
+        let run_count =
+            (thread.index.committed.offset).saturating_sub(thread.index.packed_offset) as usize;
         if run_count > self.config.repack_entry_count / divisor
             && self.repack_queue.members.insert(id)
         {
