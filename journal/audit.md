@@ -40,10 +40,44 @@ are not counted as catches.
 | 4 | Flipped store bits | A damaged write-ahead log silently dropped deltas that a completed `sync` had stored. | The `saved` watermark covers them. |
 | 5 | Flipped store bits, 2 of 72 threads | A write whose process was killed before the fsync was visible after a restart, but still not durable. | Opening a store fsyncs earlier commits. |
 | 6 | Fuzzing | A replica set with one voter, followed by a handover, made the Raft library panic. | A sole voter campaigns only with a synced log. |
-| 7 | Fuzzing | A thread checkpoint with an impossible offset overflowed a subtraction. | The decoder refuses it. |
+| 7 | Fuzzing | A thread checkpoint with an impossible offset overflowed a subtraction. | The decoder refuses it. A second input reached the same line, so the subtraction also saturates. |
 | 8 | Fuzzing | A text snapshot with altered content and valid checksums makes reads panic. | **Not fixed.** Validating it costs the replay that it saves. It is listed as not survived, and its fuzz target now stops at the decoder. |
+| 9 | `CompleteState`, 1 of 420 runs | A store with a flipped bit in `store.db` returned wrong text and no error. No checksum covers a chunk's position, and a test shows that a flipped one returned other runs. | The previous row must confirm the position. **Not shown to be that run's cause:** its store was deleted, and 63,000 flips in synthetic stores gave no wrong text through `cdg rpc`. |
+| 10 | `AcknowledgedDeltasArrive`, 1 of 20 later runs | A message was redacted before its first upload, which was cut before the redaction. Others showed placeholders without a committed redaction, until that store synced again. | **Not fixed**, and the check is unchanged. The erased run and its redaction would have to commit together. |
 
 None of them lost an acknowledged delta, or a delta whose write had returned.
+
+## Results
+
+| Pass | Runs of 10 node faults, with new seeds | Separate machines |
+| --- | --- | --- |
+| First | 81 of 95 passed: findings 1 to 4, and harness errors | 3 of 12 threads failed: findings 3 and 4 |
+| Second, at `4a73776` | 252 of 252 passed | 2 of 72 threads failed: finding 5 |
+| Third, at `5e40951` | 419 of 420 passed: finding 9 | All 72 threads passed |
+| After the change for finding 9 | 19 of 20 passed, with 8 faults each: finding 10 | Not repeated |
+
+The third pass checked 5.1M calls, 193,007 syncs and 1.47M acknowledged deltas. Faults in its 419 passing runs:
+
+| Target | Count of each fault |
+| --- | --- |
+| Node process | Kill 460, kill all 492, terminate 280, pause 266 |
+| Node network | Isolate 530, block input 278, block output 268, cut one link 272 |
+| Node disk | Wipe 302, roll back 267, flip a bit 270 |
+| Cluster | Add 588, remove 254, remove a dead node 300, restore 292, low limits 112 |
+| Client process | Kill during a write 22,251 or a sync 8,797, pause 4,363, restart 4,392 |
+| Client network | Cut 4,387, block responses 4,303 |
+| Client store | Copy 8,691, switch to the copy 5,063, roll back 2,526, wipe 4,304, redact 3,214, flip a bit of history 4,349 or of a snapshot 2,059 |
+
+On separate machines, three 4-core nodes with TLS and tokens served 28 recorded clients for 230 s. Beside them ran
+the fleet at scale 0.1, and ten machines that each repeated a storm of 30 replicas. The faults were power loss
+of one node and of all nodes (twice each), three silent partitions (one of them one-way), an 8 s pause, a machine
+replaced by an empty one, and a node added and another removed. Each node hosted a third of the threads.
+
+In the third pass, none of the 164,527 recorded acknowledged deltas was lost. All 573 storms and the fleet's 28.8M
+deltas verified, and the fleet's slowest acknowledgement took 8.5 s. A client machine lost power four times, and
+kept all 96,703 saved writes.
+
+Each fuzz target ran for 5 to 15 minutes in all, on one core.
 
 ## Changes to checks
 
@@ -61,3 +95,5 @@ None of them lost an acknowledged delta, or a delta whose write had returned.
   new threads every 40 s (1.4 GB for 230 s).
 - The test kit's ports were inside some machines' ephemeral range. Of 360 runs there, 76 passed and the rest
   failed on port collisions. The ports are now below 16,000.
+- Four paused clients died at one instant, which looked like a crash. The shell that had started the harness in the
+  background had exited; a stopped `sleep` died in the same way.
