@@ -51,7 +51,7 @@ None of them lost an acknowledged delta, or a delta whose write had returned.
 
 | Pass | Runs of 10 node faults, with new seeds | Separate machines |
 | --- | --- | --- |
-| First | 81 of 95 passed: findings 1 to 4, and harness errors | 3 of 12 threads failed: findings 3 and 4 |
+| First | 80 of 95 passed: findings 1 to 4, and harness errors | 3 of 12 threads failed: findings 3 and 4 |
 | Second, at `4a73776` | 252 of 252 passed | 2 of 72 threads failed: finding 5 |
 | Third, at `5e40951` | 419 of 420 passed: finding 9 | All 72 threads passed |
 | After the change for finding 9 | 19 of 20 passed, with 8 faults each: finding 10 | Not repeated |
