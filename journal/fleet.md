@@ -51,7 +51,8 @@ Tried as temporary switches, and not kept:
 
 What remains on the idle machine: of 92 µs, 49 are the client workers (one read and two writes for
 each upload), 18 the node threads, 12 flush and compaction, 10 the peer connections and 4 the log.
-The load generator's own lag is 2.4 to 2.8 ms of the p99.
+The load generator's own lag is 2.4 to 2.8 ms of the p99. Giving each of its event loops one core
+was meant to reduce that. Instead the lag reached 1 s, and `3cb56fa` reverted the change.
 
 ## Reconnection
 
