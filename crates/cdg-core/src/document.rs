@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cdg_delta::{Run, RunHeader, RunSeries};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 
-use crate::cache::{Loader, PreparedMerges, WeaveCache};
+use crate::cache::{Loader, PreparedMerges, TextCache, WeaveCache};
 use crate::index::Index;
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
@@ -51,6 +51,7 @@ pub struct Document<S> {
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
+    pub(crate) texts: TextCache,
     pub(crate) prepared: PreparedMerges,
     pub(crate) foreign_erasure_count: usize,
 }
@@ -63,6 +64,7 @@ impl<S: Source> Document<S> {
             tree: Tree::default(),
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
+            texts: TextCache::default(),
             prepared: PreparedMerges::default(),
             foreign_erasure_count: 0,
         }
@@ -123,6 +125,8 @@ impl<S: Source> Document<S> {
     fn clear_caches(&mut self) {
         self.loader.clear_bodies();
         self.weaves = WeaveCache::default();
+        self.texts = TextCache::default();
+        self.prepared = PreparedMerges::default();
         self.tree = Tree::default();
     }
 

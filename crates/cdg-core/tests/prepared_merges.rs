@@ -1,6 +1,6 @@
 //! Preparing forks during a download never changes the result of their merge.
 
-use cdg_core::{Document, MemorySource};
+use cdg_core::{Document, MemorySource, Unit};
 use cdg_delta::{FileId, FileMode, Operation, Role, Run, RunBody, RunHeader, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId};
 use rand::prelude::*;
@@ -42,8 +42,7 @@ fn generate_fork(actor: u64, mut length: u32) -> Run {
     )
 }
 
-#[test]
-fn prepared_forks_give_the_same_state() {
+fn generate_runs() -> Vec<Run> {
     let mut base_text = SpliceWriter::default();
     base_text.push(0, 0, &"x".repeat(50_000));
     let message = Operation::Message {
@@ -73,25 +72,54 @@ fn prepared_forks_give_the_same_state() {
             base_text.finish(),
         ),
     ];
-    runs.extend((2..8).map(|actor| generate_fork(actor, 50_000)));
-    // This fork assumes a longer file, so its prepared form is invalid.
-    runs.push(generate_fork(8, 51_000));
+    runs.extend((2..10).map(|actor| generate_fork(actor, 50_000)));
+    runs
+}
 
-    let [expected, actual] = [false, true].map(|is_prepared| {
-        let mut document = Document::<MemorySource>::default();
-        document.add_runs(&runs).unwrap();
+/// Compares reads of `runs`, with and without preparation, with a read after a full merge.
+fn check_reads(runs: &[Run], has_invalid_deltas: bool) {
+    let read_file = |document: &mut Document<MemorySource>| {
+        let head = document.get_head("main").unwrap();
+        (
+            document.read_file(&head, "a").unwrap(),
+            document
+                .blame_file(&head, "a", 0, None, Unit::Utf8)
+                .unwrap(),
+        )
+    };
+    let mut merged = Document::default();
+    merged.add_runs(runs).unwrap();
+    assert_ne!(
+        merged.list_invalid_deltas().unwrap().is_empty(),
+        has_invalid_deltas
+    );
+    let expected = read_file(&mut merged);
+    for (is_prepared, is_read_early) in [(false, false), (true, false), (true, true)] {
+        let mut document = Document::default();
+        let (first_runs, last_runs) = runs.split_at(runs.len() - 2);
+        document.add_runs(first_runs).unwrap();
         if is_prepared {
             let positions = std::iter::successors(Some(0), |&position| {
                 document.prepare_merges(position).unwrap()
             });
-            assert_eq!(positions.count(), 2);
+            assert!(positions.count() > 1);
         }
-        let head = document.get_head("main").unwrap();
-        (
-            document.compute_state_hash(&head).unwrap(),
-            document.list_invalid_deltas().unwrap(),
-        )
-    });
-    assert!(!expected.1.is_empty());
-    assert_eq!(actual, expected);
+        if is_read_early {
+            assert!(read_file(&mut document) != expected);
+        }
+        document.add_runs(last_runs).unwrap();
+        assert!(read_file(&mut document) == expected);
+    }
+}
+
+#[test]
+fn prepared_forks_read_as_merged_ones() {
+    check_reads(&generate_runs(), false);
+}
+
+#[test]
+fn a_fork_that_assumes_a_longer_file_is_merged() {
+    let mut runs = generate_runs();
+    runs.insert(3, generate_fork(20, 51_000));
+    check_reads(&runs, true);
 }

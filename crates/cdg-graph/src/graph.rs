@@ -47,6 +47,14 @@ impl Clock {
     }
 }
 
+/// The position of a delta's segment in this replica's order of arrival. Every ancestor outside the
+/// segment has a rank of at most `latest_parent_rank`.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub rank: u32,
+    pub latest_parent_rank: Option<u32>,
+}
+
 /// What the index knows about one delta.
 #[derive(Clone, Copy)]
 struct Location {
@@ -354,6 +362,15 @@ impl Graph {
                 .max()
                 .copied(),
         ))
+    }
+
+    pub fn get_arrival(&self, id: DeltaId) -> Option<Arrival> {
+        let rank = self.locate_delta(id)?.segment;
+        let parents = self.segment_graph.get_parents(rank as usize);
+        Some(Arrival {
+            rank,
+            latest_parent_rank: parents.iter().max().copied(),
+        })
     }
 
     /// Sorts `ids` so that ancestors come first and branches stay together. Returns the index in

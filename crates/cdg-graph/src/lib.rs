@@ -7,5 +7,5 @@ mod labels;
 mod replay_order;
 
 pub use frontier::Frontier;
-pub use graph::{Clock, Graph, GraphError};
+pub use graph::{Arrival, Clock, Graph, GraphError};
 pub use id::{ActorId, DeltaId, ParseIdError};

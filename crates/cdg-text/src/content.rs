@@ -29,6 +29,12 @@ impl Content {
         self.bytes.len() + 4 * (self.non_ascii.len() + self.ranks.len())
     }
 
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.non_ascii.clear();
+        self.ranks.clear();
+    }
+
     pub fn reserve_bytes(&mut self, byte_count: usize) {
         self.bytes.reserve(byte_count);
     }

@@ -11,16 +11,18 @@
 
 mod content;
 mod merge;
+mod overlay;
 mod piece;
 mod prefetch;
 mod read;
 mod snapshot;
+mod sort;
 mod stretches;
 mod tree;
 mod view;
 mod weave;
 
-pub use merge::PreparedForks;
+pub use overlay::{MaterializedText, Overlay, PatchBuilder, TipForks};
 pub use read::{Deleter, Fragment, Span, TextChange};
 pub use weave::{SpliceRun, Weave};
 

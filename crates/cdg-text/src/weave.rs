@@ -5,7 +5,7 @@ use cdg_delta::{DecodeError, RunBody};
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::content::Content;
-use crate::merge::{self, PreparedForks, ResolvedForks};
+use crate::merge::{self, ResolvedForks};
 use crate::snapshot::{self, EncodedPieces};
 use crate::tree::{PieceTree, TreeBuilder};
 use crate::view::View;
@@ -86,17 +86,7 @@ impl Weave {
     /// Merges `runs`, in any order. Each one's ancestors on this file must be merged or be among
     /// `runs`. Runs that are merged already, or are not in `graph`, are ignored.
     pub fn merge_runs(&mut self, graph: &Graph, runs: &[SpliceRun]) {
-        self.merge_prepared_runs(graph, runs, PreparedForks::default());
-    }
-
-    /// As [`Self::merge_runs`], but reuses those of `prepared` that match.
-    pub fn merge_prepared_runs(
-        &mut self,
-        graph: &Graph,
-        runs: &[SpliceRun],
-        prepared: PreparedForks,
-    ) {
-        merge::merge_runs(self, graph, runs, prepared);
+        merge::merge_runs(self, graph, runs);
     }
 
     /// Makes the tree complete and selects `clock` in it. Calling it before a read saves one

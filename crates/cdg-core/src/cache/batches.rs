@@ -7,11 +7,19 @@ use crate::tree::FileState;
 const ESTIMATED_BYTES_PER_DELTA: usize = 20;
 /// The size of an empty weave.
 const ESTIMATED_BYTES_PER_FILE: usize = 4096;
+/// A smaller batch takes less time to merge and read than waking other threads does.
+const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
 pub(super) struct Batch {
     /// Largest file first, so that the longest merge starts first.
     pub file_indexes: Vec<usize>,
     pub byte_count: usize,
+}
+
+impl Batch {
+    pub fn is_parallel(&self) -> bool {
+        self.byte_count >= MIN_PARALLEL_BYTES
+    }
 }
 
 pub(super) fn estimate_weave_bytes(index: &Index, state: &FileState) -> usize {

@@ -4,12 +4,14 @@ mod batches;
 mod chunks;
 mod loader;
 mod lru;
+mod materialized;
 mod prepared;
 mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
 pub(crate) use self::loader::Loader;
+pub(crate) use self::materialized::TextCache;
 pub(crate) use self::prepared::PreparedMerges;
 pub(crate) use self::weaves::{Overflow, WeaveCache};
 

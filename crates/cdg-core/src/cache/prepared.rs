@@ -1,7 +1,7 @@
 //! Merge work that is done while a download is still in progress.
 
 use cdg_delta::FileId;
-use cdg_text::PreparedForks;
+use cdg_text::{Overlay, PatchBuilder};
 use rustc_hash::FxHashMap;
 
 use super::map_items;
@@ -14,15 +14,15 @@ const MIN_STEP_DELTA_COUNT: u32 = 1000;
 
 #[derive(Default)]
 pub(crate) struct PreparedMerges {
-    files: FxHashMap<FileId, PreparedForks>,
+    files: FxHashMap<FileId, Overlay>,
     byte_count: usize,
 }
 
 impl PreparedMerges {
-    pub fn take_forks(&mut self, file: FileId) -> PreparedForks {
-        let forks = self.files.remove(&file).unwrap_or_default();
-        self.byte_count -= forks.get_memory_bytes();
-        forks
+    pub fn take_overlay(&mut self, file: FileId) -> Overlay {
+        let overlay = self.files.remove(&file).unwrap_or_default();
+        self.byte_count -= overlay.get_memory_bytes();
+        overlay
     }
 }
 
@@ -65,18 +65,18 @@ impl<S: Source> Document<S> {
         let jobs = files
             .into_iter()
             .zip(runs)
-            .map(|(file, runs)| (file, self.prepared.take_forks(file), runs));
+            .map(|(file, runs)| (file, self.prepared.take_overlay(file), runs));
         let results = map_items(
             jobs.collect(),
             self.options.is_parallel,
-            |(file, mut forks, runs)| {
-                forks.add_runs(&index.graph, &runs);
-                (file, forks)
+            |(file, mut overlay, runs)| {
+                overlay.add_runs(&mut PatchBuilder::default(), &index.graph, runs);
+                (file, overlay)
             },
         );
-        for (file, forks) in results {
-            self.prepared.byte_count += forks.get_memory_bytes();
-            self.prepared.files.insert(file, forks);
+        for (file, overlay) in results {
+            self.prepared.byte_count += overlay.get_memory_bytes();
+            self.prepared.files.insert(file, overlay);
         }
         Ok(next_position)
     }

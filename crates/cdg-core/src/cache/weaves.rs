@@ -11,12 +11,12 @@ use bytes::Bytes;
 use cdg_delta::limits::MAX_BLOB_BYTES;
 use cdg_delta::{FileId, REDACTION_PLACEHOLDER};
 use cdg_graph::{Clock, DeltaId};
-use cdg_text::{PreparedForks, SpliceRun, Weave};
+use cdg_text::{SpliceRun, Weave};
 
-use super::batches::{Batch, estimate_weave_bytes, plan_batches};
+use super::batches::{estimate_weave_bytes, plan_batches};
 use super::lru::LruMap;
 use super::map_items;
-use crate::index::{Index, RunRecord};
+use crate::index::{Index, RunNumber, RunRecord};
 use crate::tree::{BaseText, FileState};
 use crate::unit::OffsetCache;
 use crate::{Document, Options, Result, Source};
@@ -25,8 +25,6 @@ use crate::{Document, Options, Result, Source};
 const BYTES_PER_REPLAY_UNIT: usize = 256;
 /// Each read checks the runs whose merge is deferred, so after this many reads they are merged.
 const MAX_DEFERRAL_COUNT: u32 = 32;
-/// A smaller batch takes less time to merge and read than waking other threads does.
-const MIN_PARALLEL_BYTES: usize = 256 << 10;
 /// Storing a snapshot takes about as long as encoding a weave of this size.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
 
@@ -35,7 +33,7 @@ pub(crate) type WeaveCache = LruMap<FileId, Box<CachedWeave>>;
 pub(crate) struct CachedWeave {
     file: FileId,
     base: Option<BaseText>,
-    weave: Weave,
+    pub weave: Weave,
     offsets: OffsetCache,
     /// The number of the file's splice series when the weave last had all of them.
     merged_series_count: usize,
@@ -82,12 +80,12 @@ impl<S: Source> Document<S> {
         clocks: &[Clock],
         read: impl FnOnce(&Index, &mut Weave, &mut OffsetCache) -> T,
     ) -> Result<T> {
-        let (mut cached, missing_series) = self.take_weave(state, clocks)?;
+        let (mut cached, missing_series) = self.plan_merge(state, clocks)?;
         let runs = self
             .loader
             .load_splice_runs(&self.index, vec![missing_series])?
             .remove(0);
-        cached.merge_runs(&self.index, runs, self.prepared.take_forks(cached.file));
+        cached.merge_runs(&self.index, runs);
         let result = read(&self.index, &mut cached.weave, &mut cached.offsets);
         self.cache_weave(cached);
         self.evict_weaves(self.options.weave_cache_bytes);
@@ -109,53 +107,39 @@ impl<S: Source> Document<S> {
         let options = self.options;
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
         let mut batches = plan_batches(&self.index, states, options.weave_cache_bytes);
-        while let Some(Batch {
-            file_indexes,
-            byte_count,
-        }) = batches.pop()
-        {
+        while let Some(batch) = batches.pop() {
+            let is_parallel = options.is_parallel && batch.is_parallel();
+            let (file_indexes, byte_count) = (batch.file_indexes, batch.byte_count);
             let weaves = file_indexes
                 .iter()
-                .map(|&file_index| self.take_weave(&states[file_index], &[clock]));
+                .map(|&file_index| self.plan_merge(&states[file_index], &[clock]));
             let (weaves, missing_series): (Vec<_>, Vec<_>) = weaves.collect::<Result<_>>()?;
             self.evict_weaves(options.weave_cache_bytes.saturating_sub(byte_count));
             let runs = self.loader.load_splice_runs(&self.index, missing_series)?;
-            let prepared = file_indexes
-                .iter()
-                .map(|&file_index| self.prepared.take_forks(states[file_index].entry.file));
-            let jobs = file_indexes
-                .iter()
-                .zip(weaves)
-                .zip(runs.into_iter().zip(prepared))
-                .collect();
+            let jobs = file_indexes.iter().zip(weaves).zip(runs).collect();
 
             let (index, kept_bytes) = (&self.index, AtomicUsize::new(0));
-            let is_parallel = options.is_parallel && byte_count >= MIN_PARALLEL_BYTES;
-            let outputs = map_items(
-                jobs,
-                is_parallel,
-                |((&file_index, mut cached), (runs, prepared))| {
-                    cached.merge_runs(index, runs, prepared);
-                    let result = read(
-                        index,
-                        &states[file_index],
-                        &mut cached.weave,
-                        &mut cached.offsets,
-                    );
-                    // Large splices make weaves much larger than the batch's estimate.
-                    let is_kept = batches.is_empty()
-                        && overflow != Overflow::SaveAll
-                        && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
-                            <= options.weave_cache_bytes;
-                    let is_saved =
-                        !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
-                    (
-                        result,
-                        is_saved.then(|| cached.encode_snapshot(index)),
-                        is_kept.then_some(cached),
-                    )
-                },
-            );
+            let outputs = map_items(jobs, is_parallel, |((&file_index, mut cached), runs)| {
+                cached.merge_runs(index, runs);
+                let result = read(
+                    index,
+                    &states[file_index],
+                    &mut cached.weave,
+                    &mut cached.offsets,
+                );
+                // Large splices make weaves much larger than the batch's estimate.
+                let is_kept = batches.is_empty()
+                    && overflow != Overflow::SaveAll
+                    && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
+                        <= options.weave_cache_bytes;
+                let is_saved =
+                    !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
+                (
+                    result,
+                    is_saved.then(|| cached.encode_snapshot(index)),
+                    is_kept.then_some(cached),
+                )
+            });
             let mut snapshots = Vec::new();
             for (file_index, (result, snapshot, cached)) in file_indexes.into_iter().zip(outputs) {
                 results[file_index] = Some(result);
@@ -167,55 +151,52 @@ impl<S: Source> Document<S> {
             }
             self.spill_snapshots(snapshots);
         }
-        match overflow {
-            Overflow::Save | Overflow::SaveAll => self.evict_weaves(options.weave_cache_bytes),
-            Overflow::Discard => drop(self.weaves.evict_to(options.weave_cache_bytes)),
-        }
+        self.enforce_weave_budget(overflow);
         Ok(results.into_iter().flatten().collect())
     }
 
-    /// Takes a file's weave out of the cache, or loads it. Also returns the series to merge into it.
-    fn take_weave(
-        &mut self,
-        state: &FileState,
-        clocks: &[Clock],
-    ) -> Result<(Box<CachedWeave>, Vec<RunRecord>)> {
+    pub(super) fn enforce_weave_budget(&mut self, overflow: Overflow) {
+        let max_bytes = self.options.weave_cache_bytes;
+        match overflow {
+            Overflow::Save | Overflow::SaveAll => self.evict_weaves(max_bytes),
+            Overflow::Discard => drop(self.weaves.evict_to(max_bytes)),
+        }
+    }
+
+    /// Takes a file's weave out of the cache, or loads it.
+    pub(super) fn take_weave(&mut self, state: &FileState) -> Result<Box<CachedWeave>> {
         let (file, base) = (state.entry.file, state.base);
-        let mut cached = match self
+        if let Some(cached) = self
             .weaves
             .remove(file)
             .filter(|cached| cached.base == base)
         {
-            Some(cached) => cached,
-            None => {
-                let weave = self.load_weave(file, base)?;
-                Box::new(CachedWeave {
-                    file,
-                    base,
-                    weave,
-                    offsets: OffsetCache::default(),
-                    merged_series_count: 0,
-                    deferral_count: 0,
-                    last_clock: Clock::default(),
-                    replay_cost: 0,
-                })
-            }
-        };
+            return Ok(cached);
+        }
+        Ok(Box::new(CachedWeave {
+            file,
+            base,
+            weave: self.load_weave(file, base)?,
+            offsets: OffsetCache::default(),
+            merged_series_count: 0,
+            deferral_count: 0,
+            last_clock: Clock::default(),
+            replay_cost: 0,
+        }))
+    }
+
+    /// Takes a file's weave, and lists the series to merge into it for the versions `clocks`.
+    fn plan_merge(
+        &mut self,
+        state: &FileState,
+        clocks: &[Clock],
+    ) -> Result<(Box<CachedWeave>, Vec<RunRecord>)> {
+        let mut cached = self.take_weave(state)?;
         let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != cached.last_clock) else {
             return Ok((cached, Vec::new()));
         };
         cached.last_clock = new_clock;
-        let runs = self
-            .index
-            .files
-            .find_record(file)
-            .map_or(&[][..], |record| &record.splice_runs);
-        // The last merged series may have grown since. The missing runs of a series are a suffix.
-        let unchecked_series = &runs[cached.merged_series_count.saturating_sub(1)..];
-        let mut missing_series = Vec::with_capacity(unchecked_series.len());
-        missing_series.extend(unchecked_series.iter().filter_map(|&series| {
-            self.index.runs[series].get_suffix(|id| !cached.weave.contains_run(id))
-        }));
+        let mut missing_series: Vec<_> = cached.list_missing_series(&self.index).collect();
         // Reading the past, or another branch, must not pay for the runs outside its version.
         let missing_count = missing_series.len();
         if cached.deferral_count < MAX_DEFERRAL_COUNT {
@@ -226,7 +207,9 @@ impl<S: Source> Document<S> {
             });
         }
         if missing_series.len() == missing_count {
-            (cached.merged_series_count, cached.deferral_count) = (runs.len(), 0);
+            cached.merged_series_count = cached.list_series(&self.index).len();
+            cached.deferral_count = 0;
+            self.prepared.take_overlay(cached.file);
         } else {
             cached.deferral_count += 1;
         }
@@ -264,7 +247,7 @@ impl<S: Source> Document<S> {
         Weave::decode_snapshot(blocks.collect()).ok()
     }
 
-    fn cache_weave(&mut self, cached: Box<CachedWeave>) {
+    pub(super) fn cache_weave(&mut self, cached: Box<CachedWeave>) {
         let byte_count = size_of::<CachedWeave>() + cached.weave.get_memory_bytes();
         self.weaves.insert(cached.file, cached, byte_count);
     }
@@ -282,9 +265,10 @@ impl<S: Source> Document<S> {
     fn spill_snapshots(&mut self, snapshots: Vec<(FileId, Vec<Bytes>)>) {
         if !snapshots.is_empty() {
             // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
+            let redaction_count = self.get_redaction_count();
             self.loader
                 .source
-                .write_snapshots(snapshots, self.index.redactions.ids.len())
+                .write_snapshots(snapshots, redaction_count)
                 .ok();
         }
     }
@@ -299,6 +283,7 @@ impl<S: Source> Document<S> {
     /// for their size. The cost of a snapshot follows the size, and its gain the replayed deltas.
     pub fn save_costliest_snapshots(&mut self, max_count: usize) -> Result<usize> {
         let (index, options) = (&self.index, self.options);
+        let redaction_count = self.get_redaction_count();
         let mut weaves: Vec<_> = self
             .weaves
             .values_mut()
@@ -315,7 +300,7 @@ impl<S: Source> Document<S> {
             });
             self.loader
                 .source
-                .write_snapshots(snapshots, index.redactions.ids.len())?;
+                .write_snapshots(snapshots, redaction_count)?;
         }
         for cached in &mut weaves {
             cached.replay_cost = 0;
@@ -373,10 +358,36 @@ impl<S: Source> Document<S> {
 }
 
 impl CachedWeave {
-    fn merge_runs(&mut self, index: &Index, runs: Vec<SpliceRun>, prepared: PreparedForks) {
+    fn list_series<'a>(&self, index: &'a Index) -> &'a [RunNumber] {
+        let record = index.files.find_record(self.file);
+        record.map_or(&[], |record| &record.splice_runs)
+    }
+
+    /// Lists the file's unmerged series, on all branches, ancestors first.
+    pub(super) fn list_missing_series(
+        &self,
+        index: &Index,
+    ) -> impl DoubleEndedIterator<Item = RunRecord> {
+        // The last merged series may have grown since. The missing runs of a series are a suffix.
+        let unchecked_series =
+            &self.list_series(index)[self.merged_series_count.saturating_sub(1)..];
+        unchecked_series
+            .iter()
+            .filter_map(|&series| index.runs[series].get_suffix(|id| !self.weave.contains_run(id)))
+    }
+
+    /// Returns true only if the weave has all runs of the version `clock`.
+    pub(super) fn is_merged_at(&self, clock: Clock) -> bool {
+        self.last_clock == clock
+    }
+
+    pub(super) fn matches_snapshot(&self) -> bool {
+        self.replay_cost == 0
+    }
+
+    pub(super) fn merge_runs(&mut self, index: &Index, runs: Vec<SpliceRun>) {
         if !runs.is_empty() {
-            self.weave
-                .merge_prepared_runs(&index.graph, &runs, prepared);
+            self.weave.merge_runs(&index.graph, &runs);
         }
         for run in runs {
             self.replay_cost +=

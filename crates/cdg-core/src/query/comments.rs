@@ -67,7 +67,8 @@ impl FileReader<'_> {
             )
         };
         let anchors: Vec<_> = comments.iter().flat_map(list_anchors).collect();
-        let anchors = self.weave.map_anchors(graph, &anchors, self.clock);
+        let clock = self.clock;
+        let anchors = self.get_weave().map_anchors(graph, &anchors, clock);
         let offsets = self.build_offset_map(unit);
         let locations = comments
             .iter()

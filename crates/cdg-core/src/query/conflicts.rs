@@ -222,9 +222,9 @@ impl FileReader<'_> {
         };
         let resolutions = finder.list_resolutions(self.state.entry.file);
         let overlaps = find_overlaps(
-            self.weave,
-            &self.index.graph,
-            self.clock,
+            self.get_weave(),
+            &finder.index.graph,
+            finder.clock,
             merge,
             &resolutions,
         );

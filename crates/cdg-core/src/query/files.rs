@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cdg_graph::{ActorId, Clock, DeltaId};
-use cdg_text::Weave;
+use cdg_text::{MaterializedText, Span, Weave};
 
 use crate::cache::Overflow;
 use crate::index::Index;
@@ -23,26 +23,45 @@ pub struct OriginSpan {
     pub message: DeltaId,
 }
 
+enum Text<'a> {
+    Weave(&'a mut Weave, &'a mut OffsetCache),
+    Materialized(&'a MaterializedText),
+}
+
 /// One text file at one version. Offsets count Unicode scalar values.
 pub struct FileReader<'a> {
     pub(super) index: &'a Index,
     pub(super) state: &'a FileState,
-    pub(super) weave: &'a mut Weave,
-    offsets: &'a mut OffsetCache,
+    text: Text<'a>,
     pub(super) clock: Clock,
 }
 
-impl FileReader<'_> {
+impl<'a> FileReader<'a> {
+    fn new(index: &'a Index, state: &'a FileState, text: Text<'a>, clock: Clock) -> Self {
+        Self {
+            index,
+            state,
+            text,
+            clock,
+        }
+    }
+
     pub fn get_entry(&self) -> &FileEntry {
         &self.state.entry
     }
 
     pub fn get_length(&mut self) -> u32 {
-        self.weave.get_length(&self.index.graph, self.clock)
+        match &mut self.text {
+            Text::Weave(weave, _) => weave.get_length(&self.index.graph, self.clock),
+            Text::Materialized(text) => text.get_length(),
+        }
     }
 
     pub fn read_text(&mut self) -> String {
-        self.weave.read_text(&self.index.graph, self.clock)
+        match &mut self.text {
+            Text::Weave(weave, _) => weave.read_text(&self.index.graph, self.clock),
+            Text::Materialized(text) => text.get_text().to_owned(),
+        }
     }
 
     /// Visits the provenance of the characters in `range`, in order. Spans need not be maximal.
@@ -53,7 +72,7 @@ impl FileReader<'_> {
             .find_record(state.entry.file)
             .map_or(0, |record| record.splice_count);
         let mut causes = CauseCache::new(index, clock, range.len().min(splice_count as usize));
-        self.weave.visit_spans(&index.graph, clock, range, |span| {
+        let visit_span = |span: Span| {
             let mut delta = span
                 .origin
                 .or(state.import)
@@ -77,12 +96,31 @@ impl FileReader<'_> {
                 remaining -= length;
                 delta.sequence = run_end;
             }
-        });
+        };
+        match &mut self.text {
+            Text::Weave(weave, _) => weave.visit_spans(&index.graph, clock, range, visit_span),
+            Text::Materialized(text) => text.visit_spans(range, visit_span),
+        }
     }
 
     pub(super) fn build_offset_map(&mut self, unit: Unit) -> OffsetMap {
-        self.offsets
-            .get_map(self.weave, &self.index.graph, self.clock, unit)
+        match &mut self.text {
+            Text::Weave(weave, offsets) => {
+                offsets.get_map(weave, &self.index.graph, self.clock, unit)
+            }
+            Text::Materialized(text) if unit == Unit::Scalar => {
+                OffsetMap::from_scalar_count(text.get_length())
+            }
+            Text::Materialized(text) => OffsetMap::from_text(text.get_text(), unit),
+        }
+    }
+
+    /// Only the readers of [`Document::map_text_files`] have one.
+    pub(super) fn get_weave(&mut self) -> &mut Weave {
+        match &mut self.text {
+            Text::Weave(weave, _) => weave,
+            Text::Materialized(_) => unreachable!("the reader was opened for visible text only"),
+        }
     }
 }
 
@@ -191,14 +229,22 @@ impl<S: Source> Document<S> {
         read: impl FnOnce(&mut FileReader<'_>) -> T,
     ) -> Result<T> {
         let (clock, state) = self.open_text_file(version, path)?;
-        self.map_weave(&state, &[clock], |index, weave, offsets| {
-            read(&mut FileReader {
+        let state = &state;
+        if let Some((index, text)) = self.materialize_text(state, clock)? {
+            return Ok(read(&mut FileReader::new(
                 index,
-                state: &state,
-                weave,
-                offsets,
+                state,
+                Text::Materialized(text),
                 clock,
-            })
+            )));
+        }
+        self.map_weave(state, &[clock], |index, weave, offsets| {
+            read(&mut FileReader::new(
+                index,
+                state,
+                Text::Weave(weave, offsets),
+                clock,
+            ))
         })
     }
 
@@ -212,10 +258,33 @@ impl<S: Source> Document<S> {
         read: impl Fn(&mut FileReader<'_>) -> T + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
-        self.map_text_files(self.tree.list_states(), clock, Overflow::Discard, read)
+        let mut states = self.tree.list_states();
+        states.retain(|state| state.entry.blob.is_none());
+        let results = self.map_materialized_texts(
+            &states,
+            clock,
+            Overflow::Discard,
+            |index, state, text| {
+                read(&mut FileReader::new(
+                    index,
+                    state,
+                    Text::Materialized(text),
+                    clock,
+                ))
+            },
+        )?;
+        let mut is_unread = results.iter().map(Option::is_none);
+        states.retain(|_| is_unread.next() == Some(true));
+        let mut merged_results = self
+            .map_text_files(states, clock, Overflow::Discard, read)?
+            .into_iter();
+        Ok(results
+            .into_iter()
+            .filter_map(|result| result.or_else(|| merged_results.next()))
+            .collect())
     }
 
-    /// Calls `read` with each of `states` that is a text file.
+    /// Calls `read` with each of `states` that is a text file, merged into its weave.
     pub(super) fn map_text_files<T: Send>(
         &mut self,
         mut states: Vec<FileState>,
@@ -225,13 +294,12 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<T>> {
         states.retain(|state| state.entry.blob.is_none());
         self.map_weaves(&states, clock, overflow, |index, state, weave, offsets| {
-            read(&mut FileReader {
+            read(&mut FileReader::new(
                 index,
                 state,
-                weave,
-                offsets,
+                Text::Weave(weave, offsets),
                 clock,
-            })
+            ))
         })
     }
 }

@@ -80,36 +80,34 @@ impl FileReader<'_> {
         // The characters of one delta keep their order, so counting them gives their indexes.
         let mut visited_counts = FxHashMap::<Option<DeltaId>, u32>::default();
         let mut offset = 0;
-        self.weave
-            .visit_fragments(&self.index.graph, self.clock, |fragment| {
-                let span = fragment.span;
-                let (origin_count, length) = if span.is_typed {
-                    (span.length, 1)
-                } else {
-                    (1, span.length)
-                };
-                let visible_length = if fragment.deleters.is_empty() {
-                    length
-                } else {
-                    0
-                };
-                for origin in (0..origin_count)
-                    .map(|index| span.origin.map(|origin| origin.advance_by(index)))
-                {
-                    let visited_count = visited_counts.entry(origin).or_default();
-                    for range in clip_ranges(ranges, offset..offset + visible_length) {
-                        let range = *visited_count + range.start..*visited_count + range.end;
-                        match origin {
-                            Some(origin) => {
-                                selection.insertions.entry(origin).or_default().push(range)
-                            }
-                            None => selection.imported_blob = self.state.base.map(|base| base.blob),
-                        }
+        let (graph, clock, base) = (&self.index.graph, self.clock, self.state.base);
+        self.get_weave().visit_fragments(graph, clock, |fragment| {
+            let span = fragment.span;
+            let (origin_count, length) = if span.is_typed {
+                (span.length, 1)
+            } else {
+                (1, span.length)
+            };
+            let visible_length = if fragment.deleters.is_empty() {
+                length
+            } else {
+                0
+            };
+            for origin in
+                (0..origin_count).map(|index| span.origin.map(|origin| origin.advance_by(index)))
+            {
+                let visited_count = visited_counts.entry(origin).or_default();
+                for range in clip_ranges(ranges, offset..offset + visible_length) {
+                    let range = *visited_count + range.start..*visited_count + range.end;
+                    match origin {
+                        Some(origin) => selection.insertions.entry(origin).or_default().push(range),
+                        None => selection.imported_blob = base.map(|base| base.blob),
                     }
-                    *visited_count += length;
-                    offset += visible_length;
                 }
-            });
+                *visited_count += length;
+                offset += visible_length;
+            }
+        });
         selection
     }
 }
@@ -130,13 +128,14 @@ impl<S: Source> Document<S> {
             redaction.blobs.push(blob);
             return Ok(redaction);
         }
-        let selection = self.map_file(version, path, |reader| {
+        let (clock, state) = self.open_text_file(version, path)?;
+        let mut selections = self.map_text_files(vec![state], clock, Overflow::Save, |reader| {
             let range = reader
                 .build_offset_map(Unit::Scalar)
                 .convert_to_scalars(offset, length);
             range.map(|range| reader.select_ranges(&[range]))
-        })??;
-        self.locate_selection(&selection, &mut redaction)?;
+        })?;
+        self.locate_selection(&selections.remove(0)?, &mut redaction)?;
         Ok(redaction.normalize())
     }
 

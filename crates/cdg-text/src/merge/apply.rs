@@ -5,7 +5,7 @@ use cdg_graph::{ActorId, DeltaId};
 use super::edits::EditTarget;
 use crate::piece::{Piece, Stamp};
 use crate::stretches::NO_STRETCH;
-use crate::tree::{PieceTree, Position};
+use crate::tree::{OrderKey, PieceTree, Position};
 
 /// A run continues its actor's stretch if that has touched at most this many leaves. Live
 /// co-editing selects a version at almost every run boundary, so these stretches must stay small.
@@ -15,6 +15,7 @@ const MAX_LEAF_COUNT_WITHIN_RUN: usize = if cfg!(test) { 3 } else { 4096 };
 
 pub struct TreeWriter<'a> {
     tree: &'a mut PieceTree,
+    actor: ActorId,
     /// The actor's latest stretch.
     stretch: u32,
 }
@@ -27,6 +28,7 @@ impl<'a> TreeWriter<'a> {
                 .find_last_stretch(actor)
                 .unwrap_or(NO_STRETCH),
             tree,
+            actor,
         }
     }
 }
@@ -59,7 +61,13 @@ impl EditTarget for TreeWriter<'_> {
     #[inline(always)]
     fn insert_piece(&mut self, offset: u32, mut piece: Piece) {
         let (position, piece_offset) = self.tree.seek_for_edit(offset);
-        match place_piece(self.tree, position, piece_offset + 1, &mut piece) {
+        match place_piece(
+            self.tree,
+            position,
+            piece_offset + 1,
+            &mut piece,
+            self.actor,
+        ) {
             Successor::SamePiece => self.tree.split_at_cursor(piece_offset + 1),
             Successor::NextPiece => {}
             Successor::Concurrent(successor) => return self.tree.insert_before(successor, piece),
@@ -87,6 +95,7 @@ pub fn place_piece(
     left: Position,
     left_length: u16,
     piece: &mut Piece,
+    actor: ActorId,
 ) -> Successor {
     let left_piece = tree.get_piece(left);
     piece.right_depth = left_piece.right_depth + u32::from(left_length);
@@ -96,12 +105,12 @@ pub fn place_piece(
             piece.left_depth = 1;
             return Successor::SamePiece;
         }
-        return place_beside_typing(tree, left, piece);
+        return place_beside_typing(tree, left, piece, actor);
     }
     let next = tree.get_piece(tree.get_next_position(left));
     let has_children = next.right_depth == piece.right_depth;
     if has_children & !next.is_inserted(&tree.stretches.counts) {
-        return Successor::Concurrent(place_among_concurrent(tree, left, piece).1);
+        return Successor::Concurrent(place_among_concurrent(tree, left, piece, actor).1);
     }
     piece.set_left_depth(next);
     Successor::NextPiece
@@ -110,10 +119,14 @@ pub fn place_piece(
 /// Places `piece` when the rest of the piece at `left` is concurrent with it. That rest is the
 /// left neighbor's first child, but has no entry of its own in the tree.
 #[cold]
-fn place_beside_typing(tree: &mut PieceTree, left: Position, piece: &mut Piece) -> Successor {
-    let (predecessor, successor) = place_among_concurrent(tree, left, piece);
-    let [actor, typing_actor] =
-        [&*piece, tree.get_piece(left)].map(|piece| tree.summarize_piece(piece).min_key.actor);
+fn place_beside_typing(
+    tree: &mut PieceTree,
+    left: Position,
+    piece: &mut Piece,
+    actor: ActorId,
+) -> Successor {
+    let (predecessor, successor) = place_among_concurrent(tree, left, piece, actor);
+    let typing_actor = tree.summarize_piece(tree.get_piece(left)).min_key.actor;
     if predecessor == left && piece.left_depth == 0 && actor < typing_actor {
         Successor::SamePiece
     } else {
@@ -128,6 +141,7 @@ fn place_among_concurrent(
     tree: &mut PieceTree,
     left: Position,
     piece: &mut Piece,
+    actor: ActorId,
 ) -> (Position, Position) {
     let depth = piece.right_depth;
     let end = tree.find_next(left, |summary| {
@@ -136,7 +150,11 @@ fn place_among_concurrent(
     piece.set_left_depth(tree.get_piece(end));
     // The siblings' subtrees end at `end`, in ascending order. The last smaller key before `end` is
     // the preceding sibling, or else whatever precedes all siblings.
-    let key = tree.summarize_piece(piece).min_key;
+    let key = OrderKey {
+        right_depth: depth,
+        left_depth: piece.left_depth,
+        actor,
+    };
     let predecessor = tree.find_previous(end, |summary| summary.min_key < key);
     (
         predecessor,

@@ -91,7 +91,8 @@ impl Resolver {
             .rfind(|piece| piece.right_depth == 0);
         let mut root = root.expect("an insertion has a root");
         let (position, visible_range) = tree.seek_character(offset);
-        let point = match place_piece(tree, position, visible_range.start + 1, &mut root) {
+        let actor = tree.summarize_piece(&root).min_key.actor;
+        let point = match place_piece(tree, position, visible_range.start + 1, &mut root, actor) {
             Successor::SamePiece => self.get_point(position, visible_range.start + 1),
             Successor::NextPiece => self.get_point(tree.get_next_position(position), 0),
             Successor::Concurrent(successor) => self.get_point(successor, 0),
@@ -100,7 +101,7 @@ impl Resolver {
             point,
             right_depth: root.right_depth,
             left_depth: root.left_depth,
-            actor: tree.summarize_piece(&root).min_key.actor,
+            actor,
             fork: fork as u32,
             pieces,
         });

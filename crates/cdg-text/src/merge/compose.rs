@@ -73,8 +73,6 @@ pub struct Composer {
     /// The placeholder grows on demand, up to `file_length`, and always extends past every edit.
     placeholder_length: u32,
     file_length: u32,
-    /// The shortest file for which every edit so far is in range.
-    pub min_file_length: u64,
 }
 
 impl Composer {
@@ -95,11 +93,7 @@ impl Composer {
         }
         self.stretches.clear();
         (self.cursor, self.file_length) = (Cursor::default(), file_length);
-        (
-            self.text_length,
-            self.placeholder_length,
-            self.min_file_length,
-        ) = (0, 0, 0);
+        (self.text_length, self.placeholder_length) = (0, 0);
     }
 
     #[cold]
@@ -237,9 +231,6 @@ impl EditTarget for Composer {
         if required_length >= self.text_length.into() {
             self.extend_placeholder(required_length);
         }
-        let file_length = (required_length + u64::from(self.placeholder_length))
-            .saturating_sub(self.text_length.into());
-        self.min_file_length = self.min_file_length.max(file_length);
         self.text_length
     }
 

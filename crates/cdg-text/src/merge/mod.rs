@@ -17,10 +17,10 @@ use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
 use self::apply::TreeWriter;
+pub use self::apply::{Successor, place_piece};
 use self::bulk::Resolver;
 use self::compose::Composer;
 use self::composed::ComposedFork;
-pub use self::composed::PreparedForks;
 pub use self::resolved::ResolvedForks;
 use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
@@ -52,7 +52,6 @@ struct Fork<'a> {
 struct Scheduler<'a> {
     weave: &'a mut Weave,
     graph: &'a Graph,
-    prepared: PreparedForks,
     /// In replay order. The waiting ones are pairwise concurrent, and the merged ones are empty.
     forks: Vec<Fork<'a>>,
     /// For each actor with waiting runs: their fork, and their sequence range.
@@ -84,7 +83,7 @@ fn count_edits(runs: &[OrderedRun<'_>]) -> usize {
     runs.iter().map(|(run, _)| run.body.get_edit_count()).sum()
 }
 
-pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun], prepared: PreparedForks) {
+pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
     let mut order = sort_runs(graph, runs);
     order.retain(|(run, _)| !weave.contains_run(run.id));
     if order.is_empty() {
@@ -101,7 +100,6 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun], prepared
     let mut scheduler = Scheduler {
         weave,
         graph,
-        prepared,
         forks: Vec::new(),
         waiting: FxHashMap::default(),
         checked_clock: Clock::default(),
@@ -226,10 +224,7 @@ impl<'a> Scheduler<'a> {
         forks.retain(|Fork { runs, .. }| {
             self.weave.tree.select_version(self.graph, runs[0].1);
             let file_length = self.weave.tree.get_text_length();
-            let fork = self
-                .prepared
-                .take_fork(runs, file_length)
-                .or_else(|| ComposedFork::compose(&mut composer, runs, file_length));
+            let fork = ComposedFork::compose(&mut composer, runs, file_length);
             fork.map(|fork| resolver.resolve_fork(self.weave, runs, fork))
                 .is_none()
         });

@@ -10,6 +10,7 @@ use super::deletion_sweep::DeletionSweep;
 use super::packed::PackedPiece;
 use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
+use crate::sort::sort_by_point;
 use crate::stretches::RESERVED_STRETCH_COUNT;
 use crate::tree::{PieceTree, Position};
 use crate::view::{Slice, push_slice};
@@ -90,32 +91,6 @@ fn visit_tree_pieces(tree: &PieceTree, mut visit: impl FnMut(Point, &Piece)) {
     }
 }
 
-/// Distributes `items` over about as many ranges of points, then sorts each range.
-fn sort_by_point<T: Clone, K: Ord>(items: &mut Vec<T>, get_key: impl Fn(&T) -> (Point, K)) {
-    let Some(max_point) = items.iter().map(|item| get_key(item).0).max() else {
-        return;
-    };
-    let shift = (max_point / items.len() as u64 + 1).ilog2() + 2;
-    let get_bucket = |item: &T| (get_key(item).0 >> shift) as usize;
-    let mut bucket_ends = vec![0u32; (max_point >> shift) as usize + 2];
-    items
-        .iter()
-        .for_each(|item| bucket_ends[get_bucket(item) + 1] += 1);
-    (1..bucket_ends.len()).for_each(|bucket| bucket_ends[bucket] += bucket_ends[bucket - 1]);
-    let mut sorted = vec![items[0].clone(); items.len()];
-    for item in std::mem::take(items) {
-        let end = &mut bucket_ends[get_bucket(&item)];
-        sorted[*end as usize] = item;
-        *end += 1;
-    }
-    let mut start = 0;
-    for end in bucket_ends {
-        sorted[start..end as usize].sort_unstable_by_key(&get_key);
-        start = end as usize;
-    }
-    *items = sorted;
-}
-
 impl ResolvedForks {
     pub fn get_memory_bytes(&self) -> usize {
         self.count_pieces() * size_of::<PackedPiece>()
@@ -125,17 +100,18 @@ impl ResolvedForks {
 
     pub(super) fn sort_by_point(&mut self) {
         // At one point, a deeper subtree belongs to the preceding character's own descendants.
-        sort_by_point(&mut self.subtrees, |subtree| {
-            (
-                subtree.point,
+        sort_by_point(
+            &mut self.subtrees,
+            |subtree| subtree.point,
+            |subtree| {
                 (
                     Reverse(subtree.right_depth),
                     subtree.left_depth,
                     subtree.actor,
-                ),
-            )
-        });
-        sort_by_point(&mut self.deletions, |deletion| (deletion.get_point(), ()));
+                )
+            },
+        );
+        sort_by_point(&mut self.deletions, Deletion::get_point, |_| ());
     }
 
     fn count_pieces(&self) -> usize {

@@ -2,6 +2,7 @@
 //! nodes and blocks, so every boundary is crossed often.
 
 mod model;
+mod overlay;
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use cdg_graph::{ActorId, DeltaId, Graph};
 use rand::prelude::*;
 
 use self::model::Model;
-use crate::{PreparedForks, Span, SpliceRun, Weave};
+use crate::{Span, SpliceRun, Weave};
 
 struct History {
     rng: StdRng,
@@ -56,9 +57,32 @@ impl History {
     }
 
     fn add_run(&mut self, actor_count: u64, parent_window: usize) {
-        let actor = ActorId(self.rng.random_range(0..actor_count));
+        let actor = ActorId(2 * self.rng.random_range(0..actor_count));
+        let parents = self.choose_tips(self.ids.len(), parent_window);
+        self.add_actor_run(actor, parents, true);
+    }
+
+    /// Adds `run_count` runs by new actors, which fork from the present history and never merge.
+    fn add_forks(&mut self, run_count: usize, has_invalid_edits: bool) {
+        let (end, fork_count) = (self.ids.len(), self.rng.random_range(1..10));
+        let actors: Vec<_> = (0..fork_count)
+            .map(|_| ActorId(2 * self.rng.random_range(0..20) + 1))
+            .collect();
+        for _ in 0..run_count {
+            let actor = *actors.choose(&mut self.rng).unwrap();
+            let mut parents = self.choose_tips(end, usize::MAX);
+            parents.retain(|_| self.graph.get_actor_length(actor) == 0);
+            self.add_actor_run(actor, parents, has_invalid_edits);
+        }
+    }
+
+    fn add_actor_run(
+        &mut self,
+        actor: ActorId,
+        mut parents: Vec<DeltaId>,
+        has_invalid_edits: bool,
+    ) {
         let id = DeltaId::new(actor, self.graph.get_actor_length(actor));
-        let mut parents = self.choose_tips(self.ids.len(), parent_window);
         parents.extend(
             id.sequence
                 .checked_sub(1)
@@ -89,6 +113,12 @@ impl History {
                 ),
             };
             for _ in 0..*[1, 1, 2, 7].choose(rng).unwrap() {
+                let mut delete_count = delete_count;
+                if !has_invalid_edits {
+                    let length = self.model.list_visible(&version).len();
+                    offset = offset.min(length);
+                    delete_count = (length - offset).min(delete_count);
+                }
                 let delta = id.advance_by(writer.get_count());
                 writer.push(offset as u32, delete_count as u32, text);
                 self.model
@@ -218,12 +248,7 @@ fn random_histories_match_the_model() {
                 .sum::<usize>();
             let mut batch = history.runs[run_count.saturating_sub(2)..end].to_vec();
             batch.shuffle(&mut history.rng);
-            let mut prepared = PreparedForks::default();
-            prepared.add_runs(
-                &history.graph,
-                &batch[..history.rng.random_range(0..=batch.len())],
-            );
-            weave.merge_prepared_runs(&history.graph, &batch, prepared);
+            weave.merge_runs(&history.graph, &batch);
             run_count = end;
             assert_eq!(weave.get_run_count(), run_count as u64);
             history.reload_randomly(&mut weave);

@@ -15,6 +15,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 pub use self::builder::TreeBuilder;
+pub use self::search::OrderKey;
 use self::search::Summary;
 use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::prefetch::prefetch_value;
@@ -104,6 +105,13 @@ fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
         mask &= mask - 1;
         Some(index as usize)
     })
+}
+
+/// Lists the indexes of one leaf's nonzero lengths, without an unpredictable branch for each.
+#[inline]
+pub fn list_visible_indexes(visible_lengths: &[u16]) -> impl Iterator<Item = usize> + use<> {
+    let lengths = visible_lengths.iter().rev();
+    list_set_bits(lengths.fold(0, |mask, &length| mask << 1 | u32::from(length != 0)))
 }
 
 impl Leaf {
@@ -247,12 +255,7 @@ impl PieceTree {
         let mut remaining_count = range.end - range.start;
         let (position, mut skipped_count) = self.seek_offset(range.start + 1);
         for (pieces, visible_lengths) in self.list_leaves(position) {
-            // A bit mask replaces one unpredictable branch for each piece.
-            let mask = visible_lengths
-                .iter()
-                .rev()
-                .fold(0, |mask, &length| mask << 1 | u32::from(length != 0));
-            for index in list_set_bits(mask) {
+            for index in list_visible_indexes(visible_lengths) {
                 let (piece, visible_length) = (&pieces[index], visible_lengths[index]);
                 let length = remaining_count.min((visible_length - skipped_count).into()) as u16;
                 let mut start = std::mem::take(&mut skipped_count);

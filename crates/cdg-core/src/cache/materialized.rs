@@ -1,0 +1,203 @@
+//! Reads of files whose unmerged runs are mostly concurrent forks, as after a reconnect storm.
+//!
+//! Such a file's text and provenance come from an [`Overlay`], at a fraction of the cost of a
+//! merge. That answers one state of the file. A read of any other state merges it.
+
+use cdg_delta::FileId;
+use cdg_graph::Clock;
+use cdg_text::{MaterializedText, Overlay, PatchBuilder, TipForks};
+
+use super::batches::plan_batches;
+use super::lru::LruMap;
+use super::map_items;
+use super::weaves::{CachedWeave, Overflow};
+use crate::index::{Index, RunRecord};
+use crate::tree::{BaseText, FileState};
+use crate::{Document, Result, Source};
+
+/// An overlay scans the whole weave. Scanning this much takes as long as merging one delta.
+const MAX_WEAVE_BYTES_PER_DELTA: u64 = 200;
+
+pub(crate) type TextCache = LruMap<FileId, CachedText>;
+
+pub(crate) struct CachedText {
+    base: Option<BaseText>,
+    clock: Clock,
+    text: MaterializedText,
+}
+
+impl CachedText {
+    /// Returns whether the file is the same at `clock`.
+    fn is_valid_at(&self, index: &Index, state: &FileState, clock: Clock) -> bool {
+        let mut is_valid = self.base == state.base;
+        index
+            .graph
+            .diff_clocks(self.clock, clock, |actor, from, to| {
+                let is_other_file = |run: &RunRecord| {
+                    run.file
+                        .is_none_or(|file| index.files[file].id != state.entry.file)
+                };
+                is_valid = is_valid
+                    && index
+                        .runs
+                        .list_actor_runs(actor, from.min(to)..from.max(to))
+                        .all(is_other_file);
+            });
+        is_valid
+    }
+}
+
+struct OverlayJob {
+    file_index: usize,
+    cached: Box<CachedWeave>,
+    overlay: Overlay,
+    tips: TipForks,
+}
+
+impl<S: Source> Document<S> {
+    /// Calls `read` with the text of each file at `clock`. The result is `None` for a file that
+    /// must be read from its weave instead.
+    pub(crate) fn map_materialized_texts<T: Send>(
+        &mut self,
+        states: &[FileState],
+        clock: Clock,
+        overflow: Overflow,
+        read: impl Fn(&Index, &FileState, &MaterializedText) -> T + Sync,
+    ) -> Result<Vec<Option<T>>> {
+        let mut results: Vec<_> = states.iter().map(|_| None).collect();
+        let mut batches = plan_batches(&self.index, states, self.options.weave_cache_bytes);
+        while let Some(batch) = batches.pop() {
+            let (mut jobs, mut series) = (Vec::new(), Vec::new());
+            for &file_index in &batch.file_indexes {
+                let state = &states[file_index];
+                if let Some(cached) = self.texts.remove(state.entry.file) {
+                    if cached.is_valid_at(&self.index, state, clock) {
+                        results[file_index] = Some(read(&self.index, state, &cached.text));
+                        self.cache_text(state, clock, cached.text);
+                    }
+                } else if let Some((job, job_series)) =
+                    self.plan_overlay(file_index, state, clock)?
+                {
+                    jobs.push(job);
+                    series.push(job_series);
+                }
+            }
+            let runs = self.loader.load_splice_runs(&self.index, series)?;
+            let (index, is_parallel) =
+                (&self.index, self.options.is_parallel && batch.is_parallel());
+            let outputs = map_items(
+                jobs.into_iter().zip(runs).collect(),
+                is_parallel,
+                |(job, runs)| {
+                    let OverlayJob {
+                        file_index,
+                        mut cached,
+                        mut overlay,
+                        tips,
+                    } = job;
+                    let (fork_runs, other_runs) =
+                        runs.into_iter().partition(|run| tips.contains_run(run.id));
+                    overlay.add_runs(&mut PatchBuilder::default(), &index.graph, fork_runs);
+                    cached.merge_runs(index, other_runs);
+                    let text =
+                        overlay.materialize_text(&tips, &mut cached.weave, &index.graph, clock);
+                    // Freeing the weave lets the next file reuse its memory.
+                    let is_kept = text.is_none() || !cached.matches_snapshot();
+                    let output = text.map(|text| (read(index, &states[file_index], &text), text));
+                    (file_index, output, is_kept.then_some(cached))
+                },
+            );
+            for (file_index, output, cached) in outputs {
+                if let Some((result, text)) = output {
+                    results[file_index] = Some(result);
+                    self.cache_text(&states[file_index], clock, text);
+                }
+                if let Some(cached) = cached {
+                    self.cache_weave(cached);
+                }
+            }
+            self.enforce_weave_budget(overflow);
+        }
+        Ok(results)
+    }
+
+    /// Returns the job and the series that it needs, unless a merge is about as fast.
+    fn plan_overlay(
+        &mut self,
+        file_index: usize,
+        state: &FileState,
+        clock: Clock,
+    ) -> Result<Option<(OverlayJob, Vec<RunRecord>)>> {
+        let (file, min_delta_count) = (state.entry.file, self.options.snapshot_interval.max(1));
+        let record = self.index.files.find_record(file);
+        if record.is_none_or(|record| record.splice_count < min_delta_count) {
+            return Ok(None);
+        }
+        let cached = self.take_weave(state)?;
+        let index = &self.index;
+        let list_series = || {
+            let series = cached.list_missing_series(index).rev();
+            series.filter(|series| index.graph.includes(clock, series.get_id()))
+        };
+        let tips = (!cached.is_merged_at(clock))
+            .then(|| {
+                TipForks::find(
+                    &index.graph,
+                    clock,
+                    list_series().map(|series| (series.get_id(), series.delta_count)),
+                )
+            })
+            .flatten()
+            .filter(|tips| {
+                tips.delta_count >= min_delta_count.max(tips.other_delta_count)
+                    && tips.delta_count * MAX_WEAVE_BYTES_PER_DELTA
+                        >= cached.weave.get_memory_bytes() as u64
+            });
+        let Some(tips) = tips else {
+            self.cache_weave(cached);
+            return Ok(None);
+        };
+        let mut overlay = self.prepared.take_overlay(file);
+        overlay.retain_forks(&tips);
+        let is_prepared = |id| tips.contains_run(id) && overlay.has_patch(id);
+        let mut series: Vec<_> = list_series()
+            .filter(|series| !is_prepared(series.get_id()))
+            .collect();
+        series.reverse();
+        Ok(Some((
+            OverlayJob {
+                file_index,
+                cached,
+                overlay,
+                tips,
+            },
+            series,
+        )))
+    }
+
+    fn cache_text(&mut self, state: &FileState, clock: Clock, text: MaterializedText) {
+        let (byte_count, base) = (text.get_memory_bytes(), state.base);
+        self.texts.insert(
+            state.entry.file,
+            CachedText { base, clock, text },
+            byte_count,
+        );
+        self.texts.evict_to(self.options.weave_cache_bytes);
+    }
+
+    /// Returns the text of one file at `clock`, unless it must be read from its weave.
+    pub(crate) fn materialize_text(
+        &mut self,
+        state: &FileState,
+        clock: Clock,
+    ) -> Result<Option<(&Index, &MaterializedText)>> {
+        let results = self.map_materialized_texts(
+            std::slice::from_ref(state),
+            clock,
+            Overflow::Save,
+            |_, _, _| (),
+        )?;
+        let cached = results[0].and_then(|()| self.texts.find_floor(state.entry.file));
+        Ok(cached.map(|(_, cached)| (&self.index, &cached.text)))
+    }
+}

@@ -1,0 +1,242 @@
+//! The net effect of one fork on a file. It depends on the file only through a minimum length.
+//!
+//! Offsets here are tree offsets: the file starts with one character that is not text, so every
+//! insertion has a left neighbor.
+
+use std::hint::select_unpredictable;
+
+use cdg_delta::EditKind;
+
+use super::forks::Fork;
+use super::piece_table::{MAX_LENGTH, PieceTable};
+use crate::SpliceRun;
+use crate::content::Content;
+
+/// The piece table's seeks take linear time, with a small factor.
+const MAX_SOURCE_COUNT: usize = 1 << 20;
+
+const IS_TYPED: u32 = 1 << 31;
+
+/// Adjacent characters and the deltas that inserted them, without their actor.
+#[derive(Clone, Copy, Default)]
+pub struct PackedSpan {
+    pub sequence: u32,
+    /// The length, with the flag `IS_TYPED`.
+    packed_length: u32,
+}
+
+impl PackedSpan {
+    #[inline]
+    pub fn new(sequence: u32, length: u32, is_typed: bool) -> Self {
+        let packed_length = length | (u32::from(is_typed) * IS_TYPED);
+        Self {
+            sequence,
+            packed_length,
+        }
+    }
+
+    #[inline]
+    pub fn get_length(self) -> u32 {
+        self.packed_length & !IS_TYPED
+    }
+
+    #[inline]
+    pub fn is_typed(self) -> bool {
+        self.packed_length & IS_TYPED != 0
+    }
+
+    /// Returns `length` characters from `start`.
+    #[inline]
+    pub fn get_part(self, start: u32, length: u32) -> Self {
+        let sequence = self.sequence + start * u32::from(self.is_typed());
+        Self::new(sequence, length, self.is_typed())
+    }
+}
+
+/// What a fork did after the first `offset` characters of the file. Everything that it inserted
+/// there is one Fugue subtree, whose left neighbor is the last of those characters.
+#[derive(Clone, Copy, Default)]
+pub struct Change {
+    pub offset: u32,
+    pub delete_count: u32,
+    /// Where the inserted spans and bytes end. They start where those of the previous change end.
+    pub span_end: u32,
+    pub text_end: u32,
+}
+
+pub(super) struct Patch {
+    pub fork: Fork,
+    /// In ascending order, after an empty one.
+    pub changes: Box<[Change]>,
+    pub spans: Box<[PackedSpan]>,
+    /// UTF-8.
+    pub text: Box<[u8]>,
+    /// The shortest file for which every edit is in range.
+    pub min_file_length: u32,
+}
+
+impl Patch {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&*self.changes)
+            + size_of_val(&*self.spans)
+            + self.text.len()
+    }
+}
+
+/// One edit's inserted text.
+#[derive(Clone, Copy, Default)]
+struct Source {
+    span: PackedSpan,
+    content_start: u32,
+    /// The offset of the change that it belongs to.
+    change_offset: u32,
+}
+
+/// Builds patches. It keeps its buffers, so that they stay in the CPU cache.
+#[derive(Default)]
+pub struct PatchBuilder {
+    table: PieceTable,
+    sources: Vec<Source>,
+    content: Content,
+    /// The characters of `content` that are inserted so far, and all deleted characters.
+    inserted_count: u32,
+    deleted_count: u32,
+    min_file_length: u32,
+    changes: Vec<Change>,
+    spans: Vec<PackedSpan>,
+    text: Vec<u8>,
+}
+
+impl PatchBuilder {
+    /// Returns the patch of `fork`, which consists of `previous` and then `runs`. Returns `None`
+    /// if the fork is too large, or has an edit that is malformed or beyond any supported file.
+    pub(super) fn build_patch(
+        &mut self,
+        fork: Fork,
+        previous: Option<Patch>,
+        runs: &[SpliceRun],
+    ) -> Option<Patch> {
+        self.table.reset();
+        self.content.clear();
+        self.sources.clear();
+        self.sources.push(Source::default());
+        (
+            self.inserted_count,
+            self.deleted_count,
+            self.min_file_length,
+        ) = (0, 0, 0);
+        if let Some(previous) = previous {
+            self.apply_patch(&previous);
+        }
+        runs.iter().try_for_each(|run| self.apply_run(run))?;
+        Some(self.finish(fork))
+    }
+
+    #[inline(always)]
+    fn apply_splice(&mut self, offset: u32, delete_count: u32, span: PackedSpan) {
+        let source = self.sources.len() as u32;
+        let left = self
+            .table
+            .splice(offset, delete_count, source, span.get_length());
+        let inherited_offset = self.sources[left.source as usize].change_offset;
+        self.sources.push(Source {
+            span,
+            content_start: self.inserted_count,
+            change_offset: select_unpredictable(left.source == 0, left.offset, inherited_offset),
+        });
+        self.inserted_count += span.get_length();
+        self.deleted_count += delete_count;
+    }
+
+    /// Applies the changes from last to first, because one may delete the next one's left neighbor.
+    fn apply_patch(&mut self, patch: &Patch) {
+        self.min_file_length = patch.min_file_length;
+        for [previous, change] in patch.changes.array_windows().rev() {
+            let text = &patch.text[previous.text_end as usize..change.text_end as usize];
+            self.content
+                .append_text(str::from_utf8(text).expect("a change has whole characters"));
+            let mut offset = change.offset;
+            self.apply_splice(offset, change.delete_count, PackedSpan::default());
+            for &span in &patch.spans[previous.span_end as usize..change.span_end as usize] {
+                self.apply_splice(offset, 0, span);
+                offset += span.get_length();
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn apply_run(&mut self, run: &SpliceRun) -> Option<()> {
+        let text = run.body.get_text();
+        if self.inserted_count as usize + text.len() > MAX_LENGTH as usize
+            || self.sources.len() + run.body.get_edit_count() > MAX_SOURCE_COUNT
+        {
+            return None;
+        }
+        let content_end = self.content.append_text(text).end;
+        let mut remaining_count = run.count;
+        for edit in run.body.list_edits() {
+            let sequence = run.id.sequence + (run.count - remaining_count);
+            remaining_count = remaining_count.checked_sub(edit.get_delta_count())?;
+            let file_length = i64::from(edit.offset)
+                + i64::from(edit.delete_count)
+                + i64::from(self.deleted_count)
+                - i64::from(self.inserted_count);
+            if file_length >= i64::from(MAX_LENGTH - 1)
+                || edit.insert_count > content_end - self.inserted_count
+            {
+                return None;
+            }
+            self.min_file_length = file_length.max(self.min_file_length.into()) as u32;
+            let span = PackedSpan::new(sequence, edit.insert_count, edit.kind == EditKind::Type);
+            self.apply_splice(edit.offset + 1, edit.delete_count, span);
+        }
+        (remaining_count == 0 && self.inserted_count == content_end).then_some(())
+    }
+
+    /// Converts the piece table to changes. Each entry writes a span and a change, and advances
+    /// past those that are not empty, because branches on the kind of entry are mispredicted.
+    #[inline(always)]
+    fn finish(&mut self, fork: Fork) -> Patch {
+        let capacity = self.spans.len().max(self.table.count_entries() + 1);
+        self.spans.resize(capacity, PackedSpan::default());
+        self.changes.resize(capacity, Change::default());
+        self.text.clear();
+        let (mut span_count, mut change_count) = (0, 1);
+        let (mut offset, mut span_start) = (0, 0);
+        self.table.visit_entries(
+            #[inline(always)]
+            |length, end| {
+                let (source, is_retained) = (self.sources[end.source as usize], end.source == 0);
+                let start = end.offset - length;
+                let delete_count =
+                    select_unpredictable(is_retained, start, source.change_offset) - offset;
+                self.changes[change_count] = Change {
+                    offset,
+                    delete_count,
+                    span_end: span_count,
+                    text_end: self.text.len() as u32,
+                };
+                let ends_change = (delete_count > 0) | (is_retained & (span_count > span_start));
+                change_count += usize::from(ends_change);
+                span_start = select_unpredictable(ends_change, span_count, span_start);
+                offset = select_unpredictable(is_retained, end.offset, source.change_offset);
+
+                self.spans[span_count as usize] = source.span.get_part(start, length);
+                span_count += u32::from(!is_retained);
+                self.content.copy_text(
+                    select_unpredictable(is_retained, 0, source.content_start + start),
+                    select_unpredictable(is_retained, 0, length),
+                    &mut self.text,
+                );
+            },
+        );
+        Patch {
+            fork,
+            changes: self.changes[..change_count].into(),
+            spans: self.spans[..span_count as usize].into(),
+            text: self.text[..].into(),
+            min_file_length: self.min_file_length,
+        }
+    }
+}
