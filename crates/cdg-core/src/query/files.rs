@@ -1,5 +1,7 @@
 //! File listings, contents and compact provenance.
 
+mod shipment;
+
 use std::ops::Range;
 
 use bytes::Bytes;

@@ -12,6 +12,7 @@
 
 mod block;
 mod block_reader;
+pub mod shipment;
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
