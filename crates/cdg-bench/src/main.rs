@@ -65,10 +65,6 @@ enum Command {
     QueryStore { job: String },
     #[command(hide = true)]
     StormReplica(storm::replica::Arguments),
-    /// Merge a storm beside one node, and ship the result to the replicas of `storm --mergers`
-    StormMerger(storm::shipping::merger::Arguments),
-    #[command(hide = true)]
-    StormShippedReplica(storm::shipping::replica::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -86,8 +82,6 @@ fn main() -> ExitCode {
         Command::Plot(arguments) => plot::run_command(&arguments),
         Command::Combine(arguments) => combine::run_command(&arguments),
         Command::QueryStore { job } => deep_thread::run_worker(&job),
-        Command::StormMerger(arguments) => storm::shipping::merger::run_command(&arguments),
-        Command::StormShippedReplica(arguments) => storm::shipping::replica::run_worker(&arguments),
         Command::StormReplica(arguments) => storm::replica::run_worker(&arguments),
     };
     match result {

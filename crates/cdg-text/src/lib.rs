@@ -24,7 +24,6 @@ mod weave;
 
 pub use overlay::{MaterializedText, Overlay, PatchBuilder, TipForks};
 pub use read::{Deleter, Fragment, Span, TextChange};
-pub use snapshot::shipment::ShipmentForm;
 pub use weave::{SpliceRun, Weave};
 
 #[cfg(test)]

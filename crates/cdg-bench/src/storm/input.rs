@@ -100,7 +100,7 @@ impl StormInput {
         write_archive(path, [header.as_slice()].into_iter().chain(chunks))
     }
 
-    pub fn read_file(path: &Path) -> Result<Self> {
+    fn read_file(path: &Path) -> Result<Self> {
         let mut entries = read_archive(path)?.into_iter();
         let header = entries.next().context("the file is empty")?;
         let (description, chunk_counts): (Description, Vec<usize>) =

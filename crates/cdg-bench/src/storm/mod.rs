@@ -6,7 +6,6 @@
 mod input;
 pub mod replica;
 mod roofline;
-pub mod shipping;
 mod summary;
 
 use std::ops::Range;
@@ -58,10 +57,6 @@ pub struct Arguments {
     /// compared on all of them
     #[arg(long)]
     state_hashes: Option<usize>,
-    /// Comma-separated addresses of `storm-merger` processes, which replicas use in rotation
-    /// [default: each replica merges]
-    #[arg(long, value_delimiter = ',', requires = "start_at")]
-    mergers: Vec<String>,
 }
 
 fn parse_range(text: &str) -> Result<Range<usize>> {
@@ -96,9 +91,8 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         range.len(),
         &target.scratch,
     )?;
-    let (mut workers, preparation_ms) = measure_time(|| {
-        start_replicas(&target, &thread, &input, range.clone(), &arguments.mergers)
-    })?;
+    let (mut workers, preparation_ms) =
+        measure_time(|| start_replicas(&target, &thread, &input, range.clone()))?;
 
     start_rejoin(arguments, &target, &thread, &mut workers)?;
     let mut samples = Samples::new();
@@ -137,7 +131,6 @@ fn start_replicas(
     thread: &str,
     input: &StormInput,
     range: Range<usize>,
-    mergers: &[String],
 ) -> Result<Vec<Worker>> {
     let template = target.scratch.join("template");
     let store = save_chunks(&template, thread, input.get_history())?;
@@ -159,19 +152,15 @@ fn start_replicas(
         Ok(directory)
     };
     let mut workers = Vec::new();
-    let mut mergers = mergers.iter().cycle().skip(range.start);
     for directory in range
         .into_par_iter()
         .map(prepare_store)
         .collect::<Result<Vec<_>>>()?
     {
-        let merger = mergers.next();
-        let subcommand = merger.map_or("storm-replica", |_| "storm-shipped-replica");
-        let mut command = create_worker_command(subcommand, thread_count)?;
+        let mut command = create_worker_command("storm-replica", thread_count)?;
         command
             .arg(directory)
-            .arg((history_count + input.description.unsynced.deltas).to_string())
-            .args(merger);
+            .arg((history_count + input.description.unsynced.deltas).to_string());
         target.endpoint.apply_to(&mut command);
         workers.push(Worker::spawn(&mut command)?);
     }

@@ -1,7 +1,5 @@
 //! File listings, contents and compact provenance.
 
-mod shipment;
-
 use std::ops::Range;
 
 use bytes::Bytes;

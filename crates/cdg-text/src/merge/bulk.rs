@@ -57,7 +57,6 @@ impl Resolver {
         let stretch_shift = (tree.stretches.counts.len() - RESERVED_STRETCH_COUNT) as u32;
         self.output.forks.push(ForkPieces {
             pieces: fork.pieces,
-            shipped_pieces: Vec::new(),
             content_shift: weave.content.get_length(),
             stretch_shift,
         });

@@ -1,8 +1,6 @@
 //! Forks whose edits are resolved to points in a tree but not yet part of it, and the passes that
 //! combine the two.
 
-mod points;
-
 use std::cmp::Reverse;
 use std::ops::Range;
 
@@ -59,8 +57,6 @@ impl Deletion {
 
 pub(super) struct ForkPieces {
     pub pieces: Vec<PackedPiece>,
-    /// The pieces of all forks of a shipment, which replace `pieces`.
-    pub shipped_pieces: Vec<Piece>,
     pub content_shift: u32,
     pub stretch_shift: u32,
 }
@@ -69,10 +65,10 @@ impl ForkPieces {
     /// Lists the pieces of one subtree, with depths relative to its root.
     #[inline(always)]
     pub fn list_pieces(&self, range: &Range<u32>) -> impl DoubleEndedIterator<Item = Piece> {
-        (range.start as usize..range.end as usize).map(|index| match self.pieces.get(index) {
-            Some(piece) => piece.unpack(self.content_shift, self.stretch_shift),
-            None => self.shipped_pieces[index],
-        })
+        let pieces = &self.pieces[range.start as usize..range.end as usize];
+        pieces
+            .iter()
+            .map(|piece| piece.unpack(self.content_shift, self.stretch_shift))
     }
 }
 
@@ -233,9 +229,7 @@ impl ResolvedForks {
                 let end = end.clamp(start, visible.end);
                 push_slice(&mut slices, piece, std::mem::replace(&mut start, end)..end);
                 let Some(subtree) = subtree else { return };
-                if let Some(upcoming) = upcoming_subtrees.next()
-                    && self.forks[0].shipped_pieces.is_empty()
-                {
+                if let Some(upcoming) = upcoming_subtrees.next() {
                     let pieces = &self.forks[upcoming.fork as usize].pieces;
                     prefetch_value(&pieces[upcoming.pieces.start as usize]);
                     prefetch_value(&pieces[upcoming.pieces.end as usize - 1]);

@@ -12,7 +12,6 @@
 
 mod block;
 mod block_reader;
-pub mod shipment;
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
