@@ -1,35 +1,42 @@
-//! The blocks of one file's snapshot. Reads trust a decoded snapshot to match the store's history,
-//! so this target covers only the decoder.
+//! The blocks of one file's snapshot. An altered snapshot with valid checksums may give other text,
+//! but every query must finish.
 
+use bytes::Bytes;
 use cdg_core::Source;
-use cdg_text::Weave;
+use cdg_delta::{FileId, Run};
 
 use crate::history::{create_document, run_queries};
 use crate::sample::create_sample;
 use crate::{join_parts, split_parts};
 
-pub fn create_seeds() -> Vec<Vec<u8>> {
-    let runs = create_sample().runs;
+/// Returns the snapshot of the first file of `runs`.
+fn create_snapshot(runs: &[Run]) -> Option<(FileId, Vec<Bytes>)> {
     let file = runs
         .iter()
-        .find_map(|run| run.header.operation.get_file())
-        .unwrap();
-    let mut document = create_document(&runs);
-    run_queries(&mut document).unwrap();
-    document.save_snapshots().unwrap();
-    let mut blocks = document
-        .get_source_mut()
-        .read_snapshot(file)
-        .unwrap()
-        .unwrap();
-    // The first block is the document's fingerprint.
-    blocks.remove(0);
-    assert!(Weave::decode_snapshot(blocks.clone()).is_ok());
-    vec![join_parts(blocks)]
+        .find_map(|run| run.header.operation.get_file())?;
+    let mut document = create_document(runs);
+    document.update_snapshots(|| true).unwrap();
+    Some((file, document.get_source().get_snapshot(file)?))
+}
+
+/// The snapshots of the shorter histories make the queries merge the other runs.
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    let runs = create_sample().runs;
+    let snapshots = (1..=runs.len()).filter_map(|count| create_snapshot(&runs[..count]));
+    let mut seeds: Vec<_> = snapshots.map(|(_, blocks)| join_parts(blocks)).collect();
+    seeds.dedup();
+    seeds
 }
 
 pub fn check_input(input: &[u8]) {
-    if let Ok(weave) = Weave::decode_snapshot(split_parts(input)) {
-        weave.encode_snapshot();
+    thread_local! {
+        static RUNS: Vec<Run> = create_sample().runs;
+        static FILE: FileId = RUNS.with(|runs| create_snapshot(runs).unwrap().0);
     }
+    let mut document = RUNS.with(|runs| create_document(runs));
+    let snapshots = vec![(FILE.with(FileId::clone), split_parts(input))];
+    let source = document.get_source_mut();
+    source.write_snapshots(snapshots, 0).unwrap();
+    let _ = run_queries(&mut document);
+    document.save_snapshots().unwrap();
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use cdg_delta::{Run, RunHeader, RunSeries};
+use cdg_delta::{FileId, Run, RunHeader, RunSeries};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
+use rustc_hash::FxHashSet;
 
 use crate::cache::{Loader, PreparedMerges, TextCache, WeaveCache};
 use crate::index::Index;
@@ -53,6 +54,8 @@ pub struct Document<S> {
     pub(crate) weaves: WeaveCache,
     pub(crate) texts: TextCache,
     pub(crate) prepared: PreparedMerges,
+    /// The files whose next load ignores their snapshot.
+    pub(crate) damaged_snapshots: FxHashSet<FileId>,
     pub(crate) foreign_erasure_count: usize,
 }
 
@@ -66,6 +69,7 @@ impl<S: Source> Document<S> {
             weaves: WeaveCache::default(),
             texts: TextCache::default(),
             prepared: PreparedMerges::default(),
+            damaged_snapshots: FxHashSet::default(),
             foreign_erasure_count: 0,
         }
     }

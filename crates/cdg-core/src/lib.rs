@@ -26,6 +26,7 @@ mod tree;
 mod unit;
 mod write;
 
+pub use cdg_text::BlockSource;
 pub use document::{Document, MAIN_BRANCH, Options};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;

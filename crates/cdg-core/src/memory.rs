@@ -4,7 +4,9 @@ use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, FileId, Run};
 use rustc_hash::FxHashMap;
 
-use crate::{Commit, Document, Error, ErrorKind, Options, Result, Source, SourceError};
+use crate::{
+    BlockSource, Commit, Document, Error, ErrorKind, Options, Result, Source, SourceError,
+};
 
 /// Keeps chunks as they were added. The document masks redacted text when it reads them.
 #[derive(Clone, Default)]
@@ -16,6 +18,10 @@ pub struct MemorySource {
 }
 
 impl MemorySource {
+    pub fn get_snapshot(&self, file: FileId) -> Option<Vec<Bytes>> {
+        self.snapshots.get(&file).cloned()
+    }
+
     /// Stores `chunk` and returns the position of its first run.
     pub fn add_chunk(&mut self, chunk: Chunk, run_count: usize) -> u64 {
         let position = self.end_position;
@@ -51,8 +57,8 @@ impl Source for MemorySource {
         Ok(self.blobs.get(&blob).cloned())
     }
 
-    fn read_snapshot(&mut self, file: FileId) -> Result<Option<Vec<Bytes>>, SourceError> {
-        Ok(self.snapshots.get(&file).cloned())
+    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>> {
+        Some(Box::new(self.get_snapshot(file)?))
     }
 
     fn write_snapshots(

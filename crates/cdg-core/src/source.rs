@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, FileId};
+use cdg_text::BlockSource;
 
 use crate::ErrorKind;
 
@@ -21,8 +22,8 @@ pub trait Source {
         Ok(false)
     }
 
-    /// Returns the blocks last written for `file`. An error or a damaged block causes a rebuild.
-    fn read_snapshot(&mut self, file: FileId) -> Result<Option<Vec<Bytes>>, SourceError>;
+    /// Returns the blocks last written for `file`. A missing or damaged block causes a rebuild.
+    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>>;
 
     /// Replaces snapshots, which need not be durable. A source that holds more than
     /// `redaction_count` redactions must drop them, because they may contain redacted text.

@@ -24,6 +24,7 @@ mod weave;
 
 pub use overlay::{MaterializedText, Overlay, PatchBuilder, TipForks};
 pub use read::{Deleter, Fragment, Span, TextChange};
+pub use snapshot::BlockSource;
 pub use weave::{SpliceRun, Weave};
 
 #[cfg(test)]

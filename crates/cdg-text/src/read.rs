@@ -7,10 +7,10 @@ use cdg_graph::{Clock, DeltaId, Graph};
 use crate::Weave;
 use crate::content::{Content, convert_to_string};
 use crate::piece::{Piece, Stamp};
-use crate::stretches::BASE_STRETCH;
+use crate::snapshot::BlockList;
+use crate::stretches::{BASE_STRETCH, Stretches};
 use crate::tree::PieceTree;
 use crate::view::Slice;
-use crate::weave::Deferred;
 
 /// Adjacent characters and the deltas that inserted them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +50,7 @@ pub struct TextChange {
 }
 
 #[inline]
-fn get_span(tree: &PieceTree, slice: Slice) -> Span {
+fn get_span(stretches: &Stretches, slice: Slice) -> Span {
     let Stamp {
         stretch,
         index,
@@ -58,7 +58,7 @@ fn get_span(tree: &PieceTree, slice: Slice) -> Span {
     } = slice.get_insertion();
     Span {
         length: slice.get_length(),
-        origin: (stretch != BASE_STRETCH).then_some(tree.stretches.get_delta(stretch, index)),
+        origin: (stretch != BASE_STRETCH).then_some(stretches.get_delta(stretch, index)),
         is_typed: step != 0,
     }
 }
@@ -66,6 +66,9 @@ fn get_span(tree: &PieceTree, slice: Slice) -> Span {
 impl Weave {
     /// Returns the number of Unicode scalar values at `clock`.
     pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> u32 {
+        if let Some(length) = self.map_blocks(graph, clock, BlockList::compute_length) {
+            return length;
+        }
         self.prepare_read(graph, clock);
         self.view
             .as_ref()
@@ -73,9 +76,8 @@ impl Weave {
     }
 
     pub fn read_text(&mut self, graph: &Graph, clock: Clock) -> String {
-        if let (Some(Deferred::Snapshot(pieces)), None) = (&self.deferred, &self.view) {
-            self.tree.stretches.select_version(graph, clock, |_| {});
-            return pieces.read_text(&self.tree.stretches);
+        if let Some(text) = self.map_blocks(graph, clock, BlockList::read_text) {
+            return text;
         }
         let mut text = Vec::with_capacity(self.get_length(graph, clock) as usize + 32);
         self.visit_slices(graph, clock, 0..u32::MAX, |_, content, slice| {
@@ -92,9 +94,16 @@ impl Weave {
         range: Range<u32>,
         mut visit: impl FnMut(Span),
     ) {
-        self.visit_slices(graph, clock, range, |tree, _, slice| {
-            visit(get_span(tree, slice))
+        let result = self.map_blocks(graph, clock, |blocks, stretches| {
+            blocks.visit_slices(stretches, range.clone(), |slice| {
+                visit(get_span(stretches, slice))
+            })
         });
+        if result.is_none() {
+            self.visit_slices(graph, clock, range, |tree, _, slice| {
+                visit(get_span(&tree.stretches, slice))
+            });
+        }
     }
 
     #[inline]
@@ -142,7 +151,7 @@ impl Weave {
         let leaves = self
             .tree
             .expand_leaves(changed_leaves, |tree, piece, range| {
-                is_boundary(get_span(tree, Slice::from_piece(piece, range)))
+                is_boundary(get_span(&tree.stretches, Slice::from_piece(piece, range)))
             });
         for (leaf, offset) in leaves {
             self.visit_piece_fragments(offset, self.tree.list_leaf_pieces(leaf), &mut visit);
@@ -185,7 +194,7 @@ impl Weave {
                         _ => {}
                     }
                 }
-                let span = get_span(&self.tree, Slice::from_piece(piece, start..start + length));
+                let span = get_span(stretches, Slice::from_piece(piece, start..start + length));
                 visit(Fragment {
                     offset,
                     span,

@@ -1,7 +1,7 @@
 //! The visible characters of one version, as a flat list.
 //!
-//! A weave that was just loaded, or has just merged many forks, is often read at one version and
-//! then dropped. A view answers those reads in one pass and in a tenth of the memory of a tree.
+//! A weave that has just merged many forks is often read at one version and then dropped.
+//! A view answers those reads in one pass and in a tenth of the memory of a tree.
 
 use std::ops::Range;
 
@@ -90,26 +90,42 @@ impl View {
 
     /// Visits the non-empty `range`, which is within the text.
     #[inline]
-    pub fn visit_slices(&self, range: Range<u32>, mut visit: impl FnMut(Slice)) {
+    pub fn visit_slices(&self, range: Range<u32>, visit: impl FnMut(Slice)) {
         let group = self
             .offsets
             .partition_point(|&offset| offset <= range.start)
             - 1;
-        let mut start = self.offsets[group];
-        for mut slice in self.slices[group * INDEX_INTERVAL..].iter().copied() {
-            let end = start + slice.get_length();
-            if start < range.start || end > range.end {
-                let clipped = (range.start.clamp(start, end) - start) as u16
-                    ..(range.end.min(end) - start) as u16;
-                slice = Slice::new(slice.get_insertion(), slice.content_start, clipped);
-            }
-            if end > range.start {
-                visit(slice);
-            }
-            if end >= range.end {
-                return;
-            }
-            start = end;
+        visit_clipped_slices(
+            &self.slices[group * INDEX_INTERVAL..],
+            self.offsets[group],
+            range,
+            visit,
+        );
+    }
+}
+
+/// Visits the parts of `slices`, which begin at the offset `start`, that lie in `range`. The range
+/// is not empty and ends after `start`.
+#[inline]
+pub fn visit_clipped_slices(
+    slices: &[Slice],
+    mut start: u32,
+    range: Range<u32>,
+    mut visit: impl FnMut(Slice),
+) {
+    for mut slice in slices.iter().copied() {
+        let end = start + slice.get_length();
+        if start < range.start || end > range.end {
+            let clipped =
+                (range.start.clamp(start, end) - start) as u16..(range.end.min(end) - start) as u16;
+            slice = Slice::new(slice.get_insertion(), slice.content_start, clipped);
         }
+        if end > range.start {
+            visit(slice);
+        }
+        if end >= range.end {
+            return;
+        }
+        start = end;
     }
 }

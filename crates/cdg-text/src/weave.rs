@@ -6,7 +6,8 @@ use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::content::Content;
 use crate::merge::{self, ResolvedForks};
-use crate::snapshot::{self, EncodedPieces};
+use crate::snapshot::{self, BlockList, BlockSource};
+use crate::stretches::Stretches;
 use crate::tree::{PieceTree, TreeBuilder};
 use crate::view::View;
 
@@ -22,7 +23,7 @@ pub struct SpliceRun {
 /// merge, and reading one version does not need it.
 pub(crate) enum Deferred {
     /// All pieces. Only the stretches of the tree are filled.
-    Snapshot(EncodedPieces),
+    Snapshot(BlockList),
     Forks(ResolvedForks),
 }
 
@@ -35,10 +36,11 @@ pub struct Weave {
     pub(crate) tree: PieceTree,
     pub(crate) content: Content,
     pub(crate) deferred: Option<Deferred>,
-    /// Set only together with `deferred`.
+    /// Set only together with [`Deferred::Forks`].
     pub(crate) view: Option<View>,
     pub(crate) invalid_deltas: Vec<DeltaId>,
     pub(crate) run_count: u64,
+    pub(crate) damage: Option<DecodeError>,
 }
 
 impl Weave {
@@ -53,6 +55,7 @@ impl Weave {
             view: None,
             invalid_deltas: Vec::new(),
             run_count: 0,
+            damage: None,
         }
     }
 
@@ -75,12 +78,21 @@ impl Weave {
     /// Returns the approximate heap size.
     pub fn get_memory_bytes(&self) -> usize {
         let deferred_bytes = match &self.deferred {
-            Some(Deferred::Snapshot(pieces)) => pieces.get_byte_count(),
+            Some(Deferred::Snapshot(blocks)) => blocks.get_memory_bytes(),
             Some(Deferred::Forks(forks)) => forks.get_memory_bytes(),
             None => 0,
         };
         let view_bytes = self.view.as_ref().map_or(0, View::get_memory_bytes);
         self.tree.get_memory_bytes() + self.content.get_memory_bytes() + deferred_bytes + view_bytes
+    }
+
+    /// As [`Self::get_memory_bytes`], but includes the snapshot blocks that are read on demand.
+    pub fn get_total_bytes(&self) -> usize {
+        let unread_bytes = match &self.deferred {
+            Some(Deferred::Snapshot(blocks)) => blocks.estimate_unread_bytes(),
+            _ => 0,
+        };
+        self.get_memory_bytes() + unread_bytes
     }
 
     /// Merges `runs`, in any order. Each one's ancestors on this file must be merged or be among
@@ -89,8 +101,7 @@ impl Weave {
         merge::merge_runs(self, graph, runs);
     }
 
-    /// Makes the tree complete and selects `clock` in it. Calling it before a read saves one
-    /// decoding of the snapshot if a merge will follow.
+    /// Makes the tree complete and selects `clock` in it.
     #[inline]
     pub fn select_version(&mut self, graph: &Graph, clock: Clock) {
         if self.deferred.is_some() {
@@ -105,9 +116,11 @@ impl Weave {
         let mut builder = TreeBuilder::new(std::mem::take(&mut self.tree.stretches));
         let mut lists = std::mem::take(&mut self.tree.deletions);
         match self.deferred.take().expect("pieces are deferred") {
-            Deferred::Snapshot(pieces) => {
-                self.content =
-                    pieces.visit_pieces(&mut lists, |pieces, _| builder.push_pieces(pieces))
+            Deferred::Snapshot(blocks) => {
+                match blocks.drain_pieces(|pieces| builder.push_pieces(pieces)) {
+                    Ok(parts) => (self.content, lists) = parts,
+                    Err(error) => return self.mark_damaged(error),
+                }
             }
             Deferred::Forks(forks) => {
                 forks.visit_merged_pieces(&self.tree, &mut lists, |pieces, _| {
@@ -122,29 +135,60 @@ impl Weave {
     pub(crate) fn prepare_read(&mut self, graph: &Graph, clock: Clock) {
         match (&self.deferred, &self.view) {
             (_, Some(view)) if view.clock == clock => {}
-            (Some(deferred), None) => {
+            (Some(Deferred::Forks(forks)), None) => {
                 self.tree.stretches.select_version(graph, clock, |_| {});
-                let slices;
-                match deferred {
-                    Deferred::Snapshot(pieces) => {
-                        (self.content, slices) = pieces.list_slices(&self.tree.stretches)
-                    }
-                    Deferred::Forks(forks) => slices = forks.list_slices(&self.tree),
-                }
-                self.view = Some(View::new(clock, slices));
+                self.view = Some(View::new(clock, forks.list_slices(&self.tree)));
             }
             _ => self.select_version(graph, clock),
         }
     }
 
+    /// Calls `read` with the snapshot's blocks at `clock`. Returns `None` if the weave has none, or
+    /// if they turn out to be damaged.
+    pub(crate) fn map_blocks<T>(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        read: impl FnOnce(&mut BlockList, &Stretches) -> Result<T, DecodeError>,
+    ) -> Option<T> {
+        let Some(Deferred::Snapshot(blocks)) = &mut self.deferred else {
+            return None;
+        };
+        self.tree.stretches.select_version(graph, clock, |_| {});
+        read(blocks, &self.tree.stretches)
+            .map_err(|error| self.mark_damaged(error))
+            .ok()
+    }
+
+    #[cold]
+    pub(crate) fn mark_damaged(&mut self, error: DecodeError) {
+        *self = Self {
+            damage: self.damage.take().or(Some(error)),
+            ..Self::new("")
+        };
+    }
+
+    /// Fails if a read or a merge has found the snapshot damaged. Every result since that call began
+    /// is then arbitrary, and must be computed again from a new weave.
+    pub fn check_intact(&self) -> Result<(), DecodeError> {
+        self.damage.clone().map_or(Ok(()), Err)
+    }
+
     /// Encodes the weave as checksummed blocks, independent of the replica. Blocks that later
-    /// merges do not affect keep their bytes, so a store can share them between snapshots.
-    pub fn encode_snapshot(&self) -> Vec<Bytes> {
+    /// merges do not affect keep their bytes, so a store can share them between snapshots. Fails if
+    /// the weave was decoded from a damaged snapshot.
+    pub fn encode_snapshot(&self) -> Result<Vec<Bytes>, DecodeError> {
+        self.check_intact()?;
         snapshot::encode_weave(self)
     }
 
-    /// Verifies `blocks` and reads their index. The text is decoded when it is first needed.
-    pub fn decode_snapshot(blocks: Vec<Bytes>) -> Result<Self, DecodeError> {
-        snapshot::decode_weave(blocks)
+    /// Reads the index of a snapshot. The other blocks are read and verified when they are needed,
+    /// so call [`Self::check_intact`] before using any result. Without `has_base_text`, a character
+    /// that no delta inserted counts as damage.
+    pub fn decode_snapshot(
+        source: Box<dyn BlockSource>,
+        has_base_text: bool,
+    ) -> Result<Self, DecodeError> {
+        snapshot::decode_weave(source, has_base_text)
     }
 }

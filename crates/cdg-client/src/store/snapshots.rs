@@ -9,15 +9,17 @@
 //!
 //! Fixed-width integers are little-endian, and the others are varints. An update appends the
 //! changed blocks and a new index, then overwrites the index offset, so it shares unchanged blocks
-//! and readers need no lock. A file with too many unreferenced bytes is replaced by a rename.
+//! and readers need no lock. A file with too many unreferenced bytes is replaced by a rename. So the
+//! blocks of an open file never change, and can be read on demand.
 
 use std::fs::{self, File};
-use std::io;
-use std::ops::Range;
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use cdg_core::BlockSource;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use rustc_hash::FxHashMap;
@@ -27,21 +29,119 @@ use super::error::{IoContext, Result};
 use super::lock::LockableFile;
 
 const MAGIC: [u8; 8] = *b"cdgs\x01\0\0\0";
-const HEADER_BYTES: usize = 16;
+const HEADER_BYTES: u64 = 16;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 const LOCK_FILE: &str = "snapshots.lock";
+/// A smaller snapshot is read at once.
+const MIN_OPEN_FILE_BYTES: u64 = 32 << 10;
+/// The descriptors that a process keeps for reading blocks on demand.
+const MAX_OPEN_FILE_COUNT: usize = 96;
 
-/// A decoded snapshot file whose checksums match.
+static OPEN_FILE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+#[derive(Clone, Copy)]
+struct Extent {
+    offset: u64,
+    length: usize,
+    checksum: u32,
+}
+
+/// An open snapshot file with a verified index. It counts in `OPEN_FILE_COUNT`.
 struct SnapshotFile {
-    bytes: Bytes,
-    blocks: Vec<Range<usize>>,
+    file: File,
+    byte_count: u64,
+    extents: Vec<Extent>,
+}
+
+impl SnapshotFile {
+    fn open(path: &Path, name: &str, redaction_count: usize) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let mut header = [[0; 8]; 2];
+        file.read_exact_at(header.as_flattened_mut(), 0)?;
+        // An update appends before it changes the header, so this size covers the index.
+        let (index_offset, byte_count) = (u64::from_le_bytes(header[1]), file.metadata()?.len());
+        if header[0] != MAGIC || index_offset > byte_count {
+            return Err(io::Error::other(DecodeError::Invalid("snapshot header")));
+        }
+        let mut index = vec![0; (byte_count - index_offset) as usize];
+        file.read_exact_at(&mut index, index_offset)?;
+        let extents =
+            decode_index(&index, index_offset, name, redaction_count).map_err(io::Error::other)?;
+        OPEN_FILE_COUNT.fetch_add(1, Ordering::Relaxed);
+        Ok(Self {
+            file,
+            byte_count,
+            extents,
+        })
+    }
+
+    /// Returns all blocks, if their checksums match.
+    fn read_blocks(&self) -> Option<Vec<Bytes>> {
+        let read_block = |(index, extent): (usize, &Extent)| {
+            let mut block = Vec::new();
+            self.read_block(index, &mut block)?;
+            (crc32fast::hash(&block) == extent.checksum).then(|| block.into())
+        };
+        self.extents.iter().enumerate().map(read_block).collect()
+    }
+
+    /// Returns the offset of each of `blocks` that the file already holds.
+    fn find_blocks(&self, blocks: &[Bytes], checksums: &[u32]) -> Vec<Option<u64>> {
+        let keys = self
+            .extents
+            .iter()
+            .map(|extent| (extent.length, extent.checksum));
+        let indexes: FxHashMap<_, usize> = keys.zip(0..).collect();
+        let mut buffer = Vec::new();
+        let find_block = |(block, &checksum): (&Bytes, &u32)| {
+            let index = *indexes.get(&(block.len(), checksum))?;
+            self.read_block(index, &mut buffer)?;
+            (buffer == *block).then_some(self.extents[index].offset)
+        };
+        blocks.iter().zip(checksums).map(find_block).collect()
+    }
+}
+
+impl Drop for SnapshotFile {
+    fn drop(&mut self) {
+        OPEN_FILE_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl BlockSource for SnapshotFile {
+    fn get_block_count(&self) -> usize {
+        self.extents.len()
+    }
+
+    fn read_block(&self, index: usize, buffer: &mut Vec<u8>) -> Option<()> {
+        let extent = self.extents.get(index)?;
+        buffer.resize(extent.length, 0);
+        self.file.read_exact_at(buffer, extent.offset).ok()
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.extents[..])
+    }
 }
 
 impl Store {
     /// Returns the blocks of the snapshot `name`, unless it is absent, damaged, or older than a
     /// redaction.
     pub fn read_snapshot(&self, name: &str) -> Option<Vec<Bytes>> {
-        let SnapshotFile { bytes, blocks } = self.read_snapshot_file(name)?;
-        Some(blocks.into_iter().map(|range| bytes.slice(range)).collect())
+        self.open_snapshot_file(name)?.read_blocks()
+    }
+
+    /// As [`Self::read_snapshot`], but the blocks of a large snapshot are read on demand, and the
+    /// caller must verify them.
+    pub fn open_snapshot(&self, name: &str) -> Option<Box<dyn BlockSource>> {
+        let file = self.open_snapshot_file(name)?;
+        let is_kept_open = file.byte_count >= MIN_OPEN_FILE_BYTES
+            && OPEN_FILE_COUNT.load(Ordering::Relaxed) <= MAX_OPEN_FILE_COUNT;
+        Some(if is_kept_open {
+            Box::new(file)
+        } else {
+            Box::new(file.read_blocks()?)
+        })
     }
 
     /// Stores a snapshot that reflects `redaction_count` redaction runs. It is discarded if
@@ -59,27 +159,37 @@ impl Store {
         }
         let directory = self.get_snapshot_directory();
         let path = directory.join(name);
-        if let Some(previous) = self.read_snapshot_file(name) {
-            let (suffix, index_offset) = encode_suffix(name, redaction_count, blocks, &previous);
-            let live_bytes: usize = blocks.iter().map(Bytes::len).sum();
-            if previous.bytes.len() + suffix.len() <= live_bytes + live_bytes / 2 {
+        let checksums: Vec<_> = blocks.iter().map(|block| crc32fast::hash(block)).collect();
+        let encode = |start, stored_offsets| {
+            encode_suffix(
+                name,
+                redaction_count,
+                blocks,
+                &checksums,
+                start,
+                stored_offsets,
+            )
+        };
+        if let Some(previous) = self.open_snapshot_file(name) {
+            let suffix = encode(
+                previous.byte_count,
+                previous.find_blocks(blocks, &checksums),
+            );
+            let live_bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64;
+            if suffix.index_offset <= live_bytes + live_bytes / 2 {
                 let file = File::options().write(true).open(&path);
-                let append =
-                    |file| write_suffix(&file, previous.bytes.len(), &suffix, index_offset);
-                return file.and_then(append).describe("append to", &path);
+                return file
+                    .and_then(|file| suffix.write_to(&file))
+                    .describe("append to", &path);
             }
         }
-        let empty = SnapshotFile {
-            bytes: Bytes::from_static(&[0; HEADER_BYTES]),
-            blocks: Vec::new(),
-        };
-        let (suffix, index_offset) = encode_suffix(name, redaction_count, blocks, &empty);
+        let suffix = encode(HEADER_BYTES, vec![None; blocks.len()]);
         // An incomplete file reads as absent, so only a replacement needs a temporary name. A name
         // that disappears would fail a concurrent copy of the store.
         let output_path = directory.join(if path.exists() { ".new" } else { name });
         let result = fs::create_dir_all(&directory)
             .and_then(|()| File::create(&output_path))
-            .and_then(|file| write_suffix(&file, HEADER_BYTES, &suffix, index_offset))
+            .and_then(|file| suffix.write_to(&file))
             .and_then(|()| fs::rename(&output_path, &path));
         if result.is_err() && output_path.exists() {
             // A partial cache file must not take the space that saves need.
@@ -119,85 +229,92 @@ impl Store {
         self.get_directory().join("snapshots")
     }
 
-    fn read_snapshot_file(&self, name: &str) -> Option<SnapshotFile> {
-        let bytes = Bytes::from(fs::read(self.get_snapshot_directory().join(name)).ok()?);
-        let blocks = decode_index(&bytes, name, self.get_redaction_count().ok()?)
-            .inspect_err(|error| tracing::debug!(name, %error, "ignoring a snapshot"))
-            .ok()?;
-        Some(SnapshotFile { bytes, blocks })
+    fn open_snapshot_file(&self, name: &str) -> Option<SnapshotFile> {
+        let path = self.get_snapshot_directory().join(name);
+        SnapshotFile::open(&path, name, self.get_redaction_count().ok()?)
+            .inspect_err(|error| tracing::debug!(name, %error, "no usable snapshot"))
+            .ok()
     }
 }
 
-/// Returns the bytes to append to `previous`, and the offset of the new index in the file.
+/// The new blocks and the index that an update writes from the file offset `start` on.
+struct Suffix {
+    start: u64,
+    index_offset: u64,
+    parts: Vec<Bytes>,
+}
+
+impl Suffix {
+    fn write_to(&self, mut file: &File) -> io::Result<()> {
+        file.seek(SeekFrom::Start(self.start))?;
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+        self.parts
+            .iter()
+            .try_for_each(|part| writer.write_all(part))?;
+        writer.flush()?;
+        file.write_all_at([MAGIC, self.index_offset.to_le_bytes()].as_flattened(), 0)
+    }
+}
+
+/// `stored_offsets` has the offset of each of `blocks` that the file holds before `start`.
 fn encode_suffix(
     name: &str,
     redaction_count: usize,
     blocks: &[Bytes],
-    previous: &SnapshotFile,
-) -> (Vec<u8>, usize) {
-    let stored_offsets: FxHashMap<&[u8], usize> = previous
-        .blocks
-        .iter()
-        .map(|range| (&previous.bytes[range.clone()], range.start))
-        .collect();
-    let mut suffix = Vec::new();
-    let mut index = Vec::new();
-    write_bytes(&mut index, name.as_bytes());
-    write_varint(&mut index, redaction_count as u64);
-    write_varint(&mut index, blocks.len() as u64);
-    for block in blocks {
-        let offset = stored_offsets.get(&block[..]).copied().unwrap_or_else(|| {
-            let offset = previous.bytes.len() + suffix.len();
-            suffix.extend_from_slice(block);
-            offset
-        });
-        write_varint(&mut index, offset as u64);
-        write_varint(&mut index, block.len() as u64);
-        write_varint(&mut index, crc32fast::hash(block).into());
+    checksums: &[u32],
+    start: u64,
+    stored_offsets: Vec<Option<u64>>,
+) -> Suffix {
+    let (mut parts, mut body, mut index_offset) = (Vec::new(), Vec::new(), start);
+    write_bytes(&mut body, name.as_bytes());
+    write_varint(&mut body, redaction_count as u64);
+    write_varint(&mut body, blocks.len() as u64);
+    for ((block, &checksum), stored_offset) in blocks.iter().zip(checksums).zip(stored_offsets) {
+        write_varint(&mut body, stored_offset.unwrap_or(index_offset));
+        write_varint(&mut body, block.len() as u64);
+        write_varint(&mut body, checksum.into());
+        if stored_offset.is_none() {
+            parts.push(block.clone());
+            index_offset += block.len() as u64;
+        }
     }
-    let index_offset = previous.bytes.len() + suffix.len();
-    write_bytes(&mut suffix, &index);
-    suffix.extend(crc32fast::hash(&index).to_le_bytes());
-    (suffix, index_offset)
+    let mut index = Vec::new();
+    write_bytes(&mut index, &body);
+    index.extend(crc32fast::hash(&body).to_le_bytes());
+    parts.push(index.into());
+    Suffix {
+        start,
+        index_offset,
+        parts,
+    }
 }
 
-fn write_suffix(file: &File, offset: usize, suffix: &[u8], index_offset: usize) -> io::Result<()> {
-    file.write_all_at(suffix, offset as u64)?;
-    file.write_all_at(&[MAGIC, (index_offset as u64).to_le_bytes()].concat(), 0)
-}
-
-/// Returns the extents of the blocks in `file`, after checking each against its checksum.
+/// Decodes `index`, which is at `index_offset` in its file, after all of its blocks.
 fn decode_index(
-    file: &[u8],
+    index: &[u8],
+    index_offset: u64,
     name: &str,
     redaction_count: usize,
-) -> Result<Vec<Range<usize>>, DecodeError> {
-    let seek = |offset: u64| {
-        file.get(offset as usize..)
-            .map(Reader::new)
-            .ok_or(DecodeError::Truncated)
-    };
-    let check = |bytes: &[u8], checksum: u32| {
-        (crc32fast::hash(bytes) == checksum)
-            .then_some(())
-            .ok_or(DecodeError::Checksum)
-    };
-    let mut header = Reader::new(file);
-    if header.read_array()? != MAGIC {
-        return Err(DecodeError::Invalid("snapshot magic number or version"));
-    }
-    let mut index = seek(u64::from_le_bytes(header.read_array()?))?;
+) -> Result<Vec<Extent>, DecodeError> {
+    let mut index = Reader::new(index);
     let body = index.read_bytes()?;
-    check(body, u32::from_le_bytes(index.read_array()?))?;
+    if crc32fast::hash(body) != u32::from_le_bytes(index.read_array()?) {
+        return Err(DecodeError::Checksum);
+    }
     let mut body = Reader::new(body);
     if body.read_str()? != name || body.read_varint()? != redaction_count as u64 {
         return Err(DecodeError::Invalid("snapshot name or redaction count"));
     }
-    (0..body.read_count()?)
-        .map(|_| {
-            let (offset, length) = (body.read_varint()?, body.read_varint()? as usize);
-            check(seek(offset)?.read_slice(length)?, body.read_u32()?)?;
-            Ok(offset as usize..offset as usize + length)
+    body.read_list("snapshot block count", usize::MAX, |body| {
+        let (offset, length, checksum) =
+            (body.read_varint()?, body.read_varint()?, body.read_u32()?);
+        if offset.saturating_add(length) > index_offset {
+            return Err(DecodeError::Truncated);
+        }
+        Ok(Extent {
+            offset,
+            length: length as usize,
+            checksum,
         })
-        .collect()
+    })
 }

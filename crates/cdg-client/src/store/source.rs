@@ -1,7 +1,7 @@
 //! The store as the source of a `cdg_core::Document`.
 
 use bytes::Bytes;
-use cdg_core::{Source, SourceError};
+use cdg_core::{BlockSource, Source, SourceError};
 use cdg_delta::{BlobId, Chunk, FileId};
 
 use super::{Store, StoreError};
@@ -25,8 +25,8 @@ impl Source for Store {
         Ok(self.is_blob_redacted(blob)?)
     }
 
-    fn read_snapshot(&mut self, file: FileId) -> Result<Option<Vec<Bytes>>, SourceError> {
-        Ok(Store::read_snapshot(self, &file.to_string()))
+    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>> {
+        Store::open_snapshot(self, &file.to_string())
     }
 
     fn write_snapshots(

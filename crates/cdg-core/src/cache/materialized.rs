@@ -151,7 +151,7 @@ impl<S: Source> Document<S> {
             .filter(|tips| {
                 tips.delta_count >= min_delta_count.max(tips.other_delta_count)
                     && tips.delta_count * MAX_WEAVE_BYTES_PER_DELTA
-                        >= cached.weave.get_memory_bytes() as u64
+                        >= cached.weave.get_total_bytes() as u64
             });
         let Some(tips) = tips else {
             self.cache_weave(cached);

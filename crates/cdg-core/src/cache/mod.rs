@@ -6,6 +6,7 @@ mod loader;
 mod lru;
 mod materialized;
 mod prepared;
+mod snapshots;
 mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};

@@ -1,38 +1,34 @@
-//! Merged files: loading, replay, eviction and snapshots.
+//! Merged files: loading, replay and eviction.
 //!
 //! A file's weave comes from the cache, else from its snapshot, else from its base text. The runs
 //! that it lacks are replayed on it when a read needs them.
-//!
-//! A stored snapshot is one fingerprint block followed by the weave's own blocks.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bytes::Bytes;
 use cdg_delta::limits::MAX_BLOB_BYTES;
 use cdg_delta::{FileId, REDACTION_PLACEHOLDER};
 use cdg_graph::{Clock, DeltaId};
 use cdg_text::{SpliceRun, Weave};
 
-use super::batches::{estimate_weave_bytes, plan_batches};
+use super::batches::plan_batches;
 use super::lru::LruMap;
 use super::map_items;
+use super::snapshots::EncodedSnapshot;
 use crate::index::{Index, RunNumber, RunRecord};
 use crate::tree::{BaseText, FileState};
 use crate::unit::OffsetCache;
-use crate::{Document, Options, Result, Source};
+use crate::{Document, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
 /// Each read checks the runs whose merge is deferred, so after this many reads they are merged.
 const MAX_DEFERRAL_COUNT: u32 = 32;
-/// Storing a snapshot takes about as long as encoding a weave of this size.
-const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
 
 pub(crate) type WeaveCache = LruMap<FileId, Box<CachedWeave>>;
 
 pub(crate) struct CachedWeave {
-    file: FileId,
-    base: Option<BaseText>,
+    pub file: FileId,
+    pub base: Option<BaseText>,
     pub weave: Weave,
     offsets: OffsetCache,
     /// The number of the file's splice series when the weave last had all of them.
@@ -42,7 +38,7 @@ pub(crate) struct CachedWeave {
     /// The last version read. The weave has all of its runs.
     last_clock: Clock,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
-    replay_cost: u64,
+    pub replay_cost: u64,
 }
 
 /// What a read of many files does with the weaves that exceed the memory budget.
@@ -56,29 +52,14 @@ pub(crate) enum Overflow {
     SaveAll,
 }
 
-/// Identifies the inputs of a snapshot, other than runs, so that a stale one is never used.
-fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> Bytes {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(file.to_string().as_bytes());
-    if let Some(base) = base {
-        hasher
-            .update(&base.blob.0)
-            .update(&base.scalar_count.to_le_bytes());
-        hasher.update(&[index.redactions.blobs.contains(&base.blob).into()]);
-    }
-    for redaction in index.redactions.files.get(&file).into_iter().flatten() {
-        hasher.update(redaction.to_string().as_bytes());
-    }
-    Bytes::copy_from_slice(hasher.finalize().as_bytes())
-}
-
 impl<S: Source> Document<S> {
-    /// Calls `read` with the weave of one file, which is complete for the versions `clocks`.
+    /// Calls `read` with the weave of one file, which is complete for the versions `clocks`. If
+    /// that finds the snapshot damaged, `read` is called again with a rebuilt weave.
     pub(crate) fn map_weave<T>(
         &mut self,
         state: &FileState,
         clocks: &[Clock],
-        read: impl FnOnce(&Index, &mut Weave, &mut OffsetCache) -> T,
+        read: impl Fn(&Index, &mut Weave, &mut OffsetCache) -> T,
     ) -> Result<T> {
         let (mut cached, missing_series) = self.plan_merge(state, clocks)?;
         let runs = self
@@ -87,6 +68,10 @@ impl<S: Source> Document<S> {
             .remove(0);
         cached.merge_runs(&self.index, runs);
         let result = read(&self.index, &mut cached.weave, &mut cached.offsets);
+        if cached.weave.check_intact().is_err() {
+            self.reject_snapshot(cached.file);
+            return self.map_weave(state, clocks, read);
+        }
         self.cache_weave(cached);
         self.evict_weaves(self.options.weave_cache_bytes);
         Ok(result)
@@ -135,14 +120,14 @@ impl<S: Source> Document<S> {
                 let is_saved =
                     !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
                 (
-                    result,
+                    cached.weave.check_intact().ok().map(|()| result),
                     is_saved.then(|| cached.encode_snapshot(index)),
                     is_kept.then_some(cached),
                 )
             });
             let mut snapshots = Vec::new();
             for (file_index, (result, snapshot, cached)) in file_indexes.into_iter().zip(outputs) {
-                results[file_index] = Some(result);
+                results[file_index] = result;
                 snapshots.extend(snapshot);
                 // Unedited files are cheap to reload, and a large tree of them would evict the rest.
                 if let Some(cached) = cached.filter(|cached| cached.weave.get_run_count() > 0) {
@@ -152,7 +137,20 @@ impl<S: Source> Document<S> {
             self.spill_snapshots(snapshots);
         }
         self.enforce_weave_budget(overflow);
-        Ok(results.into_iter().flatten().collect())
+        let complete_result = |(result, state): (Option<T>, &FileState)| match result {
+            Some(result) => Ok(result),
+            None => {
+                self.reject_snapshot(state.entry.file);
+                self.map_weave(state, &[clock], |index, weave, offsets| {
+                    read(index, state, weave, offsets)
+                })
+            }
+        };
+        results
+            .into_iter()
+            .zip(states)
+            .map(complete_result)
+            .collect()
     }
 
     pub(super) fn enforce_weave_budget(&mut self, overflow: Overflow) {
@@ -233,21 +231,10 @@ impl<S: Source> Document<S> {
         })
     }
 
-    /// Returns `None` if the snapshot is absent, unreadable, stale or damaged.
-    fn load_snapshot(&mut self, file: FileId, base: Option<BaseText>) -> Option<Weave> {
-        if !self.options.reads_snapshots
-            || self.index.files.find_record(file)?.splice_runs.is_empty()
-        {
-            return None;
-        }
-        let mut blocks = self.loader.source.read_snapshot(file).ok()??.into_iter();
-        blocks
-            .next()
-            .filter(|block| *block == compute_fingerprint(&self.index, file, base))?;
-        Weave::decode_snapshot(blocks.collect()).ok()
-    }
-
     pub(super) fn cache_weave(&mut self, cached: Box<CachedWeave>) {
+        if cached.weave.check_intact().is_err() {
+            return self.reject_snapshot(cached.file);
+        }
         let byte_count = size_of::<CachedWeave>() + cached.weave.get_memory_bytes();
         self.weaves.insert(cached.file, cached, byte_count);
     }
@@ -262,73 +249,9 @@ impl<S: Source> Document<S> {
         self.spill_snapshots(snapshots);
     }
 
-    fn spill_snapshots(&mut self, snapshots: Vec<(FileId, Vec<Bytes>)>) {
-        if !snapshots.is_empty() {
-            // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
-            let redaction_count = self.get_redaction_count();
-            self.loader
-                .source
-                .write_snapshots(snapshots, redaction_count)
-                .ok();
-        }
-    }
-
-    /// Writes a snapshot of each loaded file that is due according to [`Options::snapshot_interval`].
-    /// Returns the number of snapshots written.
-    pub fn save_snapshots(&mut self) -> Result<usize> {
-        self.save_costliest_snapshots(usize::MAX)
-    }
-
-    /// As [`Self::save_snapshots`], but only for the `max_count` files that have replayed the most
-    /// for their size. The cost of a snapshot follows the size, and its gain the replayed deltas.
-    pub fn save_costliest_snapshots(&mut self, max_count: usize) -> Result<usize> {
-        let (index, options) = (&self.index, self.options);
-        let redaction_count = self.get_redaction_count();
-        let mut weaves: Vec<_> = self
-            .weaves
-            .values_mut()
-            .filter(|cached| cached.needs_snapshot(options))
-            .collect();
-        weaves.sort_by_cached_key(|cached| {
-            let byte_count = SNAPSHOT_OVERHEAD_BYTES + cached.weave.get_memory_bytes() as u64;
-            byte_count / cached.replay_cost
-        });
-        weaves.truncate(max_count);
-        if !weaves.is_empty() {
-            let snapshots = map_items(weaves.iter_mut().collect(), options.is_parallel, |cached| {
-                cached.encode_snapshot(index)
-            });
-            self.loader
-                .source
-                .write_snapshots(snapshots, redaction_count)?;
-        }
-        for cached in &mut weaves {
-            cached.replay_cost = 0;
-        }
-        Ok(weaves.len())
-    }
-
-    /// Merges every file that has at least [`Options::snapshot_interval`] deltas, on any branch, and
-    /// writes the snapshots that are due. The merged files are not cached.
-    ///
-    /// It proceeds in steps of one file for each thread, smallest files first.
-    /// It stops and returns false as soon as `should_continue` does.
-    pub fn update_snapshots(&mut self, should_continue: impl Fn() -> bool) -> Result<bool> {
-        let (clock, mut states) = self.list_edited_files(self.options.snapshot_interval)?;
-        states.sort_by_cached_key(|state| estimate_weave_bytes(&self.index, state));
-        let step_file_count = if self.options.is_parallel {
-            rayon::current_num_threads()
-        } else {
-            1
-        };
-        for step in states.rchunks(step_file_count).rev() {
-            if !should_continue() {
-                return Ok(false);
-            }
-            self.map_weaves(step, clock, Overflow::SaveAll, |_, _, _, _| ())?;
-        }
-        self.save_snapshots()?;
-        Ok(true)
+    fn spill_snapshots(&mut self, snapshots: Vec<EncodedSnapshot>) {
+        // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
+        self.write_snapshots(snapshots).ok();
     }
 
     /// Lists the splices that replay treats as no-ops because they are out of range.
@@ -346,7 +269,10 @@ impl<S: Source> Document<S> {
 
     /// Returns the version of all deltas, and each file with at least `min_splice_count` splices.
     /// That includes removed files and those of all branches.
-    fn list_edited_files(&mut self, min_splice_count: u64) -> Result<(Clock, Vec<FileState>)> {
+    pub(super) fn list_edited_files(
+        &mut self,
+        min_splice_count: u64,
+    ) -> Result<(Clock, Vec<FileState>)> {
         let clock = self.check_out(&self.index.graph.get_frontier())?;
         let records = self.index.files.list_records().iter();
         let records = records.filter(|record| record.splice_count >= min_splice_count.max(1));
@@ -393,17 +319,5 @@ impl CachedWeave {
             self.replay_cost +=
                 u64::from(run.count) + (run.body.get_byte_count() / BYTES_PER_REPLAY_UNIT) as u64;
         }
-    }
-
-    fn needs_snapshot(&self, options: Options) -> bool {
-        // Encoding costs time in proportion to the whole weave, however little of it has changed.
-        let size_factor = 1 + (self.weave.get_memory_bytes() >> 20) as u64;
-        self.replay_cost >= options.snapshot_interval.max(1).saturating_mul(size_factor)
-    }
-
-    fn encode_snapshot(&self, index: &Index) -> (FileId, Vec<Bytes>) {
-        let mut blocks = vec![compute_fingerprint(index, self.file, self.base)];
-        blocks.extend(self.weave.encode_snapshot());
-        (self.file, blocks)
     }
 }

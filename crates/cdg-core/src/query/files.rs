@@ -221,12 +221,12 @@ impl<S: Source> Document<S> {
         }
     }
 
-    /// Calls `read` with the text file at `path`.
+    /// Calls `read` with the text file at `path`, and again if that finds a snapshot damaged.
     pub fn map_file<T>(
         &mut self,
         version: &[DeltaId],
         path: &str,
-        read: impl FnOnce(&mut FileReader<'_>) -> T,
+        read: impl Fn(&mut FileReader<'_>) -> T,
     ) -> Result<T> {
         let (clock, state) = self.open_text_file(version, path)?;
         let state = &state;

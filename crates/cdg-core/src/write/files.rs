@@ -312,8 +312,6 @@ impl<S: Source> Transaction<'_, S> {
         let mut offsets =
             self.document
                 .map_weave(state, &[self.clock], |index, weave, offsets| {
-                    // The new splices will be merged, which needs the tree.
-                    weave.select_version(&index.graph, self.clock);
                     offsets.get_map(weave, &index.graph, self.clock, unit)
                 })?;
         for splice in pending

@@ -1,4 +1,4 @@
-use cdg_core::{Document, Options, Source};
+use cdg_core::{Document, Options};
 use cdg_delta::Role;
 
 use crate::Fixture;
@@ -23,11 +23,7 @@ fn range_is_erased_from_past_versions_and_snapshots() {
                 .unwrap(),
             should_continue
         );
-        let snapshot = fixture
-            .document
-            .get_source_mut()
-            .read_snapshot(file)
-            .unwrap();
+        let snapshot = fixture.document.get_source().get_snapshot(file);
         assert_eq!(snapshot.is_some(), should_continue);
     }
     let redaction = fixture

@@ -32,7 +32,7 @@ fn generate_options(rng: &mut StdRng) -> Options {
 /// Flips a bit in, or truncates, the snapshot of the file of a random run.
 fn damage_snapshot(rng: &mut StdRng, history: &History, source: &mut MemorySource) -> Option<()> {
     let file = history.runs.choose(rng)?.header.operation.get_file()?;
-    let mut blocks = source.read_snapshot(file).unwrap()?;
+    let mut blocks = source.get_snapshot(file)?;
     let index = (0..blocks.len()).choose(rng)?;
     if rng.random() {
         let mut block = blocks[index].to_vec();

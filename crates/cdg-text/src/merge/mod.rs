@@ -16,12 +16,13 @@ mod resolved;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
-use self::apply::TreeWriter;
-pub use self::apply::{Successor, place_piece};
+pub use self::apply::{Successor, TreeWriter, place_piece};
 use self::bulk::Resolver;
 use self::compose::Composer;
 use self::composed::ComposedFork;
+pub use self::edits::{EditTarget, apply_run};
 pub use self::resolved::ResolvedForks;
+use crate::snapshot::merge_into_blocks;
 use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
 
@@ -86,6 +87,7 @@ fn count_edits(runs: &[OrderedRun<'_>]) -> usize {
 pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
     let mut order = sort_runs(graph, runs);
     order.retain(|(run, _)| !weave.contains_run(run.id));
+    order.drain(..merge_into_blocks(weave, graph, &order));
     if order.is_empty() {
         return;
     }

@@ -85,6 +85,7 @@ impl Overlay {
         // Selecting a distant version recounts most of the tree.
         patches.sort_by_cached_key(|patch| graph.get_fork_key(patch.fork.start));
         weave.select_version(graph, patches.first()?.fork.parent_clock);
+        weave.check_intact().ok()?;
         let resolution = Resolution::resolve_patches(&mut weave.tree, graph, &patches)?;
         weave.select_version(graph, clock);
         MaterializedText::new(weave, &patches, &resolution)

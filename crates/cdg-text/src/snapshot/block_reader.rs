@@ -1,365 +1,312 @@
-//! Reads piece blocks.
-//!
-//! Checksums are verified when a snapshot is opened, so these functions have no error path. They
-//! are total all the same: a malformed block gives arbitrary pieces within bounds, never a panic.
+//! Reads and validates piece blocks. [`super::block`] has the layout.
 
-use std::borrow::Cow;
+use std::ops::Range;
 
+use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
 
-use super::block::{
-    DELETION_STEP_SHIFT, HAS_LATER_DELETIONS, IS_DELETED_BY_INSERTER, IS_DELETED_BY_OTHER,
-    IS_TYPED, IndexPredictor, NEW_DELETION_STRETCH, NEW_INSERTION_STRETCH,
-};
+use super::block::BlockHeader;
+use super::column::{list_rows, read_table};
+use super::source::{BlockSource, read_verified_block};
+use super::summary::SummaryReader;
 use crate::content::{Content, MAX_CONTENT_LENGTH};
 use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece, Stamp};
-use crate::stretches::{NO_STRETCH, Stretches};
+use crate::stretches::NO_STRETCH;
 
-const MAX_COLUMN_BYTES: usize = 16 << 20;
+const INVALID_PIECE: DecodeError = DecodeError::Invalid("snapshot piece is out of range");
+const INVALID_TEXT: DecodeError = DecodeError::Invalid("snapshot text does not match its pieces");
 
-/// The columns that every read needs.
-struct Columns<'a> {
-    content_start: u32,
-    flags: Cow<'a, [u8]>,
-    /// Positive, and with a sum of at most the number of characters in the block.
-    lengths: Vec<u16>,
-    /// These two start with `NO_STRETCH`, the value before the block's first entry.
-    insertion_stretches: Vec<u32>,
-    deletion_stretches: Vec<u32>,
-    later_deletions: Cow<'a, [u8]>,
-    /// The indexes and the depths, still compressed.
-    remainder: Reader<'a>,
+/// The piece blocks of a snapshot, still in their source.
+pub struct StoredBlocks {
+    pub source: Box<dyn BlockSource>,
+    /// The index in `source` of the first piece block.
+    pub first_index: usize,
+    pub headers: Vec<BlockHeader>,
+    /// The stretches that stamps may name.
+    pub stretch_range: Range<u32>,
 }
 
-/// Reads one piece's entry in the later deletions. Returns `continues_list`, and the stretch, the
-/// step and the extension past the piece of each deletion.
-#[inline]
-fn read_later_deletions(
-    reader: &mut Reader<'_>,
-    stretch_count: usize,
-) -> (bool, impl Iterator<Item = (u32, i8, u32)>) {
-    let prefix = reader.take_varint().unwrap_or(0);
-    let deletions = (0..prefix >> 1).map_while(move |_| {
-        let (value, extension) = (reader.take_varint()?, reader.take_varint()?);
-        Some((
-            (value >> 2).min(stretch_count as u64 - 1) as u32,
-            decode_step(value as u8),
-            (extension as u16).into(),
-        ))
-    });
-    (prefix & 1 != 0, deletions)
-}
-
-fn read_column<'a>(reader: &mut Reader<'a>) -> Cow<'a, [u8]> {
-    reader.read_compressed(MAX_COLUMN_BYTES).unwrap_or_default()
-}
-
-fn read_varint_column<T>(
-    reader: &mut Reader<'_>,
-    mut values: Vec<T>,
-    convert: impl Fn(u64) -> T,
-) -> Vec<T> {
-    let column = read_column(reader);
-    values.reserve(column.len());
-    let mut column = Reader::new(&column);
-    while let Some(value) = column.take_varint() {
-        values.push(convert(value));
+impl StoredBlocks {
+    pub fn read_bytes(&self, index: usize, buffer: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let checksum = self.headers[index].checksum;
+        read_verified_block(&*self.source, self.first_index + index, checksum, buffer)
     }
-    values
 }
 
-#[inline]
-fn decode_step(code: u8) -> i8 {
-    (code & 3).min(2) as i8 - 1
+/// Buffers for decoding one block at a time.
+#[derive(Default)]
+pub struct BlockReader {
+    bytes: Vec<u8>,
+    /// The compressed text in `bytes`, and its size after decompression.
+    text_range: Range<usize>,
+    text_byte_count: usize,
+    summary: SummaryReader,
+    stretches: Vec<u32>,
+    shapes: [Vec<u32>; 3],
+    details: [Vec<u32>; 4],
+    lists: [Vec<u32>; 2],
+    later_deletions: [Vec<u32>; 3],
+    pieces: Vec<Piece>,
+    text: Vec<u8>,
+    content: Content,
+    boundaries: Vec<u32>,
 }
 
 #[inline(always)]
-fn read_stamp(
-    indexes: &mut Reader<'_>,
-    predictor: &mut IndexPredictor,
-    stretch: u32,
-    step: i8,
-) -> Stamp {
-    let index = predictor.get_index(stretch);
-    *index = index.wrapping_add(indexes.take_signed().unwrap_or(0) as u16);
-    Stamp {
-        stretch,
-        index: *index,
-        step,
-    }
-}
-
-/// Advances `index` if `flags` has `flag`, and returns the entry there, without branching.
-#[inline]
-fn advance_entry<T: Copy>(entries: &[T], index: &mut usize, flags: u8, flag: u8) -> T {
-    *index = (*index + usize::from(flags & flag != 0)).min(entries.len() - 1);
-    entries[*index]
-}
-
-pub struct BlockReader {
-    stretch_count: usize,
-    predictor: IndexPredictor,
-    pieces: Vec<Piece>,
+fn decode_step(code: u32) -> i8 {
+    (code & 3).min(2) as i8 - 1
 }
 
 impl BlockReader {
-    pub fn new(stretch_count: usize) -> Self {
-        Self {
-            stretch_count,
-            predictor: IndexPredictor::new(stretch_count),
-            pieces: Vec::new(),
+    /// Reads the block `index` as far as its text.
+    fn load_block(&mut self, stored: &StoredBlocks, index: usize) -> Result<(), DecodeError> {
+        stored.read_bytes(index, &mut self.bytes)?;
+        let header = &stored.headers[index];
+        let mut reader = Reader::new(&self.bytes);
+        let piece_count = read_table(&mut reader, &mut self.shapes)?;
+        let (mut character_count, mut is_valid) =
+            (0u32, piece_count == header.piece_count as usize);
+        for &length in &self.shapes[0] {
+            character_count = character_count.wrapping_add(length);
+            is_valid &= (1..=MAX_PIECE_LENGTH).contains(&length);
         }
+        if !is_valid || character_count != header.character_count {
+            return Err(INVALID_PIECE);
+        }
+        self.text_byte_count = reader.read_u32()? as usize;
+        if self.text_byte_count > character_count as usize * size_of::<char>() {
+            return Err(INVALID_TEXT);
+        }
+        let compressed_length = reader.read_bytes()?.len();
+        let end = self.bytes.len() - reader.get_remaining().len();
+        self.text_range = end - compressed_length..end;
+        Ok(())
     }
 
-    /// Appends the block's text to `content`.
-    fn read_columns<'a>(&self, block: &'a [u8], content: &mut Content) -> Columns<'a> {
-        let mut reader = Reader::new(block);
-        let content_range =
-            content.append_text(str::from_utf8(&read_column(&mut reader)).unwrap_or_default());
-        let flags = read_column(&mut reader);
-        let mut lengths: Vec<u16> = read_column(&mut reader)
-            .iter()
-            .map(|&length| length.into())
-            .collect();
-        let long_lengths = read_varint_column(&mut reader, Vec::new(), |length| {
-            length.min(MAX_PIECE_LENGTH.into()) as u16
-        });
-        for (long_length, length) in long_lengths
-            .into_iter()
-            .zip(lengths.iter_mut().filter(|length| **length == 0))
-        {
-            *length = long_length;
-        }
-        if lengths.contains(&0)
-            || lengths
-                .iter()
-                .map(|&length| usize::from(length))
-                .sum::<usize>()
-                > content_range.len()
-        {
-            lengths.clear();
-        }
-        let clamp_stretch = |stretch: u64| stretch.min(self.stretch_count as u64 - 1) as u32;
-        Columns {
-            content_start: content_range.start,
-            flags,
-            lengths,
-            insertion_stretches: read_varint_column(&mut reader, vec![NO_STRETCH], clamp_stretch),
-            deletion_stretches: read_varint_column(&mut reader, vec![NO_STRETCH], clamp_stretch),
-            later_deletions: read_column(&mut reader),
-            remainder: reader,
-        }
-    }
-
-    /// Returns the block's pieces, whose text and later deletions go to `content` and `deletions`.
-    pub fn decode_pieces(
+    /// Appends the text of the loaded block to `content`, and returns its start.
+    fn decode_text(
         &mut self,
-        block: &[u8],
+        header: &BlockHeader,
         content: &mut Content,
-        deletions: &mut DeletionLists,
-    ) -> &[Piece] {
-        let columns = self.read_columns(block, content);
-        self.assemble_pieces(columns, deletions)
+    ) -> Result<u32, DecodeError> {
+        self.text.resize(self.text_byte_count, 0);
+        let byte_count =
+            lz4_flex::block::decompress_into(&self.bytes[self.text_range.clone()], &mut self.text)
+                .or(Err(INVALID_TEXT))?;
+        let text = str::from_utf8(&self.text[..byte_count]).or(Err(INVALID_TEXT))?;
+        let range = content.append_text(text);
+        if range.end - range.start != header.character_count {
+            return Err(INVALID_TEXT);
+        }
+        Ok(range.start)
     }
 
+    /// Fills `self.pieces` from the loaded block `index`.
     fn assemble_pieces(
         &mut self,
-        mut columns: Columns<'_>,
+        stored: &StoredBlocks,
+        index: usize,
+        mut content_start: u32,
         deletions: &mut DeletionLists,
-    ) -> &[Piece] {
-        let [indexes, depths] = [(); 2].map(|()| read_column(&mut columns.remainder));
-        let (mut indexes, mut depths) = (Reader::new(&indexes), Reader::new(&depths));
-        self.predictor.start_block();
-        let predictor = &mut self.predictor;
-        let mut later_deletions = Reader::new(&columns.later_deletions);
-        let (mut child_depth, mut list_head) = (0u32, 0);
-        let (mut insertion_index, mut deletion_index) = (0, 0);
-        let mut content_start = columns.content_start;
-        self.pieces.clear();
-        for (&flags, &length) in columns.flags.iter().zip(&columns.lengths) {
-            let inserter = advance_entry(
-                &columns.insertion_stretches,
-                &mut insertion_index,
-                flags,
-                NEW_INSERTION_STRETCH,
-            );
-            let other = advance_entry(
-                &columns.deletion_stretches,
-                &mut deletion_index,
-                flags,
-                NEW_DELETION_STRETCH,
-            );
-            let mut piece = Piece::new(
-                read_stamp(
-                    &mut indexes,
-                    predictor,
-                    inserter,
-                    (flags & IS_TYPED != 0).into(),
-                ),
-                content_start,
-                length,
-            );
-            content_start += u32::from(length);
-            let depth_code = depths.take_signed().unwrap_or(0);
-            piece.right_depth = child_depth
-                .wrapping_sub((depth_code >> 1) as u32)
-                .clamp(1, MAX_CONTENT_LENGTH);
-            if depth_code & 1 != 0 {
-                piece.left_depth = depths.take_varint().unwrap_or(0) as u32;
-            }
-            child_depth = piece.get_child_depth();
-            if flags & (IS_DELETED_BY_INSERTER | IS_DELETED_BY_OTHER) != 0 {
-                let deleter = if flags & IS_DELETED_BY_OTHER != 0 {
-                    other
-                } else {
-                    inserter
-                };
-                deletions.add_deletion(
-                    &mut piece,
-                    read_stamp(
-                        &mut indexes,
-                        predictor,
-                        deleter,
-                        decode_step(flags >> DELETION_STEP_SHIFT),
-                    ),
-                );
-            }
-            if flags & HAS_LATER_DELETIONS != 0 {
-                let (continues_list, entries) =
-                    read_later_deletions(&mut later_deletions, self.stretch_count);
-                list_head = entries.fold(
-                    if continues_list { list_head } else { 0 },
-                    |head, (stretch, step, extension)| {
-                        let stamp = read_stamp(&mut indexes, predictor, stretch, step);
-                        deletions.push_node(
-                            head,
-                            DeletionRange::new(
-                                piece.right_depth,
-                                u32::from(length) + extension,
-                                stamp,
-                            ),
-                        )
-                    },
-                );
-                piece.later_deletions = list_head;
-            }
-            self.pieces.push(piece);
-        }
-        &self.pieces
-    }
-
-    /// Appends the block's text at the selected version to `output`.
-    pub fn copy_visible_text(&mut self, block: &[u8], stretches: &Stretches, output: &mut Vec<u8>) {
-        let mut content = Content::default();
-        let columns = self.read_columns(block, &mut content);
-        if copy_whole_pieces(&columns, &content, stretches, output).is_none() {
-            let mut deletions = DeletionLists::default();
-            for piece in self.assemble_pieces(columns, &mut deletions) {
-                let range = deletions.get_visible_range(piece, &stretches.counts);
-                content.copy_text(
-                    piece.content_start + u32::from(range.start),
-                    range.len() as u32,
-                    output,
-                );
-            }
-        }
-    }
-}
-
-/// Returns `false`, then for each piece with later deletions whether one of them is included.
-fn evaluate_later_deletions(
-    columns: &Columns<'_>,
-    stretch_count: usize,
-    mut is_included: impl FnMut(u32) -> bool,
-) -> Vec<bool> {
-    let mut lengths = vec![0; columns.lengths.len() + 1];
-    let mut count = 0;
-    for (&flags, &length) in columns.flags.iter().zip(&columns.lengths) {
-        lengths[count] = length;
-        count += usize::from(flags & HAS_LATER_DELETIONS != 0);
-    }
-    let mut reader = Reader::new(&columns.later_deletions);
-    let mut deleted_length = 0;
-    let evaluate_piece = |length: u32| {
-        let (continues_list, entries) = read_later_deletions(&mut reader, stretch_count);
-        let entry_lengths = entries
-            .map(|(stretch, _, extension)| u32::from(is_included(stretch)) * (length + extension));
-        let max_length = entry_lengths.fold(u32::from(continues_list) * deleted_length, u32::max);
-        deleted_length = max_length.saturating_sub(length);
-        max_length > 0
-    };
-    std::iter::once(false)
-        .chain(
-            lengths[..count]
+    ) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(&self.bytes[self.text_range.end..]);
+        let piece_count = read_table(&mut reader, &mut self.details)?;
+        read_table(&mut reader, &mut self.lists)?;
+        read_table(&mut reader, &mut self.later_deletions)?;
+        let stretches = self
+            .summary
+            .read_stretches(&stored.headers[index].summary)?;
+        let entry_count = stretches.len() as u32 + 1;
+        let is_within = |column: &[u32], range: Range<u32>| {
+            column
                 .iter()
-                .map(|&length| length.into())
-                .map(evaluate_piece),
-        )
-        .collect()
+                .fold(true, |is_within, value| is_within & range.contains(value))
+        };
+        let is_valid = piece_count == self.shapes[0].len()
+            && is_within(stretches, stored.stretch_range.clone())
+            && is_within(&self.shapes[1], 2..entry_count << 1)
+            && is_within(&self.shapes[2], 0..entry_count << 2)
+            && is_within(&self.details[2], 1..MAX_CONTENT_LENGTH + 1);
+        if !is_valid {
+            return Err(INVALID_PIECE);
+        }
+        self.stretches.clear();
+        self.stretches.push(NO_STRETCH);
+        self.stretches.extend(stretches);
+
+        let stretches = &self.stretches[..];
+        let assemble_piece = |(shape, details): ([u32; 3], [u32; 4])| {
+            let [length, insertion, deletion] = shape;
+            let [insertion_index, deletion_index, right_depth, left_depth] = details;
+            let insertion = Stamp {
+                stretch: stretches[insertion as usize >> 1],
+                index: insertion_index as u16,
+                step: (insertion & 1) as i8,
+            };
+            let mut piece = Piece::new(insertion, content_start, length as u16);
+            content_start += length;
+            (piece.right_depth, piece.left_depth) = (right_depth, left_depth);
+            piece.set_first_deletion(Stamp {
+                stretch: stretches[deletion as usize >> 2],
+                index: deletion_index as u16,
+                step: decode_step(deletion),
+            });
+            piece
+        };
+        self.pieces.clear();
+        self.pieces.extend(
+            list_rows(&self.shapes)
+                .zip(list_rows(&self.details))
+                .map(assemble_piece),
+        );
+        self.link_later_deletions(deletions).ok_or(INVALID_PIECE)
+    }
+
+    fn link_later_deletions(&mut self, deletions: &mut DeletionLists) -> Option<()> {
+        let mut rows = list_rows(&self.later_deletions);
+        let (mut list_head, mut child_depth) = (0, 0);
+        for [piece_index, prefix] in list_rows(&self.lists) {
+            let piece = self.pieces.get_mut(piece_index as usize)?;
+            let continues_list = prefix & 1 != 0;
+            if !piece.has_deletion() | (continues_list & (piece.right_depth != child_depth)) {
+                return None;
+            }
+            list_head *= u32::from(continues_list);
+            for _ in 0..prefix >> 1 {
+                let [deletion, index, extension] = rows.next()?;
+                let stamp = Stamp {
+                    stretch: *self.stretches.get(deletion as usize >> 2)?,
+                    index: index as u16,
+                    step: decode_step(deletion),
+                };
+                let length = u32::from(piece.length) + extension.min(MAX_PIECE_LENGTH);
+                list_head = deletions.push_node(
+                    list_head,
+                    DeletionRange::new(piece.right_depth, length, stamp),
+                );
+            }
+            (piece.later_deletions, child_depth) = (list_head, piece.get_child_depth());
+        }
+        Some(())
+    }
+
+    /// Returns the pieces of the block `index`, whose later deletions go to `deletions`. Without
+    /// `content`, their text is not decoded.
+    pub fn decode_pieces(
+        &mut self,
+        stored: &StoredBlocks,
+        index: usize,
+        content: Option<&mut Content>,
+        deletions: &mut DeletionLists,
+    ) -> Result<&[Piece], DecodeError> {
+        self.load_block(stored, index)?;
+        let content_start = match content {
+            Some(content) => self.decode_text(&stored.headers[index], content)?,
+            None => 0,
+        };
+        self.assemble_pieces(stored, index, content_start, deletions)?;
+        Ok(&self.pieces)
+    }
+
+    /// Returns the length of the block `index` at the version `counts`.
+    pub fn compute_length(
+        &mut self,
+        stored: &StoredBlocks,
+        index: usize,
+        counts: &[u16],
+    ) -> Result<u32, DecodeError> {
+        let header = &stored.headers[index];
+        match self.summary.compute_length(&header.summary, counts)? {
+            Some(length) if length <= header.character_count => Ok(length),
+            Some(_) => Err(DecodeError::Invalid("summary length exceeds its block")),
+            None => {
+                let mut deletions = DeletionLists::default();
+                let pieces = self.decode_pieces(stored, index, None, &mut deletions)?;
+                Ok(count_visible_characters(pieces, &deletions, counts))
+            }
+        }
+    }
+
+    /// Appends the text of the block `index` at the version `counts` to `output`, and returns its
+    /// length.
+    pub fn copy_visible_text(
+        &mut self,
+        stored: &StoredBlocks,
+        index: usize,
+        counts: &[u16],
+        output: &mut Vec<u8>,
+    ) -> Result<u32, DecodeError> {
+        let header = &stored.headers[index];
+        let summary_length = self.summary.compute_length(&header.summary, counts)?;
+        if summary_length == Some(0) {
+            return Ok(0);
+        }
+        let mut content = std::mem::take(&mut self.content);
+        content.clear();
+        let length = if summary_length.is_some() {
+            self.load_block(stored, index)?;
+            self.decode_text(header, &mut content)?;
+            self.copy_whole_pieces(&content, output)
+                .filter(|&length| Some(length) == summary_length)
+                .ok_or(INVALID_PIECE)?
+        } else {
+            let mut deletions = DeletionLists::default();
+            let pieces = self.decode_pieces(stored, index, Some(&mut content), &mut deletions)?;
+            copy_visible_characters(pieces, &content, &deletions, counts, output)
+        };
+        self.content = content;
+        Ok(length)
+    }
+
+    /// Copies the text at a version that the summary has answered, and returns its length. At such
+    /// a version, the entries of its insertion and first deletion decide about a whole piece.
+    fn copy_whole_pieces(&mut self, content: &Content, output: &mut Vec<u8>) -> Option<u32> {
+        let inclusions = &self.summary.inclusions[..];
+        // The offsets at which visibility changes. Adjacent visible pieces are then one copy.
+        self.boundaries.resize(self.shapes[0].len() + 1, 0);
+        let boundaries = &mut self.boundaries[..];
+        let (mut boundary_count, mut offset) = (0, 0);
+        for [length, insertion, deletion] in list_rows(&self.shapes) {
+            let is_visible = inclusions.get(insertion as usize >> 1)?
+                & !inclusions.get(deletion as usize >> 2)?;
+            boundaries[boundary_count] = offset;
+            boundary_count += (boundary_count ^ usize::from(is_visible)) & 1;
+            offset += length;
+        }
+        boundaries[boundary_count] = offset;
+        let mut length = 0;
+        for &[start, end] in boundaries[..=boundary_count].as_chunks().0 {
+            content.copy_text(start, end - start, output);
+            length += end - start;
+        }
+        Some(length)
+    }
 }
 
-/// Copies the visible text without decoding indexes. Returns `None`, and copies nothing, if the
-/// version includes only part of one of the block's stretches.
-fn copy_whole_pieces(
-    columns: &Columns<'_>,
-    content: &Content,
-    stretches: &Stretches,
-    output: &mut Vec<u8>,
-) -> Option<()> {
-    let mut has_partial_stretch = false;
-    let mut is_included = |stretch: u32| {
-        let count = stretches.counts[stretch as usize];
-        has_partial_stretch |=
-            (count != 0) & (count != stretches.list_stretches()[stretch as usize].length);
-        count != 0
-    };
-    let insertions: Vec<_> = columns
-        .insertion_stretches
+pub fn count_visible_characters(
+    pieces: &[Piece],
+    deletions: &DeletionLists,
+    counts: &[u16],
+) -> u32 {
+    let ranges = pieces
         .iter()
-        .map(|&stretch| is_included(stretch))
-        .collect();
-    let deletions: Vec<_> = columns
-        .deletion_stretches
-        .iter()
-        .map(|&stretch| is_included(stretch))
-        .collect();
-    let later_deletions = evaluate_later_deletions(columns, stretches.counts.len(), is_included);
-    if has_partial_stretch {
-        return None;
-    }
+        .map(|piece| deletions.get_visible_range(piece, counts));
+    ranges.map(|range| u32::from(range.end - range.start)).sum()
+}
 
-    let (mut insertion_index, mut deletion_index, mut list_index) = (0, 0, 0);
-    // The offsets at which visibility changes. Adjacent visible pieces are then one copy.
-    let mut boundaries = vec![0; columns.lengths.len() + 1];
-    let (mut boundary_count, mut offset) = (0, 0);
-    for (&flags, &length) in columns.flags.iter().zip(&columns.lengths) {
-        let is_inserted = advance_entry(
-            &insertions,
-            &mut insertion_index,
-            flags,
-            NEW_INSERTION_STRETCH,
-        );
-        let effective_deletions = IS_DELETED_BY_INSERTER
-            | (u8::from(advance_entry(
-                &deletions,
-                &mut deletion_index,
-                flags,
-                NEW_DELETION_STRETCH,
-            )) * IS_DELETED_BY_OTHER)
-            | (u8::from(advance_entry(
-                &later_deletions,
-                &mut list_index,
-                flags,
-                HAS_LATER_DELETIONS,
-            )) * HAS_LATER_DELETIONS);
-        let is_visible = is_inserted & (flags & effective_deletions == 0);
-        boundaries[boundary_count] = offset;
-        boundary_count += (boundary_count ^ usize::from(is_visible)) & 1;
-        offset += u32::from(length);
-    }
-    boundaries[boundary_count] = offset;
-    for &[start, end] in boundaries[..=boundary_count].as_chunks().0 {
-        content.copy_text(start, end - start, output);
-    }
-    Some(())
+/// Appends the visible characters of `pieces` to `output`, and returns their number.
+pub fn copy_visible_characters(
+    pieces: &[Piece],
+    content: &Content,
+    deletions: &DeletionLists,
+    counts: &[u16],
+    output: &mut Vec<u8>,
+) -> u32 {
+    let copy_piece = |piece: &Piece| {
+        let range = deletions.get_visible_range(piece, counts);
+        let length = u32::from(range.end - range.start);
+        content.copy_text(piece.content_start + u32::from(range.start), length, output);
+        length
+    };
+    pieces.iter().map(copy_piece).sum()
 }

@@ -3,15 +3,16 @@
 
 mod model;
 mod overlay;
+mod snapshots;
 
 use std::collections::BTreeSet;
 
 use cdg_delta::SpliceWriter;
-use cdg_delta::binary::append_checksum;
 use cdg_graph::{ActorId, DeltaId, Graph};
 use rand::prelude::*;
 
 use self::model::Model;
+use self::snapshots::decode_blocks;
 use crate::{Span, SpliceRun, Weave};
 
 struct History {
@@ -140,11 +141,12 @@ impl History {
     /// Sometimes replaces `weave` by its snapshot, so that each read is tested as the first one.
     fn reload_randomly(&mut self, weave: &mut Weave) {
         if self.rng.random_bool(0.2) {
-            *weave = Weave::decode_snapshot(weave.encode_snapshot()).unwrap();
+            *weave = decode_blocks(weave.encode_snapshot().unwrap()).unwrap();
         }
     }
 
-    fn check_version(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
+    /// Checks the reads that need no tree.
+    fn check_visible_text(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
         let (clock, version) = (
             self.graph.get_clock(tips).unwrap(),
             self.model.get_version(tips),
@@ -167,7 +169,13 @@ impl History {
                 .map(|&index| model.characters[index].origin)
                 .collect::<Vec<_>>()
         );
+    }
 
+    fn check_version(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
+        self.check_visible_text(weave, tips);
+        let clock = self.graph.get_clock(tips).unwrap();
+        let (graph, model) = (&self.graph, &self.model);
+        let version = model.get_version(tips);
         let mut characters = Vec::new();
         weave.visit_fragments(graph, clock, |fragment| {
             for (origin, index) in list_origins(fragment.span).zip(0..) {
@@ -265,66 +273,5 @@ fn random_histories_match_the_model() {
             BTreeSet::from_iter(weave.list_invalid_deltas().iter().copied()),
             history.model.invalid_deltas
         );
-    }
-}
-
-#[test]
-fn a_small_merge_keeps_most_snapshot_blocks() {
-    let history = History::generate(1, 120);
-    let (last, others) = history.runs.split_last().unwrap();
-    let mut weave = Weave::new(history.base_text);
-    weave.merge_runs(&history.graph, others);
-    let old_blocks = weave.encode_snapshot();
-    let mut weave = Weave::decode_snapshot(old_blocks.clone()).unwrap();
-    weave.merge_runs(&history.graph, std::slice::from_ref(last));
-    let changed_count = weave
-        .encode_snapshot()
-        .iter()
-        .filter(|block| !old_blocks.contains(block))
-        .count();
-    assert!(
-        changed_count * 5 < old_blocks.len(),
-        "{changed_count} of {} blocks changed",
-        old_blocks.len()
-    );
-}
-
-#[test]
-fn damaged_snapshots_are_rejected_and_never_panic() {
-    let mut history = History::generate(2, 20);
-    let clock = history
-        .graph
-        .get_clock(&history.graph.get_frontier())
-        .unwrap();
-    let mut weave = Weave::new(history.base_text);
-    weave.merge_runs(&history.graph, &history.runs[..15]);
-    let blocks = weave.encode_snapshot();
-    assert!(Weave::decode_snapshot(blocks[..blocks.len() - 1].to_vec()).is_err());
-    for _ in 0..20_000 {
-        let mut blocks = blocks.clone();
-        let index = history.rng.random_range(1..blocks.len());
-        let mut block = blocks[index].to_vec();
-        *block.choose_mut(&mut history.rng).unwrap() ^= 1 << history.rng.random_range(0..8);
-        blocks[index] = block.clone().into();
-        assert!(Weave::decode_snapshot(blocks.clone()).is_err());
-
-        let replace_checksum = |mut block: Vec<u8>| {
-            block.truncate(block.len() - 4);
-            append_checksum(&mut block, 0);
-            block.into()
-        };
-        blocks[index] = replace_checksum(block);
-        let mut root = blocks[0].to_vec();
-        root[1..5].copy_from_slice(&crate::snapshot::hash_checksums(&blocks[1..]));
-        blocks[0] = replace_checksum(root);
-        if let Ok(mut weave) = Weave::decode_snapshot(blocks) {
-            weave.read_text(&history.graph, clock);
-            weave.merge_runs(&history.graph, &history.runs);
-            let text = weave.read_text(&history.graph, clock);
-            assert_eq!(
-                text.chars().count(),
-                weave.get_length(&history.graph, clock) as usize
-            );
-        }
     }
 }

@@ -1,0 +1,187 @@
+//! The pieces of a weave as the blocks of its snapshot, each decoded only when it is needed.
+//!
+//! Text, lengths and provenance at any version are read here without a tree. A block with no
+//! visible character in the requested range is usually not even read from its source.
+
+use std::ops::Range;
+
+use cdg_delta::DecodeError;
+use cdg_graph::Clock;
+
+use super::block::{BlockEncoder, CHARACTERS_PER_WEIGHT};
+use super::block_reader::{
+    BlockReader, StoredBlocks, copy_visible_characters, count_visible_characters,
+};
+use crate::content::{Content, convert_to_string};
+use crate::piece::{DeletionLists, Piece};
+use crate::stretches::Stretches;
+use crate::view::{Slice, push_slice, visit_clipped_slices};
+
+const STORED_BYTES_PER_WEIGHT: usize = 10;
+
+pub const WRONG_SUMMARY: DecodeError = DecodeError::Invalid("summary does not match its block");
+
+pub struct BlockList {
+    pub(super) stored: StoredBlocks,
+    /// For each block, the pieces that replace the stored ones. Empty until a merge needs them.
+    pub(super) resident: Vec<Vec<Piece>>,
+    /// The text and the later deletions of the resident pieces.
+    pub(super) content: Content,
+    pub(super) deletions: DeletionLists,
+    /// The visible length of each block at `counted_clock`.
+    pub(super) lengths: Vec<u32>,
+    pub(super) counted_clock: Option<Clock>,
+    /// The weight of the stored blocks, which measures the cost of building a tree.
+    pub(super) weight: usize,
+    /// The number of pieces, or the like, that merges have scanned.
+    pub(super) merge_cost: usize,
+}
+
+impl BlockList {
+    pub(super) fn new(stored: StoredBlocks) -> Self {
+        let weights = stored
+            .headers
+            .iter()
+            .map(|header| header.piece_count + header.character_count / CHARACTERS_PER_WEIGHT);
+        Self {
+            resident: vec![Vec::new(); stored.headers.len()],
+            content: Content::default(),
+            deletions: DeletionLists::default(),
+            lengths: vec![0; stored.headers.len()],
+            counted_clock: None,
+            weight: weights.map(|weight| weight as usize).sum(),
+            merge_cost: 0,
+            stored,
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let blocks = self.stored.headers.iter().zip(&self.resident);
+        let block_bytes = blocks.map(|(header, pieces)| {
+            size_of_val(header) + header.summary.len() + size_of_val(&pieces[..])
+        });
+        block_bytes.sum::<usize>()
+            + self.stored.source.get_memory_bytes()
+            + self.content.get_memory_bytes()
+            + self.deletions.get_memory_bytes()
+    }
+
+    /// Returns the approximate size of the stored blocks that are not in memory.
+    pub fn estimate_unread_bytes(&self) -> usize {
+        (self.weight * STORED_BYTES_PER_WEIGHT)
+            .saturating_sub(self.stored.source.get_memory_bytes())
+    }
+
+    /// Returns the length at the selected version, and updates `self.lengths`.
+    pub fn compute_length(&mut self, stretches: &Stretches) -> Result<u32, DecodeError> {
+        if self.counted_clock.replace(stretches.get_clock()) != Some(stretches.get_clock()) {
+            let mut reader = BlockReader::default();
+            for (index, pieces) in self.resident.iter().enumerate() {
+                self.lengths[index] = if pieces.is_empty() {
+                    reader.compute_length(&self.stored, index, &stretches.counts)?
+                } else {
+                    count_visible_characters(pieces, &self.deletions, &stretches.counts)
+                };
+            }
+        }
+        Ok(self.lengths.iter().sum())
+    }
+
+    /// Returns the text at the selected version.
+    pub fn read_text(&mut self, stretches: &Stretches) -> Result<String, DecodeError> {
+        let (mut reader, mut text, counts) =
+            (BlockReader::default(), Vec::new(), &stretches.counts);
+        self.counted_clock = Some(stretches.get_clock());
+        for (index, pieces) in self.resident.iter().enumerate() {
+            self.lengths[index] = if pieces.is_empty() {
+                reader.copy_visible_text(&self.stored, index, counts, &mut text)?
+            } else {
+                copy_visible_characters(pieces, &self.content, &self.deletions, counts, &mut text)
+            };
+        }
+        Ok(convert_to_string(text))
+    }
+
+    /// Visits the characters in `range` at the selected version. The slices have no content.
+    pub fn visit_slices(
+        &mut self,
+        stretches: &Stretches,
+        range: Range<u32>,
+        mut visit: impl FnMut(Slice),
+    ) -> Result<(), DecodeError> {
+        self.compute_length(stretches)?;
+        let (mut reader, mut slices, mut end) = (BlockReader::default(), Vec::new(), 0);
+        for (index, &length) in self.lengths.iter().enumerate() {
+            let start = end;
+            end += length;
+            if start.max(range.start) >= end.min(range.end) {
+                continue;
+            }
+            let mut block_deletions = DeletionLists::default();
+            let (pieces, deletions) = match &self.resident[index][..] {
+                [] => (
+                    reader.decode_pieces(&self.stored, index, None, &mut block_deletions)?,
+                    &block_deletions,
+                ),
+                pieces => (pieces, &self.deletions),
+            };
+            slices.clear();
+            for piece in pieces {
+                push_slice(
+                    &mut slices,
+                    piece,
+                    deletions.get_visible_range(piece, &stretches.counts),
+                );
+            }
+            if slices.iter().map(Slice::get_length).sum::<u32>() != length {
+                return Err(WRONG_SUMMARY);
+            }
+            visit_clipped_slices(&slices, start, range.clone(), &mut visit);
+        }
+        Ok(())
+    }
+
+    /// Visits all pieces in order, and returns their content and later deletions.
+    pub fn drain_pieces(
+        mut self,
+        mut visit: impl FnMut(&[Piece]),
+    ) -> Result<(Content, DeletionLists), DecodeError> {
+        let mut reader = BlockReader::default();
+        let lengths = self
+            .stored
+            .headers
+            .iter()
+            .map(|header| header.character_count as usize);
+        self.content.reserve_bytes(lengths.sum());
+        for (index, pieces) in self.resident.into_iter().enumerate() {
+            visit(match &pieces[..] {
+                [] => reader.decode_pieces(
+                    &self.stored,
+                    index,
+                    Some(&mut self.content),
+                    &mut self.deletions,
+                )?,
+                pieces => pieces,
+            });
+        }
+        Ok((self.content, self.deletions))
+    }
+
+    /// Encodes the resident blocks, and copies the others.
+    pub(super) fn encode_blocks(&self, encoder: &mut BlockEncoder) -> Result<(), DecodeError> {
+        for (index, pieces) in self.resident.iter().enumerate() {
+            if pieces.is_empty() {
+                let mut bytes = Vec::new();
+                self.stored.read_bytes(index, &mut bytes)?;
+                encoder.end_block();
+                encoder
+                    .blocks
+                    .push((self.stored.headers[index].clone(), bytes.into()));
+            }
+            for piece in pieces {
+                encoder.add_piece(piece, &self.content, &self.deletions);
+            }
+        }
+        Ok(())
+    }
+}

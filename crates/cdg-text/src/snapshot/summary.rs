@@ -1,0 +1,194 @@
+//! Block summaries, which give the visible length of a block at most versions without its pieces.
+//!
+//! A summary has an *entry* for each stretch with a stamp in the block: the range of the stamps'
+//! indexes, and the characters that the stretch inserted minus those that it was the first to
+//! delete. The visible length is the sum over the included entries, unless the version
+//!
+//! - includes only part of an entry's range, or
+//! - includes a later deletion of a character without its first deletion.
+//!
+//! Both happen only in the blocks that were edited near the tips of the version.
+//!
+//! ```text
+//! summary = table(stretch, first index, last index - first index, zigzag(length change))
+//!           table(entry of a first deletion, entry of a later deletion of the same character)?
+//! ```
+//!
+//! Entries are numbered from 1, and 0 stands for no stretch. Without the second table, which is
+//! omitted if it is too large, the summary answers no version.
+
+use cdg_delta::DecodeError;
+use cdg_delta::binary::Reader;
+
+use super::column::{list_rows, push_row, read_table, write_table};
+use crate::piece::Stamp;
+use crate::stretches::NO_STRETCH;
+
+/// Testing more pairs of deletions takes longer than decoding the block.
+const MAX_PAIR_COUNT: usize = if cfg!(test) { 3 } else { 4096 };
+
+#[derive(Clone, Copy)]
+struct Entry {
+    stretch: u32,
+    first_index: u16,
+    last_index: u16,
+    length_change: i32,
+}
+
+impl Entry {
+    fn new(stretch: u32) -> Self {
+        Self {
+            stretch,
+            first_index: u16::MAX,
+            last_index: 0,
+            length_change: 0,
+        }
+    }
+}
+
+pub struct SummaryWriter {
+    /// The entry of each stretch, or 0.
+    entry_numbers: Vec<u32>,
+    entries: Vec<Entry>,
+    pairs: Vec<[u32; 2]>,
+    has_excess_pairs: bool,
+}
+
+impl SummaryWriter {
+    pub fn new(stretch_count: usize) -> Self {
+        Self {
+            entry_numbers: vec![0; stretch_count],
+            entries: vec![Entry::new(NO_STRETCH)],
+            pairs: Vec::new(),
+            has_excess_pairs: false,
+        }
+    }
+
+    /// Adds the stamp of `length` characters, each of which changes the visible length by `sign`.
+    /// Returns its entry.
+    #[inline(always)]
+    pub fn add_stamp(&mut self, stamp: Stamp, length: u16, sign: i32) -> u32 {
+        let number = &mut self.entry_numbers[stamp.stretch as usize];
+        if (*number == 0) & (stamp.stretch != NO_STRETCH) {
+            *number = self.entries.len() as u32;
+            self.entries.push(Entry::new(stamp.stretch));
+        }
+        let entry = &mut self.entries[*number as usize];
+        let end_index = stamp.shift_by(length - 1).index;
+        entry.first_index = entry.first_index.min(stamp.index.min(end_index));
+        entry.last_index = entry.last_index.max(stamp.index.max(end_index));
+        entry.length_change += sign * i32::from(length);
+        *number
+    }
+
+    /// Records that `later_stretches`, whose stamps are added, also deleted a character that the
+    /// entry `first_entry` deleted first.
+    pub fn add_pairs(&mut self, first_entry: u32, later_stretches: impl Iterator<Item = u32>) {
+        if self.has_excess_pairs {
+            return;
+        }
+        for stretch in later_stretches {
+            let pair = [first_entry, self.entry_numbers[stretch as usize]];
+            if !self.pairs[self.pairs.len().saturating_sub(8)..].contains(&pair) {
+                self.pairs.push(pair);
+            }
+        }
+        if self.pairs.len() > 2 * MAX_PAIR_COUNT {
+            self.deduplicate_pairs();
+        }
+    }
+
+    fn deduplicate_pairs(&mut self) {
+        self.pairs
+            .sort_unstable_by_key(|&[first, later]| u64::from(first) << 32 | u64::from(later));
+        self.pairs.dedup();
+        self.has_excess_pairs = self.pairs.len() > MAX_PAIR_COUNT;
+    }
+
+    /// Encodes the summary, and starts that of the next block.
+    pub fn take_summary(&mut self) -> Vec<u8> {
+        let (mut output, mut entries, mut pairs) = Default::default();
+        for entry in self.entries.drain(1..) {
+            self.entry_numbers[entry.stretch as usize] = 0;
+            let Entry {
+                stretch,
+                first_index,
+                last_index,
+                length_change,
+            } = entry;
+            let zigzag = (length_change << 1 ^ length_change >> 31) as u32;
+            push_row(
+                &mut entries,
+                [
+                    stretch,
+                    first_index.into(),
+                    (last_index - first_index).into(),
+                    zigzag,
+                ],
+            );
+        }
+        write_table(&mut output, &entries);
+        self.deduplicate_pairs();
+        self.pairs
+            .drain(..)
+            .for_each(|pair| push_row(&mut pairs, pair));
+        if !std::mem::take(&mut self.has_excess_pairs) {
+            write_table(&mut output, &pairs);
+        }
+        output
+    }
+}
+
+#[derive(Default)]
+pub struct SummaryReader {
+    entries: [Vec<u32>; 4],
+    pairs: [Vec<u32>; 2],
+    /// Whether each entry is included, after [`Self::compute_length`] returned a length.
+    pub inclusions: Vec<bool>,
+}
+
+impl SummaryReader {
+    /// Returns the stretch of each entry from 1 on.
+    pub fn read_stretches(&mut self, summary: &[u8]) -> Result<&[u32], DecodeError> {
+        read_table(&mut Reader::new(summary), &mut self.entries[..1])?;
+        Ok(&self.entries[0])
+    }
+
+    /// Returns the visible length at the version `counts`, or `None` if that needs the pieces.
+    pub fn compute_length(
+        &mut self,
+        summary: &[u8],
+        counts: &[u16],
+    ) -> Result<Option<u32>, DecodeError> {
+        const OUT_OF_RANGE: DecodeError = DecodeError::Invalid("summary entry is out of range");
+        let mut reader = Reader::new(summary);
+        let entry_count = read_table(&mut reader, &mut self.entries)?;
+        let (mut length, mut is_exact) = (0u32, !reader.is_empty());
+        self.inclusions.resize(1 + entry_count, false);
+        for ([stretch, first_index, index_span, zigzag], is_included) in
+            list_rows(&self.entries).zip(&mut self.inclusions[1..])
+        {
+            let Some(&count) = counts.get(stretch as usize) else {
+                return Err(OUT_OF_RANGE);
+            };
+            let included_count = u32::from(count).saturating_sub(first_index);
+            *is_included = included_count > index_span;
+            is_exact &= *is_included | (included_count == 0);
+            let change = zigzag >> 1 ^ (zigzag & 1).wrapping_neg();
+            length = length.wrapping_add(u32::from(*is_included) * change);
+        }
+        if !is_exact {
+            return Ok(None);
+        }
+        read_table(&mut reader, &mut self.pairs)?;
+        for pair in list_rows(&self.pairs) {
+            let [Some(has_first), Some(has_later)] =
+                pair.map(|entry| self.inclusions.get(entry as usize))
+            else {
+                return Err(OUT_OF_RANGE);
+            };
+            is_exact &= has_first | !has_later;
+        }
+        Ok(is_exact.then_some(length))
+    }
+}
