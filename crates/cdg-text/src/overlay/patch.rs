@@ -117,6 +117,22 @@ impl PatchBuilder {
         previous: Option<Patch>,
         runs: &[SpliceRun],
     ) -> Option<Patch> {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU supports AVX2.
+            return unsafe { self.build_with_avx2(fork, previous, runs) };
+        }
+        self.build_with_any_target(fork, previous, runs)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx2")]
+    fn build_with_avx2(&mut self, fork: Fork, previous: Option<Patch>, runs: &[SpliceRun]) -> Option<Patch> {
+        self.build_with_any_target(fork, previous, runs)
+    }
+
+    #[inline(always)]
+    fn build_with_any_target(&mut self, fork: Fork, previous: Option<Patch>, runs: &[SpliceRun]) -> Option<Patch> {
         self.table.reset();
         self.content.clear();
         self.sources.clear();
@@ -129,7 +145,7 @@ impl PatchBuilder {
         if let Some(previous) = previous {
             self.apply_patch(&previous);
         }
-        runs.iter().try_for_each(|run| self.apply_run(run))?;
+        for run in runs { self.apply_run(run)?; }
         Some(self.finish(fork))
     }
 

@@ -50,9 +50,9 @@ impl Group {
     #[inline(always)]
     fn move_entries(&mut self, from: usize, to: usize, shift: i32) {
         let (from, to) = (from.min(GROUP_CAPACITY), to.min(GROUP_CAPACITY));
-        let ends: [i32; GROUP_CAPACITY] =
-            std::array::from_fn(|index| self.ends[from + index] + shift);
-        self.ends[to..to + GROUP_CAPACITY].copy_from_slice(&ends);
+        let mut ends = [0; GROUP_CAPACITY];
+for (end, old_end) in ends.iter_mut().zip(&self.ends[from..from + GROUP_CAPACITY]) { *end = old_end + shift; }
+self.ends[to..to + GROUP_CAPACITY].copy_from_slice(&ends);
         self.source_ends
             .copy_within(from..from + GROUP_CAPACITY, to);
         self.count = self.count + to - from;
