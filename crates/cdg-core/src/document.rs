@@ -17,8 +17,10 @@ pub const MAIN_BRANCH: &str = "main";
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The memory budget of merged files. The most recently used file stays even if it is larger.
-    /// [`Document::prepare_merges`] may use as much again.
+    /// Texts that were read without a merge may use as much again.
     pub weave_cache_bytes: usize,
+    /// The memory budget of the patches that [`Document::prepare_merges`] builds.
+    pub patch_cache_bytes: usize,
     /// The memory budget of decompressed chunks.
     pub chunk_cache_bytes: usize,
     /// Whether chunks are decoded and files are merged on the global `rayon` pool.
@@ -34,6 +36,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             weave_cache_bytes: 96 << 20,
+            patch_cache_bytes: 512 << 20,
             chunk_cache_bytes: 128 << 20,
             is_parallel: true,
             snapshot_interval: 1024,

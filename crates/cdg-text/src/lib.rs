@@ -22,7 +22,7 @@ mod tree;
 mod view;
 mod weave;
 
-pub use overlay::{MaterializedText, Overlay, PatchBuilder, TipForks};
+pub use overlay::{MaterializedText, Overlay, TipForks};
 pub use read::{Deleter, Fragment, Span, TextChange};
 pub use snapshot::BlockSource;
 pub use weave::{SpliceRun, Weave};

@@ -46,6 +46,10 @@ impl<K: Ord + Copy, V> LruMap<K, V> {
         );
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn remove(&mut self, key: K) -> Option<V> {
         let entry = self.entries.remove(&key)?;
         self.keys_by_use.remove(&entry.last_use);

@@ -5,7 +5,7 @@
 
 use cdg_delta::FileId;
 use cdg_graph::Clock;
-use cdg_text::{MaterializedText, Overlay, PatchBuilder, TipForks};
+use cdg_text::{MaterializedText, Overlay, TipForks};
 
 use super::batches::plan_batches;
 use super::lru::LruMap;
@@ -97,7 +97,7 @@ impl<S: Source> Document<S> {
                     } = job;
                     let (fork_runs, other_runs) =
                         runs.into_iter().partition(|run| tips.contains_run(run.id));
-                    overlay.add_runs(&mut PatchBuilder::default(), &index.graph, fork_runs);
+                    overlay.add_runs(&index.graph, fork_runs);
                     cached.merge_runs(index, other_runs);
                     let text =
                         overlay.materialize_text(&tips, &mut cached.weave, &index.graph, clock);

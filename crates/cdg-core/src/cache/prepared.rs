@@ -1,83 +1,132 @@
 //! Merge work that is done while a download is still in progress.
 
 use cdg_delta::FileId;
-use cdg_text::{Overlay, PatchBuilder};
+use cdg_graph::DeltaId;
+use cdg_text::Overlay;
 use rustc_hash::FxHashMap;
 
 use super::map_items;
+use crate::index::{Index, RunRecord};
 use crate::{Document, Result, Source};
 
-/// One step takes about 5 ms, so that it delays no local edit for long.
+/// One step takes about 3 ms, so that it delays no local edit for long.
 const STEP_DELTA_COUNT: u32 = 100_000;
 /// Less is merged quickly enough when it is read.
 const MIN_STEP_DELTA_COUNT: u32 = 1000;
 
 #[derive(Default)]
 pub(crate) struct PreparedMerges {
-    files: FxHashMap<FileId, Overlay>,
+    overlays: FxHashMap<FileId, Overlay>,
     byte_count: usize,
+    /// The files with an overlay whose weaves are still to be loaded, each with one of its splices.
+    unloaded_files: Vec<(FileId, DeltaId)>,
 }
 
 impl PreparedMerges {
     pub fn take_overlay(&mut self, file: FileId) -> Overlay {
-        let overlay = self.files.remove(&file).unwrap_or_default();
+        let overlay = self.overlays.remove(&file).unwrap_or_default();
         self.byte_count -= overlay.get_memory_bytes();
         overlay
     }
 }
 
+/// The splices of one step.
+#[derive(Default)]
+struct Step {
+    series: FxHashMap<FileId, Vec<RunRecord>>,
+    delta_count: u32,
+    end_position: u64,
+}
+
+fn plan_step(index: &Index, position: u64) -> Step {
+    let records = index.runs.list_records();
+    let records = &records[records.partition_point(|record| record.position < position)..];
+    let mut step = Step::default();
+    for actor_records in records.chunk_by(|left, right| left.get_id().actor == right.get_id().actor)
+    {
+        if step.delta_count >= STEP_DELTA_COUNT {
+            break;
+        }
+        for record in actor_records {
+            step.end_position = record.get_end_position();
+            // A rename or another change without splices is not part of a patch.
+            if let Some(file) = record.file.map(|file| &index.files[file])
+                && file
+                    .splice_runs
+                    .binary_search_by_key(&record.position, |&run| index.runs[run].position)
+                    .is_ok()
+            {
+                step.series.entry(file.id).or_default().push(*record);
+                step.delta_count = step.delta_count.saturating_add(record.delta_count);
+            }
+        }
+    }
+    step
+}
+
 impl<S: Source> Document<S> {
-    /// Decodes and composes one step of the runs from `position` on, so that a later read merges
-    /// them sooner. Returns the position of the next step, or `None` if none is worthwhile.
+    /// Does one step of the work of reading the runs from `position` on: it reduces some of them to
+    /// patches, or else loads one of their files. Returns the position of the next step, or `None`
+    /// if none is worthwhile.
     pub fn prepare_merges(&mut self, position: u64) -> Result<Option<u64>> {
-        let index = &self.index;
-        let records = index.runs.list_records();
-        let records = &records[records.partition_point(|record| record.position < position)..];
-        let mut series = FxHashMap::<_, Vec<_>>::default();
-        let (mut delta_count, mut next_position) = (0u32, None);
-        for actor_records in
-            records.chunk_by(|left, right| left.get_id().actor == right.get_id().actor)
+        let step = plan_step(&self.index, position);
+        if step.delta_count >= MIN_STEP_DELTA_COUNT
+            && self.prepared.byte_count < self.options.patch_cache_bytes
         {
-            if delta_count >= STEP_DELTA_COUNT {
-                next_position = Some(actor_records[0].position);
-                break;
-            }
-            for record in actor_records {
-                // A rename or another change without splices would never match a merged fork.
-                if let Some(file) = record.file.map(|file| &index.files[file])
-                    && file
-                        .splice_runs
-                        .binary_search_by_key(&record.position, |&run| index.runs[run].position)
-                        .is_ok()
-                {
-                    series.entry(file.id).or_default().push(*record);
-                    delta_count = delta_count.saturating_add(record.delta_count);
-                }
-            }
+            self.build_patches(step.series)?;
+            return Ok(Some(step.end_position));
         }
-        if delta_count < MIN_STEP_DELTA_COUNT
-            || self.prepared.byte_count >= self.options.weave_cache_bytes
-        {
+        let Some((file, splice)) = self.prepared.unloaded_files.pop() else {
             return Ok(None);
-        }
+        };
+        self.preload_weave(file, splice)?;
+        Ok(Some(position))
+    }
+
+    fn build_patches(&mut self, series: FxHashMap<FileId, Vec<RunRecord>>) -> Result<()> {
         let (files, series): (Vec<_>, Vec<_>) = series.into_iter().unzip();
-        let runs = self.loader.load_splice_runs(index, series)?;
-        let jobs = files
-            .into_iter()
-            .zip(runs)
-            .map(|(file, runs)| (file, self.prepared.take_overlay(file), runs));
-        let results = map_items(
-            jobs.collect(),
+        let runs = self.loader.load_splice_runs(&self.index, series)?;
+        // A read needs only the patches, and the next step reuses this memory while it is in the CPU cache.
+        self.loader.clear_bodies();
+        let mut jobs = Vec::new();
+        for (file, runs) in files.into_iter().zip(runs) {
+            let overlay = self.prepared.take_overlay(file);
+            if overlay.get_memory_bytes() == 0 {
+                self.prepared.unloaded_files.push((file, runs[0].id));
+            }
+            jobs.push((file, overlay, runs));
+        }
+        let graph = &self.index.graph;
+        for (file, overlay) in map_items(
+            jobs,
             self.options.is_parallel,
             |(file, mut overlay, runs)| {
-                overlay.add_runs(&mut PatchBuilder::default(), &index.graph, runs);
+                overlay.add_runs(graph, runs);
                 (file, overlay)
             },
-        );
-        for (file, overlay) in results {
+        ) {
             self.prepared.byte_count += overlay.get_memory_bytes();
-            self.prepared.files.insert(file, overlay);
+            self.prepared.overlays.insert(file, overlay);
         }
-        Ok(next_position)
+        Ok(())
+    }
+
+    fn preload_weave(&mut self, file: FileId, splice: DeltaId) -> Result<()> {
+        if self.weaves.get_byte_count() >= self.options.weave_cache_bytes
+            || !self.prepared.overlays.contains_key(&file)
+        {
+            return Ok(());
+        }
+        if self.tree.compute_state(file, &self.index).is_none() {
+            self.check_out(&[splice])?;
+        }
+        // The base text may not have arrived yet. The read that needs the file reports any error.
+        if let Some(state) = self.tree.compute_state(file, &self.index)
+            && let Ok(mut cached) = self.take_weave(&state)
+        {
+            Overlay::prepare_weave(&mut cached.weave, &self.index.graph);
+            self.cache_weave(cached);
+        }
+        Ok(())
     }
 }

@@ -72,31 +72,34 @@ impl<'a> FileReader<'a> {
             .find_record(state.entry.file)
             .map_or(0, |record| record.splice_count);
         let mut causes = CauseCache::new(index, clock, range.len().min(splice_count as usize));
-        let visit_span = |span: Span| {
-            let mut delta = span
-                .origin
-                .or(state.import)
-                .expect("only an imported file has base text");
-            let is_typed = span.is_typed && span.origin.is_some();
-            let mut remaining = span.length;
-            // Typed characters can cross from one run, and so from one cause, into the next.
-            while remaining > 0 {
-                let (message, run_end) = causes.find_cause(delta);
-                let length = if is_typed {
-                    remaining.min(run_end - delta.sequence)
-                } else {
-                    remaining
-                };
-                visit(OriginSpan {
-                    length,
-                    delta,
-                    is_typed,
-                    message,
-                });
-                remaining -= length;
-                delta.sequence = run_end;
-            }
-        };
+        let visit_span = std::convert::identity(
+            #[inline(always)]
+            |span: Span| {
+                let mut delta = span
+                    .origin
+                    .or(state.import)
+                    .expect("only an imported file has base text");
+                let is_typed = span.is_typed && span.origin.is_some();
+                let mut remaining = span.length;
+                // Typed characters can cross from one run, and so from one cause, into the next.
+                while remaining > 0 {
+                    let (message, run_end) = causes.find_cause(delta);
+                    let length = if is_typed {
+                        remaining.min(run_end - delta.sequence)
+                    } else {
+                        remaining
+                    };
+                    visit(OriginSpan {
+                        length,
+                        delta,
+                        is_typed,
+                        message,
+                    });
+                    remaining -= length;
+                    delta.sequence = run_end;
+                }
+            },
+        );
         match &mut self.text {
             Text::Weave(weave, _) => weave.visit_spans(&index.graph, clock, range, visit_span),
             Text::Materialized(text) => text.visit_spans(range, visit_span),

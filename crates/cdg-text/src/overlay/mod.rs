@@ -10,6 +10,7 @@ mod bit_set;
 mod forks;
 mod materialized;
 mod patch;
+mod patch_builder;
 mod piece_table;
 mod resolve;
 
@@ -20,7 +21,6 @@ use self::forks::Fork;
 pub use self::forks::TipForks;
 pub use self::materialized::MaterializedText;
 use self::patch::Patch;
-pub use self::patch::PatchBuilder;
 use self::resolve::Resolution;
 use crate::{SpliceRun, Weave};
 
@@ -38,18 +38,13 @@ impl Overlay {
     }
 
     /// Adds `runs` to their actors' patches. A run that does not continue a patch replaces it.
-    pub fn add_runs(
-        &mut self,
-        builder: &mut PatchBuilder,
-        graph: &Graph,
-        mut runs: Vec<SpliceRun>,
-    ) {
+    pub fn add_runs(&mut self, graph: &Graph, mut runs: Vec<SpliceRun>) {
         runs.sort_by_key(|run| (run.id.actor, run.id.sequence));
         for runs in runs.chunk_by(|left, right| left.id.actor == right.id.actor) {
             let actor = runs[0].id.actor;
             let previous = self.patches.remove(&actor);
             self.byte_count -= previous.as_ref().map_or(0, Patch::get_memory_bytes);
-            if let Some(patch) = extend_patch(builder, graph, previous, runs) {
+            if let Some(patch) = extend_patch(graph, previous, runs) {
                 self.byte_count += patch.get_memory_bytes();
                 self.patches.insert(actor, patch);
             }
@@ -66,6 +61,12 @@ impl Overlay {
     /// Returns whether the actor of `id` has a patch.
     pub fn has_patch(&self, id: DeltaId) -> bool {
         self.patches.contains_key(&id.actor)
+    }
+
+    /// Does the part of [`Self::materialize_text`] that later patches do not affect.
+    pub fn prepare_weave(weave: &mut Weave, graph: &Graph) {
+        weave.select_version(graph, Clock::default());
+        weave.tree.index_touches();
     }
 
     /// Returns the file at `clock`, whose runs are `tips` and runs that `weave` has merged.
@@ -93,12 +94,7 @@ impl Overlay {
 }
 
 /// Returns the patch of the last fork in `previous` followed by `runs`, all of one actor.
-fn extend_patch(
-    builder: &mut PatchBuilder,
-    graph: &Graph,
-    mut previous: Option<Patch>,
-    runs: &[SpliceRun],
-) -> Option<Patch> {
+fn extend_patch(graph: &Graph, mut previous: Option<Patch>, runs: &[SpliceRun]) -> Option<Patch> {
     let (mut fork, mut start) = (previous.as_ref().map(|patch| patch.fork), 0);
     for (index, run) in runs.iter().enumerate() {
         let next = Fork::from_run(graph, run.id, run.count)?;
@@ -107,5 +103,5 @@ fn extend_patch(
             (fork, previous, start) = (Some(next), None, index);
         }
     }
-    builder.build_patch(fork?, previous, &runs[start..])
+    patch_builder::build_patch(fork?, previous, &runs[start..])
 }

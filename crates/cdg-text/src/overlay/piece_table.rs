@@ -3,7 +3,7 @@
 //! The entries are in small groups. A search is one vectorized comparison with a group's offsets,
 //! and a splice is one copy of fixed size, however many entries it removes.
 
-const GROUP_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
+const GROUP_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 /// A seek skips this many groups at a time, with one vectorized sum.
 const SEEK_STRIDE: usize = if cfg!(test) { 2 } else { 16 };
 
@@ -19,7 +19,18 @@ pub struct SourcePosition {
     pub offset: u32,
 }
 
-/// Consecutive non-empty entries. The arrays are padded for copies of fixed size.
+/// A splice that leaves the first and the last character of the initial text in place.
+#[derive(Clone, Copy, Default)]
+pub struct Splice {
+    pub offset: u32,
+    pub delete_count: u32,
+    pub insert_count: u32,
+    /// The output: the position after the character before `offset`.
+    pub left_end: SourcePosition,
+}
+
+/// Fewer than `GROUP_CAPACITY` consecutive non-empty entries.
+/// The arrays are padded for copies of fixed size.
 #[derive(Clone)]
 #[repr(C, align(64))]
 struct Group {
@@ -49,13 +60,41 @@ impl Group {
     /// Moves the entries from the index `from` on to `to`, and adds `shift` to their offsets.
     #[inline(always)]
     fn move_entries(&mut self, from: usize, to: usize, shift: i32) {
-        let (from, to) = (from.min(GROUP_CAPACITY), to.min(GROUP_CAPACITY));
+        let (from, to) = (from % GROUP_CAPACITY, to % GROUP_CAPACITY);
         let mut ends = [0; GROUP_CAPACITY];
-for (end, old_end) in ends.iter_mut().zip(&self.ends[from..from + GROUP_CAPACITY]) { *end = old_end + shift; }
-self.ends[to..to + GROUP_CAPACITY].copy_from_slice(&ends);
+        for (end, old_end) in ends.iter_mut().zip(&self.ends[from..from + GROUP_CAPACITY]) {
+            *end = old_end + shift;
+        }
+        self.ends[to..to + GROUP_CAPACITY].copy_from_slice(&ends);
         self.source_ends
             .copy_within(from..from + GROUP_CAPACITY, to);
         self.count = self.count + to - from;
+    }
+
+    /// Applies a splice within this group, and returns its `left_end`.
+    #[inline(always)]
+    fn splice(
+        &mut self,
+        start: u32,
+        delete_count: u32,
+        inserted_end: SourcePosition,
+    ) -> SourcePosition {
+        let insert_count = inserted_end.offset;
+        let left = self.count_ends_below(start as i32) % GROUP_CAPACITY;
+        let right = self.count_ends_below((start + delete_count + 1) as i32);
+        let mut left_end = self.source_ends[left];
+        left_end.offset -= self.ends[left] as u32 - start;
+        let inserted = left + usize::from(insert_count > 0);
+        self.move_entries(
+            right,
+            inserted + 1,
+            insert_count as i32 - delete_count as i32,
+        );
+        // Without an insertion, the second assignment overwrites the first.
+        (self.ends[inserted], self.source_ends[inserted]) =
+            ((start + insert_count) as i32, inserted_end);
+        (self.ends[left], self.source_ends[left]) = (start as i32, left_end);
+        left_end
     }
 }
 
@@ -104,47 +143,41 @@ impl PieceTable {
         }
     }
 
-    /// Replaces `delete_count` characters at `offset` by the first `insert_count` of `source`. The
-    /// range excludes the first character. Returns the position after the character before it.
+    /// Applies `splices`, whose insertions are the sources from 1 on, and sets their `left_end`.
     #[inline(always)]
-    pub fn splice(
-        &mut self,
-        offset: u32,
-        mut delete_count: u32,
-        source: u32,
-        insert_count: u32,
-    ) -> SourcePosition {
-        if (offset - 1).wrapping_sub(self.group_start) >= self.group_lengths[self.rank] {
-            self.seek_group(offset - 1);
+    pub fn apply_splices(&mut self, splices: &mut [Splice]) {
+        let mut index = 0;
+        while let Some(splice) = splices.get_mut(index) {
+            self.seek_group(splice.offset - 1);
+            let (group_start, mut length) = (self.group_start, self.group_lengths[self.rank]);
+            let available_count = group_start + length - splice.offset;
+            if splice.delete_count > available_count {
+                self.delete_after_group(splice.delete_count - available_count);
+                splice.delete_count = available_count;
+            }
+            let group = &mut self.groups[self.group_order[self.rank] as usize];
+            while let Some(splice) = splices.get_mut(index)
+                && (splice.offset > group_start)
+                    & (splice.offset + splice.delete_count <= group_start + length)
+                    & (group.count + 2 < GROUP_CAPACITY)
+            {
+                index += 1;
+                let inserted_end = SourcePosition {
+                    source: index as u32,
+                    offset: splice.insert_count,
+                };
+                splice.left_end = group.splice(
+                    splice.offset - group_start,
+                    splice.delete_count,
+                    inserted_end,
+                );
+                length = length + splice.insert_count - splice.delete_count;
+            }
+            self.group_lengths[self.rank] = length;
+            if group.count + 2 >= GROUP_CAPACITY {
+                self.split_group();
+            }
         }
-        let start = offset - self.group_start;
-        let available_count = self.group_lengths[self.rank] - start;
-        if delete_count > available_count {
-            self.delete_after_group(delete_count - available_count);
-            delete_count = available_count;
-        }
-        let shift = insert_count as i32 - delete_count as i32;
-        let length = &mut self.group_lengths[self.rank];
-        *length = length.wrapping_add_signed(shift);
-
-        let group = &mut self.groups[self.group_order[self.rank] as usize];
-        let left = group.count_ends_below(start as i32) % GROUP_CAPACITY;
-        let right = group.count_ends_below((start + delete_count + 1) as i32);
-        let mut left_end = group.source_ends[left];
-        left_end.offset -= group.ends[left] as u32 - start;
-        let inserted = left + usize::from(insert_count > 0);
-        group.move_entries(right, inserted + 1, shift);
-        // Without an insertion, the second pair of assignments overwrites the first.
-        group.ends[inserted] = (start + insert_count) as i32;
-        group.source_ends[inserted] = SourcePosition {
-            source,
-            offset: insert_count,
-        };
-        (group.ends[left], group.source_ends[left]) = (start as i32, left_end);
-        if group.count + 2 > GROUP_CAPACITY {
-            self.split_group();
-        }
-        left_end
     }
 
     /// Makes the group with the character at `offset` current.
@@ -199,7 +232,7 @@ impl PieceTable {
         }
         right.source_ends[..HALF].copy_from_slice(&left.source_ends[HALF..GROUP_CAPACITY]);
         (left.count, right.count) = (HALF, left.count - HALF);
-        right.ends[right.count] = UNUSED_END;
+        right.ends[right.count..][..2].fill(UNUSED_END);
         let length = std::mem::replace(&mut self.group_lengths[self.rank], left_length as u32);
         self.group_lengths
             .insert(self.rank + 1, length - left_length as u32);

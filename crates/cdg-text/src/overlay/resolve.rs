@@ -13,6 +13,11 @@ use crate::piece::Piece;
 use crate::sort::sort_by_point;
 use crate::tree::{PieceTree, Position};
 
+/// The changes whose cache misses overlap.
+const BATCH_CHANGE_COUNT: usize = if cfg!(test) { 3 } else { 32 };
+/// A smaller tree stays in the CPU cache.
+const MIN_PREFETCH_LEAF_COUNT: usize = if cfg!(test) { 2 } else { 1024 };
+
 /// The inserted text of one change, which precedes the character at `character_index`.
 #[derive(Clone)]
 pub struct Insertion {
@@ -78,6 +83,14 @@ impl Resolution {
     fn resolve_patch(&mut self, tree: &mut PieceTree, patch: &Patch, number: u32) {
         let actor = patch.fork.start.actor;
         for ([previous, change], change_index) in patch.changes.array_windows().zip(1..) {
+            if change_index % BATCH_CHANGE_COUNT == 1
+                && tree.get_leaf_count() >= MIN_PREFETCH_LEAF_COUNT
+            {
+                let batch = patch.changes[change_index..]
+                    .iter()
+                    .take(BATCH_CHANGE_COUNT);
+                tree.prefetch_offsets(batch.map(|change| change.offset - 1));
+            }
             if change.span_end > previous.span_end {
                 let (left, range) = tree.seek_character(change.offset - 1);
                 let mut root = Piece::default();
@@ -91,7 +104,7 @@ impl Resolution {
                     right_depth: root.right_depth,
                     left_depth: root.left_depth,
                     patch: number,
-                    change: change_index,
+                    change: change_index as u32,
                 });
             }
             let mut offsets = change.offset..change.offset + change.delete_count;

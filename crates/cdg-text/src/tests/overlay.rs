@@ -3,7 +3,7 @@
 use rand::prelude::*;
 
 use super::{History, list_origins};
-use crate::{MaterializedText, Overlay, PatchBuilder, SpliceRun, TipForks, Weave};
+use crate::{MaterializedText, Overlay, SpliceRun, TipForks, Weave};
 
 /// Reads the version `tips` as a document does, from a random earlier state.
 fn materialize_version(
@@ -17,10 +17,10 @@ fn materialize_version(
     let (merged, unmerged) = runs.split_at(rng.random_range(0..runs.len() / 2));
     let mut weave = Weave::new(history.base_text);
     weave.merge_runs(graph, merged);
-    let (mut overlay, mut builder) = (Overlay::default(), PatchBuilder::default());
+    let mut overlay = Overlay::default();
     for runs in unmerged.chunks(rng.random_range(1..12)) {
         if rng.random_bool(0.9) {
-            overlay.add_runs(&mut builder, graph, runs.to_vec());
+            overlay.add_runs(graph, runs.to_vec());
         }
     }
 
@@ -35,7 +35,7 @@ fn materialize_version(
     weave.merge_runs(graph, &other_runs);
     overlay.retain_forks(&forks);
     fork_runs.retain(|run| !overlay.has_patch(run.id));
-    overlay.add_runs(&mut builder, graph, fork_runs);
+    overlay.add_runs(graph, fork_runs);
     overlay.materialize_text(&forks, &mut weave, graph, clock)
 }
 

@@ -95,16 +95,22 @@ impl PieceTree {
         key
     }
 
+    /// Lets each stretch learn its leaves, which the first change of version needs.
     #[inline]
-    fn queue_recounts(&mut self, graph: &Graph, clock: Clock) {
-        if clock == self.stretches.get_clock() {
-            return;
-        }
+    pub fn index_touches(&mut self) {
         if !std::mem::replace(&mut self.has_touch_index, true) {
             self.release_cursor();
             self.stretches.clear_touches();
             (0..self.leaves.len() as u32).for_each(|leaf| self.record_touches(leaf));
         }
+    }
+
+    #[inline]
+    fn queue_recounts(&mut self, graph: &Graph, clock: Clock) {
+        if clock == self.stretches.get_clock() {
+            return;
+        }
+        self.index_touches();
         self.stretches.select_version(graph, clock, |touches| {
             for touch in touches {
                 let mask = &mut self.leaves[touch.leaf as usize].recount_mask;
