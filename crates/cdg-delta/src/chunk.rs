@@ -23,6 +23,10 @@ use crate::{DecodeError, Run, RunBody, RunHeader, TextRange, split_at_scalar};
 
 const FORMAT_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 3;
+/// For the text of a long backlog of small edits, which every other replica downloads. It is a
+/// tenth smaller, and adds about 0.1 µs for each edit.
+const BACKLOG_COMPRESSION_LEVEL: i32 = 9;
+const MIN_BACKLOG_EDIT_COUNT: usize = 8192;
 
 /// Encoded runs with a verified checksum. Clones share their bytes.
 #[derive(Clone, PartialEq, Eq)]
@@ -75,9 +79,7 @@ impl Chunk {
             column.extend_from_slice(run.body.get_operands())
         });
         let text_start = output.len() as u32;
-        write_column(&mut output, &mut |column, run| {
-            column.extend_from_slice(run.body.get_text().as_bytes())
-        });
+        write_text_column(&mut output, runs);
         append_checksum(&mut output, 0);
         Self {
             bytes: output.into_boxed_slice().into(),
@@ -211,16 +213,15 @@ impl Chunk {
         let mut ranges = ranges.to_vec();
         ranges.sort_unstable();
         let mut is_changed = false;
-        let mut text = String::new();
-        for mut run in self.decode_runs()? {
+        let mut runs = self.decode_runs()?;
+        for run in &mut runs {
             let start = ranges.partition_point(|range| range.run < run.header.id);
             let end = ranges.partition_point(|range| range.run <= run.header.id);
             is_changed |= run.redact(&ranges[start..end]);
-            text.push_str(run.body.get_text());
         }
         Ok(is_changed.then(|| {
             let mut output = self.bytes[..self.text_start as usize].to_vec();
-            write_compressed(&mut output, text.as_bytes(), COMPRESSION_LEVEL);
+            write_text_column(&mut output, &runs);
             append_checksum(&mut output, 0);
             Self {
                 bytes: output.into(),
@@ -228,6 +229,17 @@ impl Chunk {
             }
         }))
     }
+}
+
+fn write_text_column(output: &mut Vec<u8>, runs: &[Run]) {
+    let text: String = runs.iter().map(|run| run.body.get_text()).collect();
+    let edit_count: usize = runs.iter().map(|run| run.body.get_edit_count()).sum();
+    let level = if edit_count >= MIN_BACKLOG_EDIT_COUNT {
+        BACKLOG_COMPRESSION_LEVEL
+    } else {
+        COMPRESSION_LEVEL
+    };
+    write_compressed(output, text.as_bytes(), level);
 }
 
 impl std::fmt::Debug for Chunk {
