@@ -21,6 +21,7 @@ use crate::model::{Model, Version};
 
 fn generate_options(rng: &mut StdRng) -> Options {
     Options {
+        patch_cache_bytes: *[0, usize::MAX].choose(rng).unwrap(),
         weave_cache_bytes: *[0, 4096, 1 << 30].choose(rng).unwrap(),
         chunk_cache_bytes: *[0, 4096, 1 << 30].choose(rng).unwrap(),
         snapshot_interval: *[1, 8, u64::MAX].choose(rng).unwrap(),
