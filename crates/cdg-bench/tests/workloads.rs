@@ -147,7 +147,10 @@ fn fleet_parts_combine() {
 
 #[test]
 fn fleet_times_every_upload_at_its_writer_and_at_each_peer() {
-    for (options, peer_count) in [("--beside-thread bench/other", 1), ("--mode one-thread", 7)] {
+    for (options, peer_count) in [
+        ("--beside-thread bench/other", 1),
+        ("--mode one-thread", 15),
+    ] {
         let report = run_benchmark(&format!(
             "fleet --scale 0.002 --duration-s 1 --workers 2 {options}"
         ));

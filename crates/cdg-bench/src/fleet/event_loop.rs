@@ -33,6 +33,9 @@ pub struct EventLoop<'a> {
     timers: BinaryHeap<Reverse<(u64, usize)>>,
     /// Replicas whose sync has finished since the caller last cleared this list.
     pub synced: Vec<usize>,
+    /// A sync that is still running at this time fails with its last error.
+    pub sync_deadline: Option<Instant>,
+    pub dial_count: u64,
 }
 
 impl<'a> EventLoop<'a> {
@@ -43,6 +46,8 @@ impl<'a> EventLoop<'a> {
             connections: FxHashMap::default(),
             timers: BinaryHeap::new(),
             synced: Vec::new(),
+            sync_deadline: None,
+            dial_count: 0,
         })
     }
 
@@ -51,7 +56,6 @@ impl<'a> EventLoop<'a> {
             index,
             Box::new(Connection {
                 replica,
-
                 timer_ms: None,
                 dialed_sockets: Vec::new(),
             }),
@@ -83,9 +87,12 @@ impl<'a> EventLoop<'a> {
 
     pub fn start_sync(&mut self, index: usize) -> Result<()> {
         let now_ms = self.get_time_ms();
+        let timeout = self
+            .sync_deadline
+            .map_or(STEP_TIMEOUT, |deadline| deadline - Instant::now());
         self.get_replica(index)
             .client
-            .start_sync(now_ms, STEP_TIMEOUT.as_millis() as u64);
+            .start_sync(now_ms, timeout.as_millis() as u64);
         self.advance_client(index)
     }
 
@@ -174,6 +181,7 @@ impl<'a> EventLoop<'a> {
         while let Some(output) = client.poll_output() {
             match output {
                 ClientOutput::Connect { socket, address } => {
+                    self.dial_count += 1;
                     dialed_sockets.push(to_network_id(socket));
                     self.network.connect(to_network_id(socket), &address)?
                 }

@@ -39,10 +39,11 @@ impl Timeline {
         }
     }
 
-    pub fn create_report(&self) -> Value {
+    pub fn create_report(&self, warm_up_s: u64) -> Value {
         let mut total = Histogram::new();
         self.0
             .iter()
+            .skip(warm_up_s as usize)
             .for_each(|histogram| add_histogram(&mut total, histogram));
         let mut report = json!(summarize_histogram(&total));
         report["p99_by_second"] = self
@@ -81,8 +82,11 @@ impl Latencies {
         self.visible.add_timeline(&other.visible);
     }
 
-    pub fn create_report(&self) -> Value {
-        json!({ "acknowledged_ms": self.acknowledged.create_report(), "visible_ms": self.visible.create_report() })
+    pub fn create_report(&self, warm_up_s: u64) -> Value {
+        json!({
+            "acknowledged_ms": self.acknowledged.create_report(warm_up_s),
+            "visible_ms": self.visible.create_report(warm_up_s),
+        })
     }
 }
 
@@ -96,7 +100,11 @@ mod tests {
         first.record_latency(0, 100);
         second.record_latency(1_000_000, 1_010_001);
         first.add_timeline(&second);
-        assert_eq!(first.create_report()["p99_by_second"], json!([0.1, 10.112]));
-        assert_eq!(first.create_report()["count"], 2);
+        assert_eq!(
+            first.create_report(1)["p99_by_second"],
+            json!([0.1, 10.112])
+        );
+        assert_eq!(first.create_report(0)["count"], 2);
+        assert_eq!(first.create_report(1)["count"], 1);
     }
 }

@@ -34,7 +34,7 @@ const WATCHED_THREAD_INTERVAL: usize = 50;
 enum Mode {
     /// 1.25M deltas/s over 25,000 threads by Zipf's law, capped at 10,000 uploads/s a thread
     Zipf,
-    /// 50,000 uploads/s to a single thread
+    /// 50,000 uploads/s to a single thread. Saves never share an upload
     OneThread,
     /// Create 4.4M small threads, restart each local node, and reopen some threads
     Dormant,
@@ -51,7 +51,7 @@ struct Parameters {
     /// Number of threads [default: by mode and scale]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Connected replicas of each thread [default: 2, or 8 for one-thread]
+    /// Connected replicas of each thread [default: 2, or 16 for one-thread]
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
     thread_replicas: Option<u16>,
     /// Offered uploads of 12 deltas, over all parts [default: by mode and scale]
@@ -60,6 +60,9 @@ struct Parameters {
     /// Duration of the schedule, in seconds
     #[arg(long, default_value = "10")]
     duration_s: NonZeroU64,
+    /// Seconds of the same traffic before the schedule. Only `p99_by_second` includes them
+    #[arg(long, default_value_t = 0)]
+    warm_up_s: u64,
     /// Place some threads in this thread's shard, and report their latency separately
     #[arg(long)]
     beside_thread: Option<String>,
@@ -104,7 +107,7 @@ impl Parameters {
         thread_indexes: &[usize],
     ) -> Result<Vec<ReplicaPlan>> {
         let (full_rate, max_rate, default_replica_count) = match self.mode {
-            Mode::OneThread => (50_000.0, f64::INFINITY, 8),
+            Mode::OneThread => (50_000.0, f64::INFINITY, 16),
             _ => (
                 1_250_000.0 / f64::from(UPLOAD_DELTA_COUNT),
                 MAX_THREAD_UPLOADS_PER_SECOND,
@@ -146,18 +149,21 @@ impl Parameters {
 
     fn summarize_samples(&self, samples: &Samples) -> Value {
         let get_rate = |count: u64| count / self.duration_s;
-        let mut report = samples.latencies.create_report();
+        let mut report = samples.latencies.create_report(self.warm_up_s);
         report["workload"] = json!(self);
         report["totals"] = json!(samples.totals);
         report["connection_count"] = json!(samples.connection_count);
+        report["dial_count"] = json!(samples.dial_count);
         report["offered_uploads_per_second"] = json!(get_rate(samples.upload_count));
         report["acknowledged_uploads_per_second"] = json!(get_rate(samples.timely_upload_count));
         report["acknowledged_deltas_per_second"] = json!(get_rate(
             samples.timely_upload_count * u64::from(UPLOAD_DELTA_COUNT)
         ));
-        report["generator_lag_ms"] = samples.generator_lag.create_report();
+        report["generator_lag_ms"] = samples.generator_lag.create_report(self.warm_up_s);
         if self.beside_thread.is_some() {
-            report["same_shard"] = samples.watched_shard_latencies.create_report();
+            report["same_shard"] = samples
+                .watched_shard_latencies
+                .create_report(self.warm_up_s);
         }
         report
     }
@@ -228,12 +234,14 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         report["workload"] = json!(parameters);
     } else {
         let plans = parameters.plan_replicas(&name_prefix, &indexes)?;
-        let duration = Duration::from_secs(parameters.duration_s.get());
+        let warm_up = Duration::from_secs(parameters.warm_up_s);
         let samples = Traffic {
             config,
             generator,
             plans,
-            duration,
+            warm_up,
+            duration: warm_up.saturating_add(Duration::from_secs(parameters.duration_s.get())),
+            merges_saves: parameters.mode != Mode::OneThread,
             start_at,
         }
         .run_traffic(worker_count)?;
@@ -266,6 +274,8 @@ pub fn combine_reports(reports: &[Value]) -> Result<Value> {
     }
     let mut combined = parameters.summarize_samples(&samples);
     combined["corpus"] = reports[0]["corpus"].clone();
+    let cpu_times = reports.iter().map(|report| &report["generator_cpu_ms"]);
+    combined["generator_cpu_ms"] = json!(cpu_times.filter_map(Value::as_f64).sum::<f64>());
     Ok(combined)
 }
 

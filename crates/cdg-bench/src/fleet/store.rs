@@ -23,6 +23,8 @@ pub struct CheckingStore {
     lengths: FxHashMap<ActorId, u32>,
     acknowledged_length: u32,
     uploads: VecDeque<Upload>,
+    /// Whether a read returns several saves, which the client then sends as one upload.
+    pub merges_saves: bool,
     pub frontier: Vec<DeltaId>,
     /// Covers every stored run, in any order.
     pub checksum: u64,
@@ -51,6 +53,7 @@ impl CheckingStore {
             lengths: FxHashMap::default(),
             acknowledged_length: 0,
             uploads: VecDeque::new(),
+            merges_saves: true,
             frontier: Vec::new(),
             checksum: 0,
             acknowledged_times: Vec::new(),
@@ -134,7 +137,7 @@ impl ReplicaStore for CheckingStore {
             .partition_point(|upload| upload.end_sequence <= sent_length);
         let mut byte_count = 0;
         let is_within_limit = |chunk: &Chunk| {
-            let has_room = byte_count < max_bytes;
+            let has_room = byte_count == 0 || (self.merges_saves && byte_count < max_bytes);
             byte_count += chunk.as_bytes().len();
             has_room
         };

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cdg_client::sync::ServerConfig;
 use cdg_protocol::ThreadName;
 use rand::distr::weighted::WeightedIndex;
@@ -36,8 +36,11 @@ pub struct ReplicaPlan {
 pub struct Samples {
     pub totals: Totals,
     pub connection_count: usize,
+    /// Connection attempts after every replica had connected.
+    pub dial_count: u64,
+    /// Uploads that were scheduled after the warm-up.
     pub upload_count: u64,
-    /// Uploads that were acknowledged before the schedule ended.
+    /// Uploads that were acknowledged after the warm-up and before the schedule ended.
     pub timely_upload_count: u64,
     pub latencies: Latencies,
     pub watched_shard_latencies: Latencies,
@@ -49,6 +52,7 @@ impl Samples {
     pub fn add_samples(&mut self, other: &Self) {
         self.totals.add_totals(other.totals);
         self.connection_count += other.connection_count;
+        self.dial_count += other.dial_count;
         self.upload_count += other.upload_count;
         self.timely_upload_count += other.timely_upload_count;
         self.latencies.add_latencies(&other.latencies);
@@ -62,7 +66,10 @@ pub struct Traffic<'a> {
     pub config: ServerConfig,
     pub generator: &'a Generator,
     pub plans: Vec<ReplicaPlan>,
+    pub warm_up: Duration,
+    /// Includes `warm_up`.
     pub duration: Duration,
+    pub merges_saves: bool,
     pub start_at: Option<u64>,
 }
 
@@ -108,7 +115,9 @@ impl Traffic<'_> {
     }
 
     fn run_worker(&self, indexes: &[usize], coordination: &Coordination) -> Result<WorkerResult> {
-        let mut event_loop = self.connect_replicas(indexes)?;
+        let mut event_loop = self
+            .connect_replicas(indexes)
+            .context("not every replica connected before the start")?;
         if coordination.connected_count.fetch_add(1, SeqCst) + 1 == coordination.worker_count {
             let start = Instant::now() + get_start_delay(self.start_at)?;
             coordination.start.get_or_init(|| start);
@@ -135,6 +144,7 @@ impl Traffic<'_> {
         // Every upload is acknowledged by now, so this sync must deliver all of them.
         event_loop.sync_replicas(indexes, record)?;
         samples.add_samples(&received);
+        samples.dial_count = event_loop.dial_count;
         let mut checksums = Vec::new();
         for &index in indexes {
             let replica = event_loop.get_replica(index);
@@ -152,12 +162,15 @@ impl Traffic<'_> {
             if plan.index % AGENT_INTERVAL == AGENT_INTERVAL - 1 {
                 editor.profile = Profile::Agent;
             }
-            event_loop.add_replica(
-                index,
-                FleetReplica::new(&self.config, plan.thread.clone(), editor)?,
-            );
+            let mut replica = FleetReplica::new(&self.config, plan.thread.clone(), editor)?;
+            replica.store.merges_saves = self.merges_saves;
+            event_loop.add_replica(index, replica);
+        }
+        if self.start_at.is_some() {
+            event_loop.sync_deadline = Some(Instant::now() + get_start_delay(self.start_at)?);
         }
         event_loop.sync_replicas(indexes, &mut |_, _| {})?;
+        (event_loop.sync_deadline, event_loop.dial_count) = (None, 0);
         Ok(event_loop)
     }
 
@@ -201,7 +214,7 @@ impl Traffic<'_> {
             event_loop.get_replica(index).save_upload(scheduled_us)?;
             event_loop.advance_client(index)?;
             record(index, event_loop.get_replica(index));
-            samples.upload_count += 1;
+            samples.upload_count += u64::from(scheduled >= self.warm_up);
             samples
                 .generator_lag
                 .record_latency(scheduled_us, start.elapsed().as_micros() as u64);
@@ -224,7 +237,8 @@ impl Traffic<'_> {
         };
         for scheduled_us in replica.store.acknowledged_times.drain(..) {
             latencies.acknowledged.record_latency(scheduled_us, now_us);
-            samples.timely_upload_count += u64::from(elapsed <= self.duration);
+            samples.timely_upload_count +=
+                u64::from((self.warm_up..=self.duration).contains(&elapsed));
         }
         for scheduled_us in replica.store.received_times.drain(..) {
             latencies.visible.record_latency(scheduled_us, now_us);
