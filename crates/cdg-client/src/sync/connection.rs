@@ -17,6 +17,7 @@ pub(super) struct Connection {
     candidates: Vec<SocketAddr>,
     stream: Option<TcpStream>,
     is_connected: bool,
+    is_read_closed: bool,
     tls: Option<ClientConnection>,
     output: BytesMut,
 }
@@ -28,6 +29,7 @@ impl Connection {
             candidates: Vec::new(),
             stream: None,
             is_connected: false,
+            is_read_closed: false,
             tls,
             output: BytesMut::new(),
         }
@@ -72,6 +74,11 @@ impl Connection {
         self.write_output().ok();
     }
 
+    /// Records that the server has closed the connection, so that input is read up to its end.
+    pub fn mark_read_closed(&mut self) {
+        self.is_read_closed = true;
+    }
+
     /// Reads and writes until the socket would block.
     pub fn handle_readiness(
         &mut self,
@@ -107,26 +114,20 @@ impl Connection {
             return Ok(());
         };
         loop {
-            let byte_count = match &mut self.tls {
-                Some(tls) => tls.read_tls(stream)?,
-                None => stream.read(buffer)?,
-            };
+            let byte_count = stream.read(buffer)?;
             if byte_count == 0 {
                 return Err(io::Error::new(
                     ErrorKind::UnexpectedEof,
                     "the server closed the connection",
                 ));
             }
-            let Some(tls) = &mut self.tls else {
-                report(SocketEvent::Received(&buffer[..byte_count]));
-                continue;
-            };
-            tls.process_new_packets().map_err(io::Error::other)?;
-            let mut reader = tls.reader();
-            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
-                let byte_count = plaintext.len();
-                report(SocketEvent::Received(plaintext));
-                reader.consume(byte_count);
+            match &mut self.tls {
+                Some(tls) => decrypt_input(tls, &buffer[..byte_count], report)?,
+                None => report(SocketEvent::Received(&buffer[..byte_count])),
+            }
+            // A short read has emptied the socket, and later input causes a new readiness event.
+            if byte_count < buffer.len() && !self.is_read_closed {
+                return Ok(());
             }
         }
     }
@@ -156,6 +157,23 @@ impl Connection {
             _ => SyncError::Unavailable(format!("connection to {} failed: {error}", self.address)),
         }
     }
+}
+
+fn decrypt_input(
+    tls: &mut ClientConnection,
+    mut ciphertext: &[u8],
+    report: &mut dyn FnMut(SocketEvent<'_>),
+) -> io::Result<()> {
+    while !ciphertext.is_empty() && tls.read_tls(&mut ciphertext)? > 0 {
+        tls.process_new_packets().map_err(io::Error::other)?;
+        let mut reader = tls.reader();
+        while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
+            let byte_count = plaintext.len();
+            report(SocketEvent::Received(plaintext));
+            reader.consume(byte_count);
+        }
+    }
+    Ok(())
 }
 
 fn ignore_would_block(result: io::Result<()>) -> io::Result<()> {

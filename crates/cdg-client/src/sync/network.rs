@@ -114,15 +114,18 @@ impl Network {
             .resolutions
             .1
             .try_iter()
-            .map(|(socket, candidates)| (socket, Some(candidates)));
+            .map(|(socket, candidates)| (socket, Some(candidates), false));
         let ready = self
             .events
             .iter()
-            .map(|event| (event.token().0 as SocketId, None));
-        for (socket, candidates) in resolved.chain(ready) {
+            .map(|event| (event.token().0 as SocketId, None, event.is_read_closed()));
+        for (socket, candidates, is_read_closed) in resolved.chain(ready) {
             let Some(connection) = self.connections.get_mut(&socket) else {
                 continue;
             };
+            if is_read_closed {
+                connection.mark_read_closed();
+            }
             let (registry, token) = (self.poll.registry(), Token(socket as usize));
             let result = match candidates {
                 Some(candidates) => candidates
