@@ -30,7 +30,7 @@ pub struct LatencyHistogram {
 }
 
 impl LatencyHistogram {
-    pub(crate) fn record_sample(&mut self, latency: Duration) {
+    pub fn record_sample(&mut self, latency: Duration) {
         let latency_us = latency.as_micros() as u64;
         self.counts[BUCKET_BOUNDS_US.partition_point(|bound| *bound < latency_us)] += 1;
         self.sum += latency;

@@ -1,6 +1,9 @@
-//! Event counts of the socket tasks, exported as metrics.
+//! Event counts and durations that the server measures around the node, exported as metrics.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use cdg_node::LatencyHistogram;
+use parking_lot::Mutex;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -21,7 +24,11 @@ impl Counter {
 
 #[derive(Default)]
 pub(crate) struct Counters {
+    pub turn_durations: Mutex<LatencyHistogram>,
+    pub log_sync_durations: Mutex<LatencyHistogram>,
     pub refused_connections: Counter,
+    /// Connections that arrived while the node had `max_connections`.
+    pub excess_connections: Counter,
     pub authentication_failures: Counter,
     pub peer_handshake_failures: Counter,
     pub dropped_packets: Counter,

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::ServerError;
 use crate::client::Outbox;
+use crate::counters::Counters;
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
 use crate::turn_pacer::TurnPacer;
@@ -26,6 +27,7 @@ const MAX_DIRECT_WAKE_COUNT: usize = 2;
 struct NodeThread {
     node: Node,
     inbox: Arc<Inbox>,
+    counters: Arc<Counters>,
     peers: PeerLinks,
     client_runtime: Handle,
     job_queues: BTreeMap<JobKind, mpsc::Sender<Job>>,
@@ -39,16 +41,23 @@ struct NodeThread {
 pub(crate) fn spawn_node_thread(
     node: Node,
     inbox: Arc<Inbox>,
+    counters: Arc<Counters>,
     peers: PeerLinks,
     client_runtime: Handle,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
     let job_queues = JobKind::ALL
         .into_iter()
-        .map(|kind| Ok((kind, spawn_job_thread(kind, inbox.clone())?)))
+        .map(|kind| {
+            Ok((
+                kind,
+                spawn_job_thread(kind, inbox.clone(), counters.clone())?,
+            ))
+        })
         .collect::<Result<_, ServerError>>()?;
     let node_thread = NodeThread {
         node,
         inbox,
+        counters,
         peers,
         client_runtime,
         job_queues,
@@ -64,12 +73,23 @@ pub(crate) fn spawn_node_thread(
     Ok(result)
 }
 
-fn spawn_job_thread(kind: JobKind, inbox: Arc<Inbox>) -> Result<mpsc::Sender<Job>, ServerError> {
+fn spawn_job_thread(
+    kind: JobKind,
+    inbox: Arc<Inbox>,
+    counters: Arc<Counters>,
+) -> Result<mpsc::Sender<Job>, ServerError> {
     // The node has at most one job of each kind outstanding, which bounds the channel.
     let (sender, jobs) = mpsc::channel::<Job>();
     spawn_thread(&format!("cdg-{kind:?}").to_lowercase(), move || {
         for job in jobs {
+            let start_time = Instant::now();
             inbox.push_event(Event::JobFinished(job.run()));
+            if kind == JobKind::Log {
+                counters
+                    .log_sync_durations
+                    .lock()
+                    .record_sample(start_time.elapsed());
+            }
         }
     })?;
     Ok(sender)
@@ -91,6 +111,7 @@ impl NodeThread {
         let mut pacer = TurnPacer::default();
         loop {
             self.inbox.take_events(&mut events, timeout);
+            let turn_start_time = Instant::now();
             for event in events.drain(..) {
                 if self.handle_event(event).is_break() {
                     return Ok(());
@@ -106,6 +127,11 @@ impl NodeThread {
                 self.handle_output(output)?;
             }
             self.wake_writers();
+            let turn_duration = turn_start_time.elapsed();
+            self.counters
+                .turn_durations
+                .lock()
+                .record_sample(turn_duration);
             if !has_more_work {
                 thread::sleep(pacer.record_turn(start_time.elapsed()));
             }

@@ -94,12 +94,17 @@ pub fn run_server(
             certificate_pin,
         },
         budgets: ReceiveBudgets::new(&limits, worker_count),
-        counters,
+        counters: counters.clone(),
     });
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
-    let node_result =
-        spawn_node_thread(node, inbox.clone(), peers, client_runtime.handle().clone())?;
+    let node_result = spawn_node_thread(
+        node,
+        inbox.clone(),
+        counters,
+        peers,
+        client_runtime.handle().clone(),
+    )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
     client_runtime.spawn(serve_clients(client_listener, client_context));

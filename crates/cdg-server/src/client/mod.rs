@@ -7,6 +7,7 @@ mod rate_limiter;
 mod reader;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 pub(crate) use outbox::Outbox;
 pub(crate) use reader::ReceiveBudgets;
@@ -23,6 +24,7 @@ use crate::transport::accept_socket;
 
 /// This many connections beyond `max_connections` get a refusal; further ones are only closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
+const EXCESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct ClientContext {
     pub limits: Limits,
@@ -37,10 +39,21 @@ pub(crate) struct ClientContext {
 pub(crate) async fn serve_clients(listener: TcpListener, context: Arc<ClientContext>) {
     let slots = Arc::new(Semaphore::new(context.limits.max_connections.get() as usize));
     let excess_slots = Arc::new(Semaphore::new(MAX_EXCESS_CONNECTIONS));
+    let mut next_warning_time = Instant::now();
     for id in 1.. {
         let (socket, remote_address) = accept_socket(&listener).await;
         let slot = slots.clone().try_acquire_owned();
         let is_admitted = slot.is_ok();
+        if !is_admitted {
+            context.counters.excess_connections.increment();
+            if Instant::now() >= next_warning_time {
+                next_warning_time = Instant::now() + EXCESS_WARNING_INTERVAL;
+                tracing::warn!(
+                    max_connections = context.limits.max_connections,
+                    "refusing clients: raise max_connections and the open file limit, or add a node"
+                );
+            }
+        }
         let Ok(slot) = slot.or_else(|_| excess_slots.clone().try_acquire_owned()) else {
             context.counters.refused_connections.increment();
             continue;

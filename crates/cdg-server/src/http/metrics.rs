@@ -27,6 +27,11 @@ pub(super) async fn export_metrics(
             "cdg_acknowledgement_latency_seconds",
             &metrics.commit_latency,
         ),
+        format_histogram("cdg_turn_seconds", &context.counters.turn_durations.lock()),
+        format_histogram(
+            "cdg_log_sync_seconds",
+            &context.counters.log_sync_durations.lock(),
+        ),
     ];
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], text.concat()))
 }
@@ -51,6 +56,10 @@ fn list_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample> {
         (
             "refused_connections_total",
             counters.refused_connections.get_value(),
+        ),
+        (
+            "excess_connections_total",
+            counters.excess_connections.get_value(),
         ),
         (
             "authentication_failures_total",
