@@ -1,4 +1,4 @@
-//! Sessions that were opened during an election, and wait for its result.
+//! Sessions that were opened during or shortly before an election, and wait for its result.
 //!
 //! A refusal would close the connection. The thousands of clients of a failed node would then each
 //! repeat the TLS handshake several times, on the nodes that are holding the election.
@@ -10,8 +10,9 @@ use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::ClientFrame;
 use cdg_replication::ShardId;
 
-/// Covers an election after a crash. It is also the delay that an isolated node causes its clients.
-const MAX_DELAY: Duration = Duration::from_millis(500);
+/// Clients leave a silent host after 1.5 s, and its election ends after about 2 s. This is also the
+/// delay that an isolated node causes its clients.
+const MAX_DELAY: Duration = Duration::from_millis(700);
 const MAX_FRAME_COUNT: usize = 8;
 const MAX_OFFERED_ACTOR_COUNT: usize = 64;
 

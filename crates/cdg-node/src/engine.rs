@@ -126,7 +126,7 @@ impl Engine {
             let shard = get_thread_shard(thread, self.pending.len() as u32);
             self.routes
                 .update_leader(&self.replication, shard, &mut self.host);
-            if !self.routes.has_leader(shard) {
+            if !self.routes.has_leader(&self.replication, shard) {
                 self.deferred_sessions
                     .add_session(connection, shard, self.now);
             }
@@ -430,7 +430,7 @@ impl Engine {
     }
 
     fn resume_sessions(&mut self) {
-        let has_leader = |shard| self.routes.has_leader(shard);
+        let has_leader = |shard| self.routes.has_leader(&self.replication, shard);
         let sessions = self
             .deferred_sessions
             .take_ready_sessions(self.now, has_leader);

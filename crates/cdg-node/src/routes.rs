@@ -14,6 +14,7 @@ pub(crate) struct RouteTable {
 struct Route {
     leader: Option<NodeId>,
     reachable_voters: Vec<NodeId>,
+    successor: Option<NodeId>,
     is_readable: bool,
 }
 
@@ -25,9 +26,10 @@ impl RouteTable {
         }
     }
 
-    /// Returns whether the host can serve or redirect a session of `shard`.
-    pub fn has_leader(&self, shard: ShardId) -> bool {
-        self.routes[shard as usize].leader.is_some()
+    /// Returns whether the host can serve a session of `shard`, or redirect it to a responsive node.
+    pub fn has_leader(&self, replication: &Replication, shard: ShardId) -> bool {
+        let leader = self.routes[shard as usize].leader;
+        leader.is_some_and(|node| !replication.is_suspected(node))
     }
 
     /// Returns the address of the leader of `shard`, unless it is unknown or this node.
@@ -43,13 +45,13 @@ impl RouteTable {
         status: ShardStatus,
         host: &mut Host,
     ) {
+        let mut reachable_voters = status.voters;
+        reachable_voters.retain(|&node| replication.is_reachable(node));
+        let mut target = replication.get_target(status.shard).iter().copied();
         let route = Route {
             leader: status.leader,
-            reachable_voters: status
-                .voters
-                .into_iter()
-                .filter(|&node| replication.is_reachable(node))
-                .collect(),
+            successor: target.find(|node| *node != self.node_id && reachable_voters.contains(node)),
+            reachable_voters,
             is_readable: replication.is_readable(status.shard),
         };
         if self.routes[status.shard as usize] != route {
@@ -82,6 +84,7 @@ impl RouteTable {
                 .iter()
                 .filter_map(get_address)
                 .collect(),
+            successor: route.successor.as_ref().and_then(get_address),
             is_readable: route.is_readable,
         };
         host.set_route(shard, route);

@@ -22,6 +22,8 @@ pub(crate) const MAX_APPEND_BYTES: usize = 512 << 10;
 pub(crate) const MAX_APPEND_ENTRY_COUNT: usize = MAX_APPEND_BYTES / 4;
 
 pub(crate) const HEARTBEAT_TICKS: u64 = 2;
+/// Silence after which clients are no longer redirected to a peer at once.
+pub(crate) const SUSPICION_TICKS: u64 = 3 * HEARTBEAT_TICKS;
 /// Silence after which a follower campaigns and a peer counts as unreachable.
 pub(crate) const ELECTION_TICKS: u64 = 18;
 /// Interval at which a leader repeats its announcement to every node.

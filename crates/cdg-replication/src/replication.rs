@@ -5,7 +5,7 @@ use std::mem;
 
 use bytes::Bytes;
 
-use crate::config::MAX_STALLED_TICKS;
+use crate::config::{MAX_STALLED_TICKS, SUSPICION_TICKS};
 use crate::context::Context;
 use crate::format::checkpoint::{CheckpointWriter, read_checkpoint};
 use crate::format::packet::{Message, PacketReader};
@@ -174,6 +174,16 @@ impl Replication {
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.context.peers.is_reachable(node)
+    }
+
+    /// Whether `node` has missed heartbeats, so that its groups may soon elect other leaders.
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.context.peers.get_silent_ticks(node) >= SUSPICION_TICKS
+    }
+
+    /// The nodes that should be the voters of `shard`, in the order in which they campaign.
+    pub fn get_target(&self, shard: ShardId) -> &[NodeId] {
+        self.context.membership.get_target(shard)
     }
 
     /// Call when all records up to `sequence` are fsynced.

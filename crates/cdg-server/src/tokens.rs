@@ -23,8 +23,9 @@ pub(crate) const TOKEN_SHARD: ShardId = 0;
 pub(crate) const RECORD_KEYS: KeyRange = b"ur"..b"us";
 pub(crate) const VERSION_KEYS: KeyRange = b"uv"..b"uw";
 
-/// A node accepts a new connection only on a copy of the records that is at most this old.
-pub(crate) const CACHE_LIFETIME: Duration = Duration::from_secs(2);
+/// A node accepts a new connection only on a copy of the records that is at most this old. It outlasts
+/// a silent failure of the token shard's host, after which that node's clients all authenticate again.
+pub(crate) const CACHE_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TokenRecord {

@@ -3,6 +3,7 @@
 use super::SyncError;
 use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
 use crate::Refusal;
+use crate::wire::FailoverHint;
 
 const MIN_BACKOFF_MS: u64 = 10;
 /// The longest delay during the first failures, which are normally a failover, and during a sync.
@@ -41,6 +42,8 @@ pub struct Dialer {
     /// The last node that timed out, and the time until which it is avoided.
     silent_server: Option<(String, u64)>,
     pub retry_ms: u64,
+    /// The part of `retry_ms` that applies only while there is nothing to upload.
+    idle_delay_ms: u64,
 }
 
 impl Dialer {
@@ -54,6 +57,7 @@ impl Dialer {
             timeout_count: 0,
             silent_server: None,
             retry_ms: 0,
+            idle_delay_ms: 0,
         }
     }
 
@@ -66,7 +70,29 @@ impl Dialer {
         Ok(Socket::connect(transport, address.clone(), timeout_ms))
     }
 
+    /// Adjusts the attempt that [`Self::handle_failure`] has scheduled after the loss of a host.
+    pub fn apply_failover_hint(
+        &mut self,
+        transport: &mut Transport,
+        hint: FailoverHint,
+        is_urgent: bool,
+    ) {
+        if let Some(address) = hint.successor {
+            self.select_server(address);
+        }
+        if !is_urgent {
+            self.idle_delay_ms =
+                transport.draw_number(MAX_BACKOFF_MS.min(hint.max_idle_delay_ms.into()));
+            self.retry_ms += self.idle_delay_ms;
+        }
+    }
+
+    pub fn cancel_idle_delay(&mut self) {
+        self.retry_ms -= std::mem::take(&mut self.idle_delay_ms);
+    }
+
     pub fn reset_backoff(&mut self) {
+        self.cancel_idle_delay();
         (
             self.failure_count,
             self.redirect_count,
@@ -84,6 +110,7 @@ impl Dialer {
         failure: Failure,
         is_urgent: bool,
     ) -> Option<SyncError> {
+        self.cancel_idle_delay();
         if let Some(socket) = socket {
             if socket.is_timed_out {
                 self.timeout_count += 1;
@@ -141,5 +168,39 @@ impl Dialer {
                 self.servers.push(address);
                 self.servers.len() - 1
             });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lose_host(is_urgent: bool) -> (Dialer, Transport) {
+        let mut transport = Transport::new(String::new(), 1);
+        let mut dialer = Dialer::new(vec!["host".into(), "other".into()], &mut transport);
+        let failure = SyncError::Unavailable("reset".into()).into();
+        dialer.handle_failure(&mut transport, None, failure, is_urgent);
+        let hint = FailoverHint {
+            successor: Some("successor".into()),
+            max_idle_delay_ms: u32::MAX,
+        };
+        dialer.apply_failover_hint(&mut transport, hint, is_urgent);
+        (dialer, transport)
+    }
+
+    #[test]
+    fn waiting_sync_dials_the_successor_without_the_idle_delay() {
+        let (dialer, mut transport) = lose_host(true);
+        assert!(dialer.retry_ms <= MIN_BACKOFF_MS);
+        let socket = dialer.open_socket(&mut transport).unwrap();
+        assert_eq!(socket.address, "successor");
+    }
+
+    #[test]
+    fn idle_delay_is_bounded_and_can_be_cancelled() {
+        let (mut dialer, _) = lose_host(false);
+        assert!((MIN_BACKOFF_MS + 1..=MIN_BACKOFF_MS + MAX_BACKOFF_MS).contains(&dialer.retry_ms));
+        dialer.cancel_idle_delay();
+        assert!((1..=MIN_BACKOFF_MS).contains(&dialer.retry_ms));
     }
 }

@@ -161,6 +161,7 @@ impl SyncClient {
 
     /// Reports that the store may have new local deltas.
     pub fn handle_saved(&mut self) {
+        self.session_dialer.cancel_idle_delay();
         if let Some(session) = &mut self.session {
             session.uploader.handle_saved();
         }
@@ -220,6 +221,11 @@ impl SyncClient {
             return;
         }
         if let Err(failure) = self.advance_session(store) {
+            let hint = self
+                .session
+                .as_mut()
+                .map(|session| session.take_failover_hint());
+            let is_host_lost = matches!(failure, Failure::Error(SyncError::Unavailable(_)));
             let socket = self.end_session();
             let is_urgent = !self.requests.is_empty();
             if let Some(error) =
@@ -230,6 +236,10 @@ impl SyncClient {
                     self.requests.fail_all(&mut self.transport, &error);
                 }
                 self.status.last_error = Some(error);
+            }
+            if let Some(hint) = hint.filter(|_| is_host_lost) {
+                self.session_dialer
+                    .apply_failover_hint(&mut self.transport, hint, is_urgent);
             }
         }
         self.requests

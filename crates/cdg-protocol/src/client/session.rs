@@ -9,7 +9,7 @@ use super::requests::SyncRequests;
 use super::socket::{Socket, Transport};
 use super::uploader::Uploader;
 use super::{ReplicaStore, SyncError, SyncState, SyncStatus};
-use crate::wire::{ClientFrame, ServerFrame};
+use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
 use crate::{DeltaRange, ThreadName};
 
 pub struct Session {
@@ -17,6 +17,7 @@ pub struct Session {
     pub socket: Socket,
     pub follower: Option<FollowerConnection>,
     pub is_open: bool,
+    failover_hint: FailoverHint,
     is_subscribed: bool,
     sent_state_hash: Option<ClientFrame>,
     pub uploader: Uploader,
@@ -36,12 +37,22 @@ impl Session {
             socket,
             follower: None,
             is_open: false,
+            failover_hint: FailoverHint::default(),
             is_subscribed: false,
             sent_state_hash: None,
             uploader: Uploader::default(),
             inbox: Inbox::new(state),
             erasure_check: ErasureCheck::default(),
         }
+    }
+
+    /// Returns the host's hint, without its delay unless the session only listens.
+    pub fn take_failover_hint(&mut self) -> FailoverHint {
+        let mut hint = std::mem::take(&mut self.failover_hint);
+        if !self.uploader.is_idle() {
+            hint.max_idle_delay_ms = 0;
+        }
+        hint
     }
 
     pub fn set_subscribed(&mut self, is_subscribed: bool) {
@@ -82,7 +93,9 @@ impl Session {
                     )
                     .into());
                 }
-                ServerFrame::Opened => (self.is_open, status.last_error) = (true, None),
+                ServerFrame::Opened(hint) => {
+                    (self.is_open, self.failover_hint, status.last_error) = (true, hint, None);
+                }
                 ServerFrame::Inventory { cursor, lengths } => {
                     self.inbox.add_acknowledged(
                         cursor,

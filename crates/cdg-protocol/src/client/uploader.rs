@@ -58,6 +58,14 @@ impl Uploader {
         self.is_drained = false;
     }
 
+    /// Returns whether every saved delta is acknowledged.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Streaming)
+            && self.is_drained
+            && self.queue.is_empty()
+            && self.in_flight.is_empty()
+    }
+
     pub fn is_waiting_for_host(&self) -> bool {
         !self.in_flight.is_empty() || matches!(self.phase, Phase::Offered { .. })
     }

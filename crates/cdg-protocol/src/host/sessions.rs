@@ -12,8 +12,11 @@ use super::thread_table::ThreadId;
 use super::uploads::UploadState;
 use super::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::wire::{ServerFrame, StateHashReport};
+use crate::wire::{FailoverHint, ServerFrame, StateHashReport};
 use crate::{AccessRole, Cursor, Identity, Refusal, ThreadName, get_thread_shard};
+
+/// The rate at which the idle clients of a failed node reconnect.
+const IDLE_RECONNECTIONS_PER_MS: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum SessionKind {
@@ -200,7 +203,12 @@ impl Host {
             return self.queue_read(shard, connection, ConfirmedRead::CursorCheck(cursors));
         }
         context.session.download.next_offset = cursors[0].offset;
-        self.outbox.send_frame(connection, ServerFrame::Opened);
+        let hint = FailoverHint {
+            successor: self.shards[shard as usize].route.successor.clone(),
+            max_idle_delay_ms: (self.connections.len() / IDLE_RECONNECTIONS_PER_MS) as u32,
+        };
+        self.outbox
+            .send_frame(connection, ServerFrame::Opened(hint));
         self.threads
             .trim_entry_caches(thread, self.config.entry_cache_bytes);
         Ok(())

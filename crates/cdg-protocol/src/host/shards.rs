@@ -26,6 +26,8 @@ pub struct ShardRoute {
     pub leader: Option<String>,
     /// The other reachable replicas. Only the leader needs them.
     pub followers: Vec<String>,
+    /// The follower that campaigns first if the leader fails.
+    pub successor: Option<String>,
     /// Whether this node holds a recovered, complete replica.
     pub is_readable: bool,
 }

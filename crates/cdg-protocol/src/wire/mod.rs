@@ -18,7 +18,7 @@ mod upload;
 
 pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder, StateHashReport};
 pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
-pub use server_frame::{ClientDecoder, ServerEncoder, ServerFrame, Uploaders};
+pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, Uploaders};
 pub use upload::Upload;
 
 pub(crate) use framing::{read_shared_bytes, write_list};

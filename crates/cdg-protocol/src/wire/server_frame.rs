@@ -43,11 +43,20 @@ mod tag {
     pub const RECALL: u8 = 16;
 }
 
+/// How a client should reconnect if its host fails.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FailoverHint {
+    /// The address of the node that will probably be the next host. `None` is encoded as empty.
+    pub successor: Option<String>,
+    /// A client with nothing to upload waits a random time up to this, so that the others go first.
+    pub max_idle_delay_ms: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ServerFrame {
     /// The last frame of a connection.
     Refused(Refusal),
-    Opened,
+    Opened(FailoverHint),
     /// The quorum-confirmed log lacks a prefix that the client has seen. The last frame.
     CursorMismatch,
     /// The length of each offered actor in the committed log that ends at `cursor`.
@@ -225,7 +234,11 @@ impl ServerEncoder {
                 output.push(tag::REFUSED);
                 write_refusal(output, refusal);
             }
-            ServerFrame::Opened => output.push(tag::OPENED),
+            ServerFrame::Opened(hint) => {
+                output.push(tag::OPENED);
+                write_str(output, hint.successor.as_deref().unwrap_or_default());
+                write_varint(output, hint.max_idle_delay_ms.into());
+            }
             ServerFrame::CursorMismatch => output.push(tag::CURSOR_MISMATCH),
             ServerFrame::Inventory { cursor, lengths } => {
                 self.write_tagged_cursor(output, tag::INVENTORY, cursor);
@@ -334,7 +347,11 @@ impl ClientDecoder {
         let reader = &mut Reader::new(bytes);
         let frame = match reader.read_u8()? {
             tag::REFUSED => ServerFrame::Refused(read_refusal(reader)?),
-            tag::OPENED => ServerFrame::Opened,
+            tag::OPENED => ServerFrame::Opened(FailoverHint {
+                successor: Some(reader.read_str()?.to_owned())
+                    .filter(|address| !address.is_empty()),
+                max_idle_delay_ms: reader.read_u32()?,
+            }),
             tag::CURSOR_MISMATCH => ServerFrame::CursorMismatch,
             tag::INVENTORY => ServerFrame::Inventory {
                 cursor: self.read_cursor(reader)?,

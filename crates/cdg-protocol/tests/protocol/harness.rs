@@ -126,6 +126,7 @@ impl World {
                     ShardRoute {
                         leader: (index != leader).then(|| leader.to_string()),
                         followers,
+                        successor: None,
                         is_readable: true,
                     },
                 );
@@ -433,10 +434,10 @@ impl World {
             downloaded: Cursor::default(),
             acknowledged: Cursor::default(),
         };
-        assert_eq!(
-            self.exchange_frames(&mut connection, open),
-            [ServerFrame::Opened]
-        );
+        assert!(matches!(
+            self.exchange_frames(&mut connection, open)[..],
+            [ServerFrame::Opened(_)]
+        ));
         connection
     }
 

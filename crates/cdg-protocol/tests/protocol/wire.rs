@@ -6,9 +6,9 @@ use bytes::{Bytes, BytesMut};
 use cdg_delta::{BlobId, Chunk};
 use cdg_graph::ActorId;
 use cdg_protocol::wire::{
-    BlobContent, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob, PREFACE, PROTOCOL_VERSION,
-    Request, Response, ServerDecoder, ServerEncoder, ServerFrame, StateHashReport, ThreadSummary,
-    Upload, Uploaders,
+    BlobContent, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob, FailoverHint, PREFACE,
+    PROTOCOL_VERSION, Request, Response, ServerDecoder, ServerEncoder, ServerFrame,
+    StateHashReport, ThreadSummary, Upload, Uploaders,
 };
 use cdg_protocol::{Cursor, Refusal};
 use rand::prelude::*;
@@ -93,7 +93,11 @@ fn list_client_frames() -> Vec<ClientFrame> {
 fn list_server_frames() -> Vec<ServerFrame> {
     let mut writer = Writer::new(1);
     let mut frames = vec![
-        ServerFrame::Opened,
+        ServerFrame::Opened(FailoverHint::default()),
+        ServerFrame::Opened(FailoverHint {
+            successor: Some("node:1".into()),
+            max_idle_delay_ms: 300,
+        }),
         ServerFrame::CursorMismatch,
         ServerFrame::Inventory {
             cursor: CURSOR,
