@@ -1,7 +1,8 @@
 //! The writes since the last checkpoint.
 //!
 //! A write only appends to a vector. Sorting waits for the first read of the shard, or for the
-//! flush job. Followers never read, so most sorting happens outside the node thread.
+//! flush job. Followers rarely read, so most sorting happens outside the node thread. A shard that
+//! has been read will probably be read again, and sorts each block of writes when it is full.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,8 +13,8 @@ use bytes::Bytes;
 
 use crate::key::{KeyRange, KeyRef, ShardId};
 
-/// Bounds the sorting that one read can trigger.
-const MAX_UNSORTED_ENTRY_COUNT: usize = 4096;
+/// Bounds the copying or sorting that one write can trigger.
+const BLOCK_ENTRY_COUNT: usize = 128;
 /// The estimated memory of an entry, without its key and value bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
@@ -26,8 +27,8 @@ pub(super) type MemtableIterator<'a> = Box<dyn Iterator<Item = MemtableEntry<'a>
 #[derive(Default)]
 struct ShardTable {
     sorted: SortedEntries,
-    /// In write order, and newer than `sorted`.
-    unsorted: Vec<(Bytes, Option<Bytes>)>,
+    /// Blocks of entries in write order, newer than `sorted`.
+    unsorted: Vec<Vec<(Bytes, Option<Bytes>)>>,
 }
 
 pub(super) struct Memtable {
@@ -46,8 +47,20 @@ pub(crate) struct FrozenMemtable {
 }
 
 impl ShardTable {
+    fn append_entry(&mut self, key: Bytes, value: Option<Bytes>) {
+        let is_full = |block: &Vec<_>| block.len() == BLOCK_ENTRY_COUNT;
+        if self.unsorted.last().is_none_or(is_full) {
+            if !self.sorted.is_empty() {
+                self.sort_entries();
+            }
+            self.unsorted.push(Vec::with_capacity(BLOCK_ENTRY_COUNT));
+        }
+        let block = self.unsorted.last_mut().expect("a block has room");
+        block.push((key, value));
+    }
+
     fn sort_entries(&mut self) -> &mut SortedEntries {
-        self.sorted.extend(self.unsorted.drain(..));
+        self.sorted.extend(self.unsorted.drain(..).flatten());
         &mut self.sorted
     }
 }
@@ -72,11 +85,7 @@ impl Memtable {
         if index >= self.shards.len() {
             self.shards.resize_with(index + 1, ShardTable::default);
         }
-        let table = &mut self.shards[index];
-        table.unsorted.push((key, value));
-        if table.unsorted.len() >= MAX_UNSORTED_ENTRY_COUNT {
-            table.sort_entries();
-        }
+        self.shards[index].append_entry(key, value);
     }
 
     /// Removes the entries in `range`, which lies within one shard.
