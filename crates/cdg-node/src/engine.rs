@@ -18,14 +18,14 @@ use cdg_protocol::{Refusal, get_thread_shard};
 use cdg_replication::{
     ChunkRequest, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
-use cdg_storage::{Disk, JobResult, Storage, StorageEvent};
+use cdg_storage::{Disk, Storage, StorageEvent};
 
 use crate::deferred_sessions::DeferredSessions;
 use crate::routes::RouteTable;
 use crate::shard_store::ShardStore;
 use crate::{
-    LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput, ShardRequest,
-    ShardResponse,
+    Job, JobResult, LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput,
+    ShardRequest, ShardResponse,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
@@ -143,7 +143,14 @@ impl Engine {
     }
 
     pub fn handle_job_result(&mut self, result: JobResult) -> Result<(), NodeError> {
-        match self.store.storage.handle_job_result(result)? {
+        let event = match result {
+            JobResult::Storage(result) => self.store.storage.handle_job_result(result)?,
+            JobResult::Repack(result) => {
+                self.host.handle_repack_result(*result);
+                None
+            }
+        };
+        match event {
             Some(StorageEvent::RecordsPersisted { sequence }) => {
                 self.replication.handle_persisted(sequence);
             }
@@ -189,6 +196,9 @@ impl Engine {
             self.resume_sessions();
         }
         let has_deferred_work = self.host.run_deferred_work(&mut self.store);
+        if let Some(job) = self.host.poll_repack_job(&mut self.store) {
+            self.outputs.push_back(NodeOutput::RunJob(Job::Repack(job)));
+        }
         self.process_outputs()?;
 
         self.begin_required_checkpoint();
@@ -196,7 +206,8 @@ impl Engine {
             .set_store_stalled(self.store.storage.is_stalled());
         self.host.set_overload(self.get_overload_reason());
         while let Some(job) = self.store.storage.poll_job() {
-            self.outputs.push_front(NodeOutput::RunJob(job));
+            self.outputs
+                .push_front(NodeOutput::RunJob(Job::Storage(job)));
         }
         Ok(has_deferred_work)
     }

@@ -6,9 +6,8 @@ use cdg_protocol::host::ConnectionId;
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::ServerFrame;
 use cdg_replication::{Lane, NodeId, ShardId};
-use cdg_storage::Job;
 
-use crate::NodeError;
+use crate::{Job, NodeError};
 
 #[derive(Debug)]
 pub enum NodeOutput {

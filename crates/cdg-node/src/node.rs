@@ -17,12 +17,12 @@ use cdg_protocol::wire::ClientFrame;
 use cdg_replication::{
     ClusterStatus, MembershipChange, MembershipError, NodeId, PacketError, ShardId,
 };
-use cdg_storage::{Disk, JobResult, StorageError, quarantine_files};
+use cdg_storage::{Disk, StorageError, quarantine_files};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::engine::{Engine, create_retry_refusal};
-use crate::{NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
+use crate::{JobResult, NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
 
 /// The longest time that a driver should wait for input between two calls of [`Node::advance`].
 pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);

@@ -33,6 +33,7 @@ pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::log::read_thread_chunks;
 use self::outbox::{Credit, Outbox};
 use self::repack::RepackQueue;
+pub use self::repack::{RepackJob, RepackResult};
 use self::sessions::Session;
 use self::shards::Shard;
 pub use self::shards::ShardRoute;
@@ -223,7 +224,6 @@ impl Host {
     /// whether more is ready.
     pub fn run_deferred_work(&mut self, reader: &mut dyn ShardReader) -> bool {
         self.serve_downloads(reader);
-        self.repack_next_thread(reader);
         !self.download_queue.is_empty()
     }
 

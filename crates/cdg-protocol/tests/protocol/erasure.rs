@@ -130,3 +130,24 @@ fn thread_list_is_paged_and_filtered_by_prefix() {
     );
     assert_eq!(list_thread_names(&mut world, "project/01").len(), 100);
 }
+
+#[test]
+fn repack_that_overlaps_a_redaction_does_not_restore_its_text() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    world.runs_repack_jobs = false;
+    let secret = writer.write_message("secret");
+    upload_runs(&mut world, WRITER_TOKEN, vec![secret.clone()]);
+    for _ in 0..10 {
+        upload_runs(&mut world, WRITER_TOKEN, vec![writer.write_message("line")]);
+    }
+    let node = &mut world.nodes[0];
+    let job = node.host.poll_repack_job(&mut node.shards).unwrap();
+    let redaction = write_redaction(&mut writer, secret.header.id, 0, 6);
+    upload_runs(&mut world, WRITER_TOKEN, vec![redaction]);
+    world.nodes[0].host.handle_repack_result(job.run());
+    world.runs_repack_jobs = true;
+    world.advance_time(100);
+    let packed_runs = world.list_host_chunks()[0].decode_runs().unwrap();
+    assert!(packed_runs.len() > 1);
+    assert_ne!(packed_runs[0].body.get_text(), "secret");
+}

@@ -66,6 +66,7 @@ pub struct World {
     pub leader: usize,
     /// Without a quorum, proposals and read indexes wait.
     pub has_quorum: bool,
+    pub runs_repack_jobs: bool,
     replication_queue: VecDeque<HostOutput>,
     pipes: BTreeMap<ConnectionId, Pipe>,
     raw_inputs: BTreeMap<ConnectionId, BytesMut>,
@@ -102,6 +103,7 @@ impl World {
             replicas: Vec::new(),
             leader: 0,
             has_quorum: true,
+            runs_repack_jobs: true,
             replication_queue: VecDeque::new(),
             pipes: BTreeMap::new(),
             raw_inputs: BTreeMap::new(),
@@ -379,6 +381,11 @@ impl World {
             }
         }
         host.run_deferred_work(shards);
+        if self.runs_repack_jobs
+            && let Some(job) = host.poll_repack_job(shards)
+        {
+            host.handle_repack_result(job.run());
+        }
         let mut woken_replicas = Vec::new();
         while let Some(output) = self.nodes[index].host.poll_output() {
             match output {
