@@ -1,119 +1,71 @@
 //! Assignment of replicas and preferred leaders to nodes.
 //!
+//! The active nodes form a ring in ID order, and the followers of a group are the two neighbours of
+//! its preferred leader. A node therefore exchanges entries with two peers in a cluster of any size,
+//! and each packet carries as many entries as in a cluster of three. See `journal/placement.md`.
+//!
 //! The placement is stored and adjusted incrementally, not computed by hashing: with 256 shards on
 //! 30 nodes, hashing is uneven enough for the busiest node to limit the whole cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
 
 use crate::NodeId;
 use crate::config::REPLICATION_FACTOR;
 
-type Counts = BTreeMap<NodeId, usize>;
-
 /// Adjusts `placement` to use exactly `nodes`, evenly, moving few replicas. The first node of each
-/// group is its preferred leader. A balanced placement is left unchanged.
+/// group is its preferred leader. The result of a call is left unchanged by the next.
 pub(crate) fn balance_placement(placement: &mut [Vec<NodeId>], nodes: &[NodeId]) {
     if nodes.is_empty() {
         return;
     }
-    for target in placement.iter_mut() {
-        target.retain(|node| nodes.contains(node));
-    }
-    let mut counts = count_occurrences(nodes, placement.iter().flatten());
-    for (group, target) in placement.iter_mut().enumerate() {
-        while target.len() < REPLICATION_FACTOR {
-            let candidates = counts.iter_mut().filter(|(node, _)| !target.contains(node));
-            let best = candidates.min_by_key(|(node, count)| (**count, hash_pair(group, **node)));
-            let Some((&node, count)) = best else { break };
-            *count += 1;
-            target.push(node);
-        }
-    }
-    while move_replica(placement, &mut counts).is_some() {}
-    balance_leaders(placement, nodes);
-}
+    let targets = list_ring_targets(nodes);
+    let mut candidates: Vec<(usize, usize)> = (0..placement.len())
+        .flat_map(|group| (0..targets.len()).map(move |target| (group, target)))
+        .collect();
+    candidates.sort_by_cached_key(|&(group, target)| {
+        Reverse(compute_similarity(&placement[group], &targets[target]))
+    });
 
-fn count_occurrences<'a>(nodes: &[NodeId], values: impl Iterator<Item = &'a NodeId>) -> Counts {
-    let mut counts: Counts = nodes.iter().map(|&node| (node, 0)).collect();
-    for &node in values {
-        *counts.entry(node).or_default() += 1;
-    }
-    counts
-}
-
-/// Breaks ties pseudo-randomly, so that the load of a failed node spreads over all other nodes.
-fn hash_pair(group: usize, node: NodeId) -> u64 {
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let hash = (node.wrapping_mul(MULTIPLIER) ^ group as u64).wrapping_mul(MULTIPLIER);
-    (hash ^ (hash >> 32)).wrapping_mul(MULTIPLIER)
-}
-
-/// Moves one replica from the most to the least loaded node, unless they differ by at most one.
-fn move_replica(placement: &mut [Vec<NodeId>], counts: &mut Counts) -> Option<()> {
-    let (&source, &max_count) = counts.iter().max_by_key(|(_, count)| **count)?;
-    let (&destination, &min_count) = counts.iter().min_by_key(|(_, count)| **count)?;
-    if max_count <= min_count + 1 {
-        return None;
-    }
-    let (_, target) = placement
-        .iter_mut()
-        .enumerate()
-        .filter(|(_, target)| target.contains(&source) && !target.contains(&destination))
-        .min_by_key(|(group, _)| hash_pair(*group, destination))?;
-    *target.iter_mut().find(|node| **node == source)? = destination;
-    counts.extend([(source, max_count - 1), (destination, min_count + 1)]);
-    Some(())
-}
-
-fn balance_leaders(placement: &mut [Vec<NodeId>], nodes: &[NodeId]) {
-    loop {
-        let counts = count_occurrences(nodes, placement.iter().map(|target| &target[0]));
-        let min_count = counts.values().copied().min().unwrap_or(0);
-        let has_moved = counts.iter().any(|(&node, &count)| {
-            count >= min_count + 2
-                && move_leader(
-                    placement,
-                    &counts,
-                    node,
-                    count - 2,
-                    &mut BTreeSet::from([node]),
-                )
-        });
-        if !has_moved {
-            return;
+    // Remainders are spread evenly around the ring, so replica counts also differ by at most one.
+    let get_boundary = |target| target * placement.len() / targets.len();
+    let mut capacities: Vec<usize> = (0..targets.len())
+        .map(|target| get_boundary(target + 1) - get_boundary(target))
+        .collect();
+    let mut is_assigned = vec![false; placement.len()];
+    for (group, target) in candidates {
+        if capacities[target] > 0 && !is_assigned[group] {
+            is_assigned[group] = true;
+            capacities[target] -= 1;
+            placement[group].clone_from(&targets[target]);
         }
     }
 }
 
-/// Searches for an augmenting path from `source` to a node that leads at most `max_count` groups,
-/// and passes one leadership along each of its edges.
-fn move_leader(
-    placement: &mut [Vec<NodeId>],
-    counts: &Counts,
-    source: NodeId,
-    max_count: usize,
-    visited: &mut BTreeSet<NodeId>,
-) -> bool {
-    for group in 0..placement.len() {
-        if placement[group][0] != source {
-            continue;
-        }
-        for rank in 1..placement[group].len() {
-            let node = placement[group][rank];
-            if visited.insert(node)
-                && (counts[&node] <= max_count
-                    || move_leader(placement, counts, node, max_count, visited))
-            {
-                placement[group].swap(0, rank);
-                return true;
-            }
+/// Returns two targets for each leader, with its neighbours in either order, so that both share
+/// its load when it fails.
+fn list_ring_targets(nodes: &[NodeId]) -> Vec<Vec<NodeId>> {
+    let mut targets = Vec::new();
+    for index in 0..nodes.len() {
+        for offsets in [[0, 1, nodes.len() - 1], [0, nodes.len() - 1, 1]] {
+            let target: [NodeId; REPLICATION_FACTOR] =
+                offsets.map(|offset| nodes[(index + offset) % nodes.len()]);
+            targets.push(target.into_iter().take(nodes.len()).collect());
         }
     }
-    false
+    targets
+}
+
+/// Shared replicas count most, then the leader, then its successor.
+fn compute_similarity(current: &[NodeId], target: &[NodeId]) -> (usize, bool, bool) {
+    let shared_count = target.iter().filter(|node| current.contains(node)).count();
+    let has_equal_rank = |rank| current.get(rank) == target.get(rank);
+    (shared_count, has_equal_rank(0), has_equal_rank(1))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     const GROUP_COUNT: usize = 257;
@@ -129,13 +81,18 @@ mod tests {
                 nodes.len().min(REPLICATION_FACTOR)
             );
         }
-        for counts in [
-            count_occurrences(&nodes, placement.iter().flatten()),
-            count_occurrences(&nodes, placement.iter().map(|target| &target[0])),
-        ] {
-            assert_eq!(counts.len(), nodes.len());
-            let spread = counts.values().max().unwrap() - counts.values().min().unwrap();
-            assert!(spread <= 1, "{counts:?}");
+        for node in &nodes {
+            let led = Vec::from_iter(placement.iter().filter(|target| target[0] == *node));
+            assert!(led.len() - GROUP_COUNT / nodes.len() <= 1);
+            let followed = placement.iter().filter(|target| target.contains(node));
+            let mut peers = BTreeSet::from_iter(followed.map(|target| target[0]));
+            peers.extend(led.iter().copied().flatten());
+            peers.remove(node);
+            assert_eq!(peers.len(), (nodes.len() - 1).min(2));
+            for peer in &peers {
+                let successor_count = led.iter().filter(|target| target[1] == *peer).count();
+                assert!(successor_count.abs_diff(led.len() / peers.len()) <= 1);
+            }
         }
         let mut repeated = placement.to_vec();
         balance_placement(&mut repeated, &nodes);
@@ -147,21 +104,21 @@ mod tests {
     }
 
     #[test]
-    fn new_clusters_are_balanced() {
+    fn new_clusters_are_balanced_with_two_peers_for_each_node() {
         for node_count in 1..=30 {
             rebalance_and_check(&mut vec![Vec::new(); GROUP_COUNT], node_count);
         }
     }
 
     #[test]
-    fn adding_or_removing_a_node_moves_about_its_share() {
+    fn adding_or_removing_a_node_moves_less_than_twice_its_share() {
         let mut placement = vec![Vec::new(); GROUP_COUNT];
         rebalance_and_check(&mut placement, 3);
         for node_count in (4..=30).chain((3..30).rev()) {
             let moved_count = rebalance_and_check(&mut placement, node_count);
             let share = GROUP_COUNT * REPLICATION_FACTOR / node_count as usize;
             assert!(
-                moved_count <= share + 4,
+                moved_count < 2 * share,
                 "{moved_count} moves for {node_count} nodes"
             );
         }
