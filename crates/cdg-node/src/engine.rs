@@ -21,6 +21,7 @@ use cdg_replication::{
 use cdg_storage::{Disk, Storage, StorageEvent};
 
 use crate::deferred_sessions::DeferredSessions;
+use crate::load_meter::LoadMeter;
 use crate::routes::RouteTable;
 use crate::shard_store::ShardStore;
 use crate::{
@@ -43,6 +44,7 @@ pub(crate) struct Engine {
     pub commit_latency: LatencyHistogram,
     routes: RouteTable,
     deferred_sessions: DeferredSessions,
+    load_meter: LoadMeter,
     /// Indexed by shard ID. Empty unless this node leads the shard.
     pending: Vec<PendingOperations>,
     next_read_id: u64,
@@ -112,6 +114,7 @@ impl Engine {
             commit_latency: LatencyHistogram::default(),
             routes: RouteTable::new(&config.replication),
             deferred_sessions: DeferredSessions::default(),
+            load_meter: LoadMeter::new(config.replication.shard_count),
             pending: shards.map(|_| PendingOperations::default()).collect(),
             next_read_id: 0,
             is_checkpoint_requested: false,
@@ -124,6 +127,7 @@ impl Engine {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
         if let ClientFrame::Open { thread, .. } = &frame {
             let shard = get_thread_shard(thread, self.pending.len() as u32);
+            self.load_meter.add_session(connection, shard);
             self.routes
                 .update_leader(&self.replication, shard, &mut self.host);
             if !self.routes.has_leader(&self.replication, shard) {
@@ -139,6 +143,7 @@ impl Engine {
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.deferred_sessions.remove_session(connection);
+        self.load_meter.remove_session(connection);
         self.host.handle_disconnect(connection);
     }
 
@@ -178,6 +183,8 @@ impl Engine {
         self.now = now;
         let is_tick_due = poll_timer(&mut self.next_tick_time, TICK_INTERVAL, now);
         if is_tick_due {
+            self.load_meter
+                .handle_tick(|shard, load| self.replication.set_shard_load(shard, load));
             self.replication.handle_tick();
             self.store.storage.handle_tick();
         }
@@ -287,13 +294,17 @@ impl Engine {
                     .push_back(NodeOutput::SendFrame { connection, frame });
             }
             HostOutput::Close { connection } => {
+                self.load_meter.remove_session(connection);
                 self.outputs.push_back(NodeOutput::Close { connection });
             }
             HostOutput::Propose {
                 shard,
                 proposal,
                 batch,
-            } => self.propose_payload(shard, batch.encode(), Proposer::Host { proposal }),
+            } => {
+                self.load_meter.record_proposal(shard, &batch);
+                self.propose_payload(shard, batch.encode(), Proposer::Host { proposal });
+            }
             HostOutput::ReadIndex { shard, request } => {
                 self.request_read(shard, Read::Host { request });
             }

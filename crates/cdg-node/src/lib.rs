@@ -16,6 +16,7 @@ mod deferred_sessions;
 mod engine;
 mod error;
 mod job;
+mod load_meter;
 mod message;
 mod metrics;
 mod node;

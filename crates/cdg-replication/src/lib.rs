@@ -15,6 +15,7 @@ mod context;
 mod error;
 mod format;
 mod group;
+mod leader_balancer;
 mod membership;
 mod output;
 mod peers;
@@ -28,6 +29,7 @@ pub use config::{
 };
 pub use error::{MembershipError, NotLeader, OpenError, PacketError};
 pub use format::checkpoint::{create_initial_checkpoint, list_initial_shards};
+pub use leader_balancer::ShardLoad;
 pub use membership::{MemberState, MembershipChange};
 pub use output::{Checkpoint, ChunkRequest, Lane, Output};
 pub use replication::Replication;

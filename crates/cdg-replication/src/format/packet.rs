@@ -24,7 +24,7 @@ use super::fields::{
 };
 use crate::config::MAX_APPEND_ENTRY_COUNT;
 use crate::replica_set::{LogPosition, ReplicaSet};
-use crate::{Config, GroupId, Lane, MembershipChange, NodeId, PacketError};
+use crate::{Config, GroupId, Lane, MembershipChange, NodeId, PacketError, ShardLoad};
 
 const VERSION: u8 = 1;
 
@@ -96,7 +96,7 @@ pub(crate) struct Report {
     pub proposed_voters: Vec<NodeId>,
 }
 
-/// Sent by a leader to every node, for redirects, status and log truncation.
+/// Sent by a leader to every node, for redirects, status, log truncation and load balancing.
 pub(crate) struct Announcement {
     pub replicas: Arc<ReplicaSet>,
     pub term: u64,
@@ -104,6 +104,7 @@ pub(crate) struct Announcement {
     pub replicated_index: u64,
     pub is_serving: bool,
     pub is_healthy: bool,
+    pub load: ShardLoad,
 }
 
 /// Raft's snapshot message, without data.
@@ -180,6 +181,8 @@ pub(crate) fn write_message(output: &mut Vec<u8>, group: GroupId, message: &Mess
                 [
                     announcement.is_serving.into(),
                     announcement.is_healthy.into(),
+                    announcement.load.connection_count.into(),
+                    announcement.load.writes_per_second.into(),
                 ],
             );
         }
@@ -316,6 +319,10 @@ impl<'a> PacketReader<'a> {
                 replicated_index: read_counter(reader)?,
                 is_serving: read_flag(reader)?,
                 is_healthy: read_flag(reader)?,
+                load: ShardLoad {
+                    connection_count: reader.read_u32()?,
+                    writes_per_second: reader.read_u32()?,
+                },
             }),
             TRANSFER_OFFER => {
                 let replicas = read_replica_set(reader)?.into();

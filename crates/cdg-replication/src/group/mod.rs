@@ -34,7 +34,7 @@ pub(crate) use self::transfer::{TransferProgress, TransferScheduler};
 use crate::context::Context;
 use crate::format::record::{Change, StoredGroup};
 use crate::replica_set::{LogPosition, ReplicaSet};
-use crate::{GroupId, NodeId, Output};
+use crate::{GroupId, NodeId, Output, ShardLoad};
 
 pub(crate) struct Group {
     id: GroupId,
@@ -54,6 +54,8 @@ pub(crate) struct Group {
     route: Option<Route>,
     /// Number of times that the applied state was erased since the node opened.
     discard_count: u64,
+    /// From the driver on the leader, and from announcements elsewhere.
+    pub load: ShardLoad,
 }
 
 impl Group {
@@ -84,6 +86,7 @@ impl Group {
             consistent_index: stored.consistent_index,
             route: None,
             discard_count: 0,
+            load: ShardLoad::default(),
         };
         group.update_role(context);
         group

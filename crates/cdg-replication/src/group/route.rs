@@ -66,6 +66,7 @@ impl Group {
             replicated_index,
             is_serving,
             is_healthy,
+            load,
         } = announcement;
         self.adopt_replicas(context, &replicas);
         if self
@@ -82,6 +83,7 @@ impl Group {
                 health,
                 received_tick: context.tick,
             });
+            self.load = load;
             self.truncate_log(replicated_index);
         }
     }
@@ -102,6 +104,7 @@ impl Group {
             replicated_index,
             is_serving: health.is_serving,
             is_healthy: health.is_healthy,
+            load: self.load,
         };
         context
             .peers

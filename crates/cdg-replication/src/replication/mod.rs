@@ -1,5 +1,7 @@
 //! The public state machine: dispatches inputs to groups and makes the node-wide decisions.
 
+mod coordinator;
+
 use std::cmp::Reverse;
 use std::mem;
 
@@ -11,13 +13,12 @@ use crate::format::checkpoint::{CheckpointWriter, read_checkpoint};
 use crate::format::packet::{Message, PacketReader};
 use crate::format::record::{StoredGroup, replay_record};
 use crate::group::{Group, TransferProgress, TransferScheduler};
-use crate::membership::Membership;
 use crate::peers::Admission;
 use crate::status::{compute_metrics, compute_status};
 use crate::{
-    Checkpoint, ChunkRequest, ClusterStatus, Config, GroupId, MAX_PAYLOAD_BYTES, MemberState,
-    MembershipChange, MembershipError, Metrics, NodeId, NotLeader, OpenError, Output, PacketError,
-    ShardId,
+    Checkpoint, ChunkRequest, ClusterStatus, Config, GroupId, MAX_PAYLOAD_BYTES, MembershipChange,
+    MembershipError, Metrics, NodeId, NotLeader, OpenError, Output, PacketError, ShardId,
+    ShardLoad,
 };
 
 /// Replica moves that one leader node drives at once.
@@ -71,6 +72,7 @@ pub struct Replication {
     needs_transfer_scheduling: bool,
     last_checkpoint_id: u64,
     max_handovers_per_tick: usize,
+    stable_ticks: u64,
 }
 
 impl Replication {
@@ -106,6 +108,7 @@ impl Replication {
             needs_transfer_scheduling: false,
             last_checkpoint_id: 0,
             max_handovers_per_tick: usize::MAX,
+            stable_ticks: 0,
             context,
         };
         replication.update_groups(|_, _| {});
@@ -142,6 +145,7 @@ impl Replication {
         self.transfer_scheduler.handle_tick(context);
         self.needs_transfer_scheduling = true;
         self.update_member_states();
+        self.balance_load();
         self.enforce_retention_budget();
     }
 
@@ -343,6 +347,14 @@ impl Replication {
         self.max_handovers_per_tick = max_handovers_per_tick.max(1);
     }
 
+    /// Reports the load of `shard`. It is ignored unless this node serves the shard.
+    pub fn set_shard_load(&mut self, shard: ShardId, load: ShardLoad) {
+        let group = &mut self.groups[shard as usize];
+        if group.is_serving() {
+            group.load = load;
+        }
+    }
+
     /// Whether this node leads no group that another node could lead.
     pub fn is_handover_complete(&self) -> bool {
         !self
@@ -418,56 +430,6 @@ impl Replication {
                 .request_chunks(&mut self.context, &mut self.groups);
         }
         self.context.flush();
-    }
-
-    /// Proposes `membership` if it is new, this node leads, and no other change is in progress.
-    fn propose_membership(&mut self, membership: Membership) {
-        let id = self.context.config.shard_count;
-        let group = &mut self.groups[id as usize];
-        if group.can_propose_replicas() && membership != *self.context.membership {
-            tracing::info!(members = ?membership.members, "changing the cluster membership");
-            group.propose_membership(membership);
-            self.dirty_groups.insert(id);
-        }
-    }
-
-    /// On the membership leader: marks nodes as lost or returned, and deletes drained leavers.
-    fn update_member_states(&mut self) {
-        let context = &self.context;
-        if !self.groups[context.config.shard_count as usize].can_propose_replicas() {
-            return;
-        }
-        let update = context
-            .membership
-            .members
-            .iter()
-            .find_map(|(&node, member)| {
-                let is_lost =
-                    context.peers.get_silent_ticks(node) >= context.config.lost_node_ticks;
-                // Without a recent announcement, a group's replica set may be unknown or outdated.
-                let is_drained = || {
-                    self.groups.iter().all(|group| {
-                        group.get_health(context).is_serving && !group.get_replicas().contains(node)
-                    })
-                };
-                let new_state = match member.state {
-                    MemberState::Active if is_lost => Some(MemberState::Lost),
-                    MemberState::Lost if context.peers.is_reachable(node) => {
-                        Some(MemberState::Active)
-                    }
-                    MemberState::Leaving if is_drained() => None,
-                    _ => return None,
-                };
-                let mut membership = (*context.membership).clone();
-                match new_state {
-                    Some(state) => membership.set_state(node, state).ok()?,
-                    None => drop(membership.members.remove(&node)),
-                }
-                Some(membership)
-            });
-        if let Some(membership) = update {
-            self.propose_membership(membership);
-        }
     }
 
     /// Evicts first the entries that no reachable replica needs, then any. Each affected shard costs
