@@ -8,6 +8,7 @@ pub mod replica;
 mod roofline;
 mod summary;
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -29,6 +30,9 @@ use crate::target::{
 };
 use crate::worker::{Worker, create_worker_command};
 
+/// The store that holds the synced deep thread.
+const TEMPLATE_DIRECTORY: &str = "template";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -44,6 +48,9 @@ pub struct Arguments {
     /// Run only replicas START..END, and print their samples for `combine`
     #[arg(long, value_parser = parse_range, requires_all = ["server", "start_at"])]
     range: Option<Range<usize>>,
+    /// Run only the first N replicas, and upload the others' deltas before the start
+    #[arg(long, conflicts_with_all = ["range", "shared_prefix"])]
+    processes: Option<NonZeroUsize>,
     /// Connect at this Unix time, in seconds [default: as soon as every replica is ready]
     #[arg(long)]
     start_at: Option<u64>,
@@ -76,10 +83,11 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         return print_report("storm", json!({ "workload": description }));
     }
     let replica_count = description.replica_count;
-    let range = arguments.range.clone().unwrap_or(0..replica_count);
+    let process_count = arguments.processes.map_or(replica_count, usize::from);
+    let range = arguments.range.clone().unwrap_or(0..process_count);
     ensure!(
         range.end <= replica_count,
-        "--range {range:?} exceeds {replica_count} replicas"
+        "replicas {range:?} are not among the storm's {replica_count}"
     );
     let thread = arguments
         .thread
@@ -93,6 +101,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     )?;
     let (mut workers, preparation_ms) =
         measure_time(|| start_replicas(&target, &thread, &input, range.clone()))?;
+    upload_backlogs(&target, &thread, &input, process_count..replica_count)?;
 
     start_rejoin(arguments, &target, &thread, &mut workers)?;
     let mut samples = Samples::new();
@@ -132,7 +141,7 @@ fn start_replicas(
     input: &StormInput,
     range: Range<usize>,
 ) -> Result<Vec<Worker>> {
-    let template = target.scratch.join("template");
+    let template = target.scratch.join(TEMPLATE_DIRECTORY);
     let store = save_chunks(&template, thread, input.get_history())?;
     target.sync_store(&store)?;
     // Another machine may have uploaded the history after the barrier of the first sync.
@@ -168,6 +177,21 @@ fn start_replicas(
         .iter_mut()
         .try_for_each(|worker| worker.read_value(STEP_TIMEOUT))?;
     Ok(workers)
+}
+
+/// Uploads the deltas of the replicas in `range`, which have no process.
+fn upload_backlogs(
+    target: &Target,
+    thread: &str,
+    input: &StormInput,
+    range: Range<usize>,
+) -> Result<()> {
+    let chunks = Vec::from_iter(range.flat_map(|index| input.list_unsynced_chunks(index)));
+    if !chunks.is_empty() {
+        let store = save_chunks(&target.scratch.join(TEMPLATE_DIRECTORY), thread, &chunks)?;
+        target.sync_store(&store)?;
+    }
+    Ok(())
 }
 
 /// Sends the common start time, waits for it, and kills the host if that is requested.
