@@ -143,7 +143,7 @@ impl<S: Source> Document<S> {
 
     /// Returns the frontier of the deltas that are labelled `branch`.
     pub fn get_head(&mut self, branch: &str) -> Result<Frontier> {
-        let head = self.index.branches.get_head(&self.index.graph, branch);
+        let head = self.index.branches.get_head(&mut self.index.graph, branch);
         head.ok_or_else(|| Error::BranchNotFound(branch.to_owned()))
     }
 
@@ -231,7 +231,10 @@ impl<S: Source> Document<S> {
     }
 
     pub(crate) fn get_clock(&mut self, version: &[DeltaId]) -> Result<Clock> {
-        Ok(self.index.graph.get_clock(version)?)
+        match self.index.branches.find_head_clock(version) {
+            Some(clock) => Ok(clock),
+            None => Ok(self.index.graph.get_clock(version)?),
+        }
     }
 
     /// Moves the file tree to `version`.

@@ -1,11 +1,13 @@
 //! Delta IDs, frontiers and indexed ancestry.
 
+mod clock;
 mod frontier;
 mod graph;
 mod id;
 mod labels;
 mod replay_order;
 
+pub use clock::Clock;
 pub use frontier::Frontier;
-pub use graph::{Arrival, Clock, Graph, GraphError};
+pub use graph::{Arrival, Graph, GraphError};
 pub use id::{ActorId, DeltaId, ParseIdError};

@@ -3,14 +3,18 @@
 //! Replay pays for every switch between concurrent branches, so neither arrival order nor depth
 //! order will do: both interleave branches that grew at the same time. This is the depth-first
 //! order of the Eg-walker paper, with shorter branches first.
+//!
+//! The unit of ordering is a *group* of segments, within which arrival order stands. A group is one
+//! segment, except that two actors who keep merging each other share one: each of them has a
+//! selected version of their own, so no order is cheaper than another.
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-/// The edges between segments, which are numbered in order of arrival.
+/// The edges between groups, which are numbered in order of arrival.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
-pub struct SegmentGraph {
+pub struct GroupGraph {
     parents: Vec<u32>,
-    /// Where each segment's entries in `parents` end.
+    /// Where each group's entries in `parents` end.
     parent_ends: Vec<u32>,
     /// Shared by the files of one merge.
     #[serde(skip)]
@@ -19,58 +23,67 @@ pub struct SegmentGraph {
 
 #[derive(Default)]
 pub struct ReplayOrder {
-    first_segment: u32,
+    first_group: u32,
     ranks: Vec<u32>,
 }
 
 impl ReplayOrder {
-    pub fn get_rank(&self, segment: u32) -> u32 {
-        self.ranks[(segment - self.first_segment) as usize]
+    pub fn get_rank(&self, group: u32) -> u32 {
+        self.ranks[(group - self.first_group) as usize]
     }
 }
 
-impl SegmentGraph {
-    /// Adds a segment and returns its number.
-    pub fn add_segment(&mut self, parents: impl Iterator<Item = u32>) -> u32 {
+impl GroupGraph {
+    /// Returns a group that is or follows each of `own` and `peer`, which is `peer` if that is known to.
+    #[inline]
+    pub fn share_group(&mut self, own: u32, peer: u32) -> u32 {
+        if own == peer || self.get_parents(peer as usize).last() == Some(&own) {
+            peer
+        } else {
+            self.add_group([own, peer])
+        }
+    }
+
+    /// Adds a group that follows `parents`, which may repeat, and returns its number.
+    pub fn add_group(&mut self, parents: impl IntoIterator<Item = u32>) -> u32 {
         self.parents.extend(parents);
         self.parent_ends.push(self.parents.len() as u32);
         self.parent_ends.len() as u32 - 1
     }
 
-    pub fn get_parents(&self, segment: usize) -> &[u32] {
-        let start = segment
+    fn get_parents(&self, group: usize) -> &[u32] {
+        let start = group
             .checked_sub(1)
             .map_or(0, |previous| self.parent_ends[previous]);
-        &self.parents[start as usize..self.parent_ends[segment] as usize]
+        &self.parents[start as usize..self.parent_ends[group] as usize]
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.parents[..]) + size_of_val(&self.parent_ends[..])
     }
 
-    /// Returns an order of at least the segments `first..=last`.
+    /// Returns an order of at least the groups `first..=last`.
     pub fn get_order(&self, first: u32, last: u32) -> Arc<ReplayOrder> {
         let mut order = self
             .cached_order
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
-        if first < order.first_segment || (last - order.first_segment) as usize >= order.ranks.len()
-        {
+        if first < order.first_group || (last - order.first_group) as usize >= order.ranks.len() {
             // Rounding bounds the number of recomputations for requests that reach further back.
-            let segment_count = self.parent_ends.len() as u32;
+            let group_count = self.parent_ends.len() as u32;
             *order = Arc::new(self.compute_order(
-                segment_count.saturating_sub((segment_count - first).next_power_of_two()),
+                group_count.saturating_sub((group_count - first).next_power_of_two()),
             ));
         }
         order.clone()
     }
 
-    fn compute_order(&self, first_segment: u32) -> ReplayOrder {
-        let count = self.parent_ends.len() - first_segment as usize;
+    fn compute_order(&self, first_group: u32) -> ReplayOrder {
+        let count = self.parent_ends.len() - first_group as usize;
         let list_parents = |index: usize| {
-            self.get_parents(first_segment as usize + index)
+            self.get_parents(first_group as usize + index)
                 .iter()
-                .filter_map(|parent| Some(parent.checked_sub(first_segment)? as usize))
+                .filter_map(|parent| Some(parent.checked_sub(first_group)? as usize))
         };
         let mut heights = vec![0u32; count];
         let mut pending_parent_counts = vec![0u32; count];
@@ -99,7 +112,7 @@ impl SegmentGraph {
         let mut sorted_length = 0;
         for rank in 0..count as u32 {
             stack[sorted_length..].sort_by_key(|&index| std::cmp::Reverse(heights[index]));
-            let index = stack.pop().expect("the segment graph is acyclic");
+            let index = stack.pop().expect("the group graph is acyclic");
             ranks[index] = rank;
             sorted_length = stack.len();
             for &child in &children[child_starts[index]..child_starts[index + 1]] {
@@ -109,9 +122,6 @@ impl SegmentGraph {
                 }
             }
         }
-        ReplayOrder {
-            first_segment,
-            ranks,
-        }
+        ReplayOrder { first_group, ranks }
     }
 }

@@ -57,14 +57,18 @@ impl Model {
 
 #[test]
 fn random_graphs_match_the_model() {
-    for seed in 0..12 {
+    for seed in 0..16 {
         let mut rng = StdRng::seed_from_u64(seed);
         let (mut graph, mut model) = (Graph::default(), Model::default());
-        let actor_count = [3, 40, 2000][seed as usize % 3];
+        let actor_count = [2, 3, 40, 2000][seed as usize % 4];
+        let mut parents = Vec::new();
         for _ in 0..400 {
             let actor = ActorId(rng.random_range(0..actor_count));
             let id = DeltaId::new(actor, graph.get_actor_length(actor));
-            let (count, parents) = (rng.random_range(1..3), model.choose_version(&mut rng));
+            let count = rng.random_range(1..3);
+            if rng.random_bool(0.7) {
+                parents = model.choose_version(&mut rng);
+            }
             graph.add_run(id, count, &parents).unwrap();
             (0..count).for_each(|index| model.add_delta(id.advance_by(index), parents.clone()));
         }
@@ -73,6 +77,18 @@ fn random_graphs_match_the_model() {
             model.reduce_frontier(&model.ids),
             "seed {seed}"
         );
+        let mut replayed = BTreeSet::new();
+        for (index, parent_clock) in graph.sort_for_replay(model.ids.iter().copied()) {
+            let id = model.ids[index];
+            replayed.insert(id);
+            assert!(replayed.is_superset(&model.ancestors[&id]), "seed {seed}");
+            assert_eq!(
+                graph.get_parent_clock(id),
+                Some(parent_clock),
+                "seed {seed}"
+            );
+        }
+        assert_eq!(replayed.len(), model.ids.len(), "seed {seed}");
         for _ in 0..100 {
             let versions = [(); 2].map(|()| model.choose_version(&mut rng));
             let [from, to] = versions

@@ -40,9 +40,18 @@ impl Content {
     }
 
     /// Appends `text` and returns its scalar range.
+    #[inline]
     pub fn append_text(&mut self, text: &str) -> Range<u32> {
         let start = self.get_length();
-        let mut remaining = text;
+        if text.is_ascii() {
+            self.bytes.extend_from_slice(text.as_bytes());
+        } else {
+            self.append_mixed_text(text);
+        }
+        start..self.get_length()
+    }
+
+    fn append_mixed_text(&mut self, mut remaining: &str) {
         while !remaining.is_empty() {
             let chunks = remaining.as_bytes().chunks(32);
             let ascii_length = chunks
@@ -58,7 +67,6 @@ impl Content {
                 .for_each(|character| self.append_character(character));
             remaining = characters.as_str();
         }
-        start..self.get_length()
     }
 
     #[inline]

@@ -292,10 +292,25 @@ impl DeletionLists {
     /// Returns the visible characters, which are adjacent because each stamp is monotonic.
     #[inline(always)]
     pub fn get_visible_range(&self, piece: &Piece, counts: &[u16]) -> Range<u16> {
+        self.get_visible_range_with(piece, counts, |head| head)
+    }
+
+    /// As [`Self::get_visible_range`]. `skip_excluded` may advance a list past excluded deletions.
+    #[inline(always)]
+    pub fn get_visible_range_with(
+        &self,
+        piece: &Piece,
+        counts: &[u16],
+        skip_excluded: impl FnOnce(u32) -> u32,
+    ) -> Range<u16> {
         let mut range = 0..piece.get_inserted_length(counts).into();
         piece.get_first_deletion().exclude_from(&mut range, counts);
         if select_unpredictable(range.start < range.end, piece.later_deletions, 0) != 0 {
-            range = self.exclude_later_deletions(piece, range, counts);
+            let piece = Piece {
+                later_deletions: skip_excluded(piece.later_deletions),
+                ..*piece
+            };
+            range = self.exclude_later_deletions(&piece, range, counts);
         }
         let end = range.end.max(0);
         range.start.min(end) as u16..end as u16

@@ -31,12 +31,20 @@ pub struct Touch {
     pub piece_mask: u32,
 }
 
+/// A stretch whose count has changed.
+pub struct CountChange<'a> {
+    pub stretch: u32,
+    pub touches: &'a [Touch],
+    /// Whether the count has fallen.
+    pub is_retreat: bool,
+}
+
 #[derive(Default)]
 struct ActorStretches {
     /// In ascending sequence order.
     stretches: SmallVec<[u32; 4]>,
-    /// The number of `stretches` that start inside the selected version.
-    started_count: usize,
+    /// For each selection, the number of `stretches` that start inside its version.
+    started_counts: [u32; 2],
 }
 
 pub struct Stretches {
@@ -46,6 +54,10 @@ pub struct Stretches {
     touches: Vec<SmallVec<[Touch; 2]>>,
     actors: FxHashMap<ActorId, ActorStretches>,
     clock: Clock,
+    /// The tree's other selection. `alternate_counts` is empty if there is none.
+    alternate_counts: Vec<u16>,
+    alternate_clock: Clock,
+    is_swapped: bool,
 }
 
 impl Default for Stretches {
@@ -62,6 +74,9 @@ impl Default for Stretches {
             touches: vec![SmallVec::new(); RESERVED_STRETCH_COUNT],
             actors: FxHashMap::default(),
             clock: Clock::default(),
+            alternate_counts: Vec::new(),
+            alternate_clock: Clock::default(),
+            is_swapped: false,
         }
     }
 }
@@ -104,7 +119,9 @@ impl Stretches {
         self.stretches.push(stretch);
         self.counts.push(0);
         self.touches.push(SmallVec::new());
-
+        if !self.alternate_counts.is_empty() {
+            self.alternate_counts.push(0);
+        }
         self.actors
             .entry(stretch.start.actor)
             .or_default()
@@ -139,7 +156,8 @@ impl Stretches {
 
     #[inline(never)]
     fn start_stretch(&mut self, start: DeltaId) -> u32 {
-        self.actors.entry(start.actor).or_default().started_count += 1;
+        self.actors.entry(start.actor).or_default().started_counts[usize::from(self.is_swapped)] +=
+            1;
         self.add_stretch(Stretch { start, length: 0 })
     }
 
@@ -150,6 +168,30 @@ impl Stretches {
     /// Records that `clock` describes the version after [`Self::append_deltas`].
     pub fn set_clock(&mut self, clock: Clock) {
         self.clock = clock;
+    }
+
+    pub fn get_alternate_clock(&self) -> Clock {
+        self.alternate_clock
+    }
+
+    pub fn get_alternate_counts(&self) -> &[u16] {
+        &self.alternate_counts
+    }
+
+    /// Makes the alternate selection equal to the current one.
+    pub fn copy_selection(&mut self) {
+        self.alternate_counts.clone_from(&self.counts);
+        self.alternate_clock = self.clock;
+        for actor in self.actors.values_mut() {
+            actor.started_counts = [actor.started_counts[usize::from(self.is_swapped)]; 2];
+        }
+    }
+
+    #[inline]
+    pub fn swap_selections(&mut self) {
+        std::mem::swap(&mut self.counts, &mut self.alternate_counts);
+        std::mem::swap(&mut self.clock, &mut self.alternate_clock);
+        self.is_swapped = !self.is_swapped;
     }
 
     pub fn clear_touches(&mut self) {
@@ -167,43 +209,51 @@ impl Stretches {
         }
     }
 
-    /// Selects the version `clock`, and passes the leaves of each changed stretch to `invalidate`.
+    /// Selects the version `clock`, and passes each changed stretch to `invalidate`.
     #[inline]
     pub fn select_version(
         &mut self,
         graph: &Graph,
         clock: Clock,
-        mut invalidate: impl FnMut(&[Touch]),
+        mut invalidate: impl FnMut(CountChange<'_>),
     ) {
         let previous_clock = std::mem::replace(&mut self.clock, clock);
         if previous_clock == clock {
             return;
         }
         let mut update_actor = |actor: &mut ActorStretches, included_count: u32| {
-            let is_started =
-                |stretch: &&u32| self.stretches[**stretch as usize].start.sequence < included_count;
-            let (before, after) = actor.stretches.split_at(actor.started_count);
-            let retreat_count = before
-                .iter()
-                .rev()
-                .take_while(|stretch| !is_started(stretch))
-                .count();
-            let advance_count = after.iter().take_while(is_started).count();
-            let affected =
-                (before.len() - retreat_count).saturating_sub(1)..before.len() + advance_count;
-            actor.started_count = before.len() + advance_count - retreat_count;
-            for &number in &actor.stretches[affected] {
+            // Updates one stretch, and returns whether it starts inside the version.
+            let mut update_stretch = |number: u32| {
                 let stretch = self.stretches[number as usize];
                 let count = included_count
                     .saturating_sub(stretch.start.sequence)
                     .min(stretch.length.into()) as u16;
-                if std::mem::replace(&mut self.counts[number as usize], count) != count {
-                    invalidate(&self.touches[number as usize]);
+                let previous_count = std::mem::replace(&mut self.counts[number as usize], count);
+                if count != previous_count {
+                    invalidate(CountChange {
+                        stretch: number,
+                        touches: &self.touches[number as usize],
+                        is_retreat: count < previous_count,
+                    });
                 }
-            }
+                stretch.start.sequence < included_count
+            };
+            let started_count = &mut actor.started_counts[usize::from(self.is_swapped)];
+            let (before, after) = actor.stretches.split_at(*started_count as usize);
+            let retreated = before
+                .iter()
+                .rev()
+                .take_while(|&&number| !update_stretch(number));
+            *started_count -= retreated.count() as u32;
+            *started_count += after
+                .iter()
+                .take_while(|&&number| update_stretch(number))
+                .count() as u32;
         };
         // The difference from the empty version has every actor of the thread, not only of this file.
-        if self.actors.len() <= 4 || previous_clock == Clock::default() {
+        if !clock.is_near(previous_clock)
+            && (self.actors.len() <= 4 || previous_clock == Clock::default())
+        {
             for (&id, actor) in &mut self.actors {
                 update_actor(actor, graph.get_included_count(clock, id));
             }

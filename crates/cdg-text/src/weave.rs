@@ -8,7 +8,7 @@ use crate::content::Content;
 use crate::merge::{self, ResolvedForks};
 use crate::snapshot::{self, BlockList, BlockSource};
 use crate::stretches::Stretches;
-use crate::tree::{PieceTree, TreeBuilder};
+use crate::tree::{PieceTree, Requester, TreeBuilder};
 use crate::view::View;
 
 /// A run of `count` splices on the weave's file.
@@ -95,7 +95,7 @@ impl Weave {
         self.get_memory_bytes() + unread_bytes
     }
 
-    /// Merges `runs`, in any order. Each one's ancestors on this file must be merged or be among
+    /// Merges `runs`. Each one's ancestors on this file must be merged, or precede it in
     /// `runs`. Runs that are merged already, or are not in `graph`, are ignored.
     pub fn merge_runs(&mut self, graph: &Graph, runs: &[SpliceRun]) {
         merge::merge_runs(self, graph, runs);
@@ -104,14 +104,20 @@ impl Weave {
     /// Makes the tree complete and selects `clock` in it.
     #[inline]
     pub fn select_version(&mut self, graph: &Graph, clock: Clock) {
+        self.complete_tree();
+        self.tree
+            .select_version_for(graph, clock, Requester::Reader);
+    }
+
+    #[inline]
+    pub(crate) fn complete_tree(&mut self) {
         if self.deferred.is_some() {
             self.build_tree();
         }
-        self.tree.select_version(graph, clock);
     }
 
     #[cold]
-    pub(crate) fn build_tree(&mut self) {
+    fn build_tree(&mut self) {
         self.view = None;
         let mut builder = TreeBuilder::new(std::mem::take(&mut self.tree.stretches));
         let mut lists = std::mem::take(&mut self.tree.deletions);

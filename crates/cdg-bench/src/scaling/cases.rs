@@ -40,6 +40,8 @@ pub enum Case {
     ActorChurn,
     /// 300 tips, merged and forked again ten times
     WideFrontier,
+    /// 3,000 concurrent actors each replace a part of one 70-character line
+    ConcurrentDeletions,
 }
 
 struct Builder<'a> {
@@ -81,6 +83,7 @@ impl Case {
             Self::Transcript => builder.add_transcript(scale(10_000)),
             Self::ActorChurn => builder.add_actor_churn(scale(30_000)),
             Self::WideFrontier => builder.add_wide_frontiers(scale(300)),
+            Self::ConcurrentDeletions => builder.add_concurrent_deletions(scale(3_000)),
         }
         builder.runs
     }
@@ -217,6 +220,17 @@ impl Builder<'_> {
             let mut log = self.start_actor(get_fork_version(&self.base, &tips));
             self.type_at_random_offset(&mut log, 20);
             tips.push(log.get_version()[0]);
+        }
+    }
+
+    fn add_concurrent_deletions(&mut self, actor_count: usize) {
+        for _ in 0..actor_count {
+            let mut log = self.start_actor(self.base.clone());
+            let start = self.random.random_range(100..135);
+            let end = self.random.random_range(136..=170);
+            let text = self.corpus.draw_text(10, &mut self.random);
+            log.add_splice(self.file, start, end - start, text);
+            self.runs.extend(log.take_runs());
         }
     }
 

@@ -1,81 +1,135 @@
 //! Branch heads.
+//!
+//! A head can have thousands of tips. Ingestion only notes what has changed since the head was last
+//! read, and the next read applies that with one copy of the tips and no ancestry test for each.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cdg_graph::{ActorId, DeltaId, Frontier, Graph};
-use rustc_hash::FxHashMap;
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::MAIN_BRANCH;
 
+/// The clock of a head with more tips is derived from that of the previous head.
+const MAX_JOINED_TIP_COUNT: usize = 2;
+
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 struct Branch {
-    /// A superset of the head. Ingestion removes only direct parents, so that its cost does not
-    /// depend on the number of tips.
-    candidates: BTreeMap<ActorId, u32>,
-    head: Option<Frontier>,
+    /// As of the last read.
+    head: Frontier,
+    clock: Clock,
+    /// The deltas since then, without those that are direct parents of others.
+    additions: FxHashMap<ActorId, u32>,
+    /// The tips of `head` that are direct parents of the deltas since then.
+    covered_tips: FxHashSet<DeltaId>,
+    /// Whether one of those deltas has a parent from another branch, which may cover further tips.
+    has_foreign_parent: bool,
     /// The delta that was ingested last.
     last_id: Option<DeltaId>,
 }
 
+impl Branch {
+    fn remove_parent(&mut self, graph: &Graph, parent: DeltaId) {
+        let addition = self.additions.get(&parent.actor).copied();
+        if addition.is_some_and(|sequence| sequence <= parent.sequence) {
+            self.additions.remove(&parent.actor);
+        }
+        if self.head.binary_search(&parent).is_ok() {
+            self.covered_tips.insert(parent);
+        } else if addition < Some(parent.sequence) && !self.has_foreign_parent {
+            self.has_foreign_parent = !graph.includes(self.clock, parent);
+        }
+    }
+
+    fn update_head(&mut self, graph: &mut Graph) {
+        let additions = std::mem::take(&mut self.additions).into_iter();
+        let additions =
+            Vec::from_iter(additions.map(|(actor, sequence)| DeltaId::new(actor, sequence)));
+        let new_tips = graph.reduce_frontier(&additions);
+        let covered_tips = Vec::from_iter(std::mem::take(&mut self.covered_tips));
+        self.head = self.head.replace_tips(&covered_tips, &new_tips);
+        let new_clock = graph.get_clock(&new_tips).expect("the tips were ingested");
+        if std::mem::take(&mut self.has_foreign_parent) && self.head.len() > new_tips.len() {
+            let is_tip = |tip: &DeltaId| {
+                !graph.includes(new_clock, *tip) || new_tips.binary_search(tip).is_ok()
+            };
+            self.head = self.head.iter().copied().filter(is_tip).collect();
+        }
+        self.clock = if self.head.len() <= MAX_JOINED_TIP_COUNT.max(new_tips.len()) {
+            graph.get_clock(&self.head).expect("the tips were ingested")
+        } else {
+            graph.join_clocks(new_clock, self.clock)
+        };
+    }
+}
+
 #[derive(serde::Serialize, serde::Deserialize)]
-pub(crate) struct Branches(FxHashMap<Arc<str>, Branch>);
+pub(crate) struct Branches {
+    branches: FxHashMap<Arc<str>, Branch>,
+    /// The head that was read last, which the next query probably names.
+    #[serde(skip)]
+    last_head: (Frontier, Clock),
+}
 
 impl Default for Branches {
     fn default() -> Self {
-        Self(FxHashMap::from_iter([(
-            MAIN_BRANCH.into(),
-            Branch::default(),
-        )]))
+        Self {
+            branches: FxHashMap::from_iter([(MAIN_BRANCH.into(), Branch::default())]),
+            last_head: Default::default(),
+        }
     }
 }
 
 impl Branches {
-    /// Labels `id`, the last delta of a run with `parents`, with the branch `name`.
-    pub fn add_delta(&mut self, name: &Arc<str>, id: DeltaId, parents: &[DeltaId]) {
-        let branch = self.0.entry(name.clone()).or_default();
-        branch.candidates.insert(id.actor, id.sequence);
-        for parent in parents {
-            if branch
-                .candidates
-                .get(&parent.actor)
-                .is_some_and(|&sequence| sequence <= parent.sequence)
-            {
-                branch.candidates.remove(&parent.actor);
+    /// Labels `count` deltas from `id` with the branch `name`. `parents` are those of the first, or
+    /// `None` if earlier deltas of this actor and branch were not reported.
+    pub fn add_deltas(
+        &mut self,
+        graph: &Graph,
+        name: &Arc<str>,
+        (id, count): (DeltaId, u32),
+        parents: Option<&[DeltaId]>,
+    ) {
+        let branch = self.branches.entry(name.clone()).or_default();
+        branch.has_foreign_parent |= parents.is_none();
+        for &parent in parents.unwrap_or_default() {
+            if parent.actor != id.actor {
+                branch.remove_parent(graph, parent);
             }
         }
-        branch.head = None;
-        branch.last_id = Some(id);
+        if let Some(sequence) = id.sequence.checked_sub(1) {
+            branch.remove_parent(graph, DeltaId::new(id.actor, sequence));
+        }
+        let last_id = id.advance_by(count - 1);
+        branch.additions.insert(id.actor, last_id.sequence);
+        branch.last_id = Some(last_id);
     }
 
     pub fn contains(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.branches.contains_key(name)
     }
 
     pub fn get_last_id(&self, name: &str) -> Option<DeltaId> {
-        self.0.get(name)?.last_id
+        self.branches.get(name)?.last_id
     }
 
-    pub fn get_head(&mut self, graph: &Graph, name: &str) -> Option<Frontier> {
-        let Branch {
-            candidates, head, ..
-        } = self.0.get_mut(name)?;
-        let head = head.get_or_insert_with(|| {
-            let ids: Vec<_> = candidates
-                .iter()
-                .map(|(&actor, &sequence)| DeltaId::new(actor, sequence))
-                .collect();
-            let head = graph.reduce_frontier(&ids);
-            if head.len() < ids.len() {
-                *candidates = head.iter().map(|id| (id.actor, id.sequence)).collect();
-            }
-            head
-        });
-        Some(head.clone())
+    pub fn get_head(&mut self, graph: &mut Graph, name: &str) -> Option<Frontier> {
+        let branch = self.branches.get_mut(name)?;
+        if !branch.additions.is_empty() {
+            branch.update_head(graph);
+        }
+        self.last_head = (branch.head.clone(), branch.clock);
+        Some(branch.head.clone())
+    }
+
+    /// Returns the clock of `version`, if it is the head that was read last.
+    pub fn find_head_clock(&self, version: &[DeltaId]) -> Option<Clock> {
+        let (head, clock) = &self.last_head;
+        (std::ptr::eq(&head[..], version) || head[..] == *version).then_some(*clock)
     }
 
     pub fn list_names(&self) -> Vec<Arc<str>> {
-        let mut names: Vec<_> = self.0.keys().cloned().collect();
+        let mut names: Vec<_> = self.branches.keys().cloned().collect();
         names.sort_unstable();
         names
     }

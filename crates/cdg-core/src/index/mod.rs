@@ -174,7 +174,7 @@ impl Index {
             .add_run(id, delta_count, &[])
             .expect("the series was validated");
         self.branches
-            .add_delta(&header.branch, series.get_last_id(), &[]);
+            .add_deltas(&self.graph, &header.branch, (id, delta_count), Some(&[]));
         if let Some(file) = series.file {
             self.files.extend_last_splices(file, delta_count);
         }
@@ -185,8 +185,12 @@ impl Index {
         self.graph
             .add_run(header.id, header.get_delta_count(), &header.parents)
             .expect("the run was validated");
-        self.branches
-            .add_delta(&header.branch, header.get_last_id(), &header.parents);
+        self.branches.add_deltas(
+            &self.graph,
+            &header.branch,
+            (header.id, header.get_delta_count()),
+            Some(&header.parents),
+        );
         let file = self.files.add_run(&self.graph, header, run);
         let message = self.link_message(header, run);
         self.runs.add_run(header, position, message, file);

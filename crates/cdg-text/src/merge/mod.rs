@@ -22,7 +22,7 @@ use self::compose::Composer;
 use self::composed::ComposedFork;
 pub use self::edits::{EditTarget, apply_run};
 pub use self::resolved::ResolvedForks;
-use crate::snapshot::merge_into_blocks;
+use crate::snapshot::try_merge_into_blocks;
 use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
 
@@ -61,16 +61,6 @@ struct Scheduler<'a> {
     checked_clock: Clock,
 }
 
-fn sort_runs<'a>(graph: &Graph, runs: &'a [SpliceRun]) -> Vec<OrderedRun<'a>> {
-    let order = graph.sort_for_replay(runs.iter().map(|run| run.id));
-    let mut order: Vec<_> = order
-        .into_iter()
-        .map(|(index, clock)| (&runs[index as usize], clock))
-        .collect();
-    order.dedup_by_key(|(run, _)| run.id);
-    order
-}
-
 /// Returns whether the actor of `previous` created `next` without merging anything in between.
 fn is_same_segment(
     (previous, previous_clock): &OrderedRun<'_>,
@@ -85,19 +75,23 @@ fn count_edits(runs: &[OrderedRun<'_>]) -> usize {
 }
 
 pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
-    let mut order = sort_runs(graph, runs);
-    order.retain(|(run, _)| !weave.contains_run(run.id));
-    order.drain(..merge_into_blocks(weave, graph, &order));
-    if order.is_empty() {
+    let order = graph.sort_for_replay(runs.iter().map(|run| run.id));
+    let mut order = order.map(|(index, clock)| (&runs[index], clock)).peekable();
+    let (mut edit_count, mut byte_count) = (0, 0);
+    for run in runs {
+        edit_count += run.body.get_edit_count();
+        byte_count += run.body.get_byte_count();
+    }
+    while let Some((run, _)) = order.next_if(|&(run, clock)| {
+        weave.contains_run(run.id) || try_merge_into_blocks(weave, graph, run, clock, edit_count)
+    }) {
+        edit_count -= run.body.get_edit_count();
+    }
+    if order.peek().is_none() {
         return;
     }
-    if weave.deferred.is_some() {
-        weave.build_tree();
-    }
-    weave
-        .content
-        .reserve_bytes(order.iter().map(|(run, _)| run.body.get_text().len()).sum());
-    weave.run_count += order.len() as u64;
+    weave.complete_tree();
+    weave.content.reserve_bytes(byte_count);
 
     let mut scheduler = Scheduler {
         weave,
@@ -106,9 +100,22 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
         waiting: FxHashMap::default(),
         checked_clock: Clock::default(),
     };
-    order
-        .chunk_by(is_same_segment)
-        .for_each(|segment| scheduler.add_segment(segment));
+    let mut segment = Vec::new();
+    for run in order {
+        if segment
+            .last()
+            .is_some_and(|last| !is_same_segment(last, &run))
+        {
+            scheduler.add_segment(&segment);
+            segment.clear();
+        }
+        if !scheduler.weave.contains_run(run.0.id) {
+            segment.push(run);
+        }
+    }
+    if !segment.is_empty() {
+        scheduler.add_segment(&segment);
+    }
     let remaining: Vec<_> = (0..scheduler.forks.len())
         .filter(|&index| !scheduler.forks[index].runs.is_empty())
         .collect();
@@ -119,6 +126,10 @@ impl<'a> Scheduler<'a> {
     fn add_segment(&mut self, runs: &[OrderedRun<'a>]) {
         let ((first, clock), (last, _)) = (runs[0], runs[runs.len() - 1]);
         let edit_count = count_edits(runs);
+        self.weave.run_count += runs.len() as u64;
+        if self.waiting.is_empty() && edit_count < MIN_FORK_EDIT_COUNT {
+            return self.apply_in_place(runs);
+        }
         let required = self.list_included_forks(clock, edit_count);
         let index = match required[..] {
             [index] if self.is_continuation(index, clock) => index,
@@ -206,8 +217,10 @@ impl<'a> Scheduler<'a> {
         }
         // Forks arrive in any order, and selecting a distant version recounts most of the tree.
         forks.sort_by_cached_key(|fork| self.graph.get_fork_key(fork.runs[0].0.id));
-        let Some(first) = forks.first() else { return };
-        self.weave.select_version(self.graph, first.runs[0].1);
+        if forks.is_empty() {
+            return;
+        }
+        self.weave.complete_tree();
         let edit_count: usize = forks.iter().map(|fork| fork.edit_count).sum();
         if forks.len() >= MIN_BULK_FORK_COUNT
             && self.weave.tree.get_leaf_count() <= edit_count * MAX_BULK_LEAVES_PER_EDIT
@@ -234,8 +247,11 @@ impl<'a> Scheduler<'a> {
     }
 
     fn apply_in_place(&mut self, runs: &[OrderedRun<'_>]) {
+        self.weave.complete_tree();
         for &(run, parent_clock) in runs {
-            self.weave.select_version(self.graph, parent_clock);
+            self.weave
+                .tree
+                .select_parents(self.graph, parent_clock, run.id.actor);
             let Weave {
                 tree,
                 content,

@@ -260,23 +260,8 @@ impl EditTarget for BlockWriter<'_> {
     }
 }
 
-/// Merges as many of `runs`, each with the clock of its parents, as need no tree. Returns how many.
-pub fn merge_into_blocks(weave: &mut Weave, graph: &Graph, runs: &[(&SpliceRun, Clock)]) -> usize {
-    if !matches!(weave.deferred, Some(Deferred::Snapshot(_))) {
-        return 0;
-    }
-    let mut edit_count: usize = runs.iter().map(|(run, _)| run.body.get_edit_count()).sum();
-    for (index, &(run, parent_clock)) in runs.iter().enumerate() {
-        if !try_merge_run(weave, graph, run, parent_clock, edit_count) {
-            return index;
-        }
-        edit_count -= run.body.get_edit_count();
-    }
-    runs.len()
-}
-
 /// Merges `run` if the blocks can take `edit_count` more edits. Returns whether it did.
-fn try_merge_run(
+pub fn try_merge_into_blocks(
     weave: &mut Weave,
     graph: &Graph,
     run: &SpliceRun,

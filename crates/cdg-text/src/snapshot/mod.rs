@@ -32,7 +32,7 @@ use cdg_graph::{ActorId, DeltaId};
 use self::block::{BlockEncoder, BlockHeader, MAX_BLOCK_CHARACTER_COUNT};
 pub use self::block_list::BlockList;
 use self::block_reader::StoredBlocks;
-pub use self::edit::merge_into_blocks;
+pub use self::edit::try_merge_into_blocks;
 pub use self::source::BlockSource;
 use self::source::read_verified_block;
 use crate::Weave;

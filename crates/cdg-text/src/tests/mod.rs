@@ -254,9 +254,10 @@ fn random_histories_match_the_model() {
                 .iter()
                 .map(|run| run.count as usize)
                 .sum::<usize>();
-            let mut batch = history.runs[run_count.saturating_sub(2)..end].to_vec();
-            batch.shuffle(&mut history.rng);
-            weave.merge_runs(&history.graph, &batch);
+            weave.merge_runs(
+                &history.graph,
+                &history.runs[run_count.saturating_sub(2)..end],
+            );
             run_count = end;
             assert_eq!(weave.get_run_count(), run_count as u64);
             history.reload_randomly(&mut weave);

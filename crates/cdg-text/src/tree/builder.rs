@@ -1,6 +1,9 @@
 //! Builds a tree from pieces in order.
 
-use super::{Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree};
+use super::{
+    Alternate, Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree, RequestHistory,
+    Selection,
+};
 use crate::piece::{DeletionLists, Piece, Stamp, list_base_pieces};
 use crate::stretches::Stretches;
 
@@ -15,6 +18,11 @@ impl TreeBuilder {
             root: 0,
             visible_length: 0,
             cursor: Cursor::default(),
+            selection: Selection::default(),
+            alternate: Alternate::default(),
+            requests: RequestHistory::default(),
+            has_retreated: false,
+            deletion_skips: Default::default(),
             recount_queue: Vec::new(),
             is_counted: false,
             has_touch_index: false,

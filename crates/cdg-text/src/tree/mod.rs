@@ -4,7 +4,10 @@
 //! character that is not text: tree offsets are one more than text offsets, and every insertion has
 //! a left neighbor. The last piece is an empty sentinel that ends every search.
 
+mod alternate;
 mod builder;
+mod deletion_skips;
+mod edit;
 mod search;
 mod split;
 mod version;
@@ -14,10 +17,13 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+pub use self::alternate::Requester;
+use self::alternate::{Alternate, RequestHistory, Selection};
 pub use self::builder::TreeBuilder;
+use self::deletion_skips::DeletionSkips;
 pub use self::search::OrderKey;
 use self::search::Summary;
-use crate::piece::{DeletionLists, Piece, Stamp};
+use crate::piece::{DeletionLists, Piece};
 use crate::prefetch::prefetch_value;
 use crate::stretches::{NO_STRETCH, Stretches};
 use crate::view::Slice;
@@ -43,8 +49,8 @@ struct ParentLink {
 #[repr(C, align(64))]
 struct LeafPieces {
     pieces: [Piece; LEAF_CAPACITY],
-    /// Zero after the last piece. The padding lets an insertion move a fixed number of entries.
-    visible_lengths: [u16; 2 * LEAF_CAPACITY],
+    /// For each selection. Zero after the last piece.
+    visible_lengths: [[u16; LEAF_CAPACITY]; 2],
 }
 
 struct Leaf {
@@ -56,17 +62,20 @@ struct Leaf {
     is_edited: bool,
     /// The pieces whose visible lengths are outdated.
     recount_mask: u32,
+    /// For each selection, at least the pieces whose visible lengths can change at a later version.
+    pending_masks: [u32; 2],
 }
 
 struct Branch {
-    visible_lengths: [u32; BRANCH_CAPACITY],
+    visible_lengths: [[u32; BRANCH_CAPACITY]; 2],
     children: [u32; BRANCH_CAPACITY],
     child_count: usize,
     has_leaf_children: bool,
     parent: ParentLink,
     /// One bit for each entry of `summaries` that is current.
     valid_summaries: u64,
-    /// Filled on demand, because only concurrent insertions at one position need them.
+    /// For each slot and selection. Filled on demand, because only concurrent insertions at one
+    /// position need them.
     summaries: Vec<Summary>,
 }
 
@@ -89,6 +98,13 @@ pub struct PieceTree {
     root: u32,
     visible_length: u32,
     cursor: Cursor,
+    selection: Selection,
+    alternate: Alternate,
+    requests: RequestHistory,
+    /// Whether any change of version has removed deltas.
+    has_retreated: bool,
+    /// For each selection.
+    deletion_skips: [DeletionSkips; 2],
     recount_queue: Vec<u32>,
     /// A new tree is counted at the first version that is selected, and its stretches learn their
     /// leaves at the second. Most trees are read at only one.
@@ -117,7 +133,7 @@ pub fn list_visible_indexes(visible_lengths: &[u16]) -> impl Iterator<Item = usi
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
         let data = LeafPieces {
-            visible_lengths: [0; 2 * LEAF_CAPACITY],
+            visible_lengths: [[0; LEAF_CAPACITY]; 2],
             pieces: [Piece::default(); LEAF_CAPACITY],
         };
         Self {
@@ -127,6 +143,7 @@ impl Leaf {
             piece_count: 0,
             is_edited: false,
             recount_mask: 0,
+            pending_masks: [u32::MAX; 2],
         }
     }
 
@@ -141,32 +158,21 @@ impl Leaf {
     }
 
     #[inline]
-    fn sum_visible_lengths(&self) -> u32 {
-        self.data.visible_lengths[..LEAF_CAPACITY]
-            .iter()
-            .map(|&length| u32::from(length))
-            .sum()
+    fn get_lengths(&self, selection: Selection) -> &[u16; LEAF_CAPACITY] {
+        &self.data.visible_lengths[selection.get_index()]
     }
 
-    #[inline(always)]
-    fn insert_piece(&mut self, index: usize, piece: Piece, visible_length: u16) {
-        let moved = index..self.piece_count.into();
-        self.data.pieces.copy_within(moved, index + 1);
-        self.data
-            .visible_lengths
-            .copy_within(index..index + LEAF_CAPACITY, index + 1);
-        self.data.visible_lengths[index] = visible_length;
-        self.data.pieces[index] = piece;
-
-        self.piece_count += 1;
-        self.is_edited = true;
+    #[inline]
+    fn sum_lengths(&self, selection_index: usize) -> u32 {
+        let lengths = self.data.visible_lengths[selection_index].iter();
+        lengths.map(|&length| u32::from(length)).sum()
     }
 }
 
 impl Branch {
     fn new(has_leaf_children: bool) -> Self {
         Self {
-            visible_lengths: [0; BRANCH_CAPACITY],
+            visible_lengths: [[0; BRANCH_CAPACITY]; 2],
             children: [0; BRANCH_CAPACITY],
             child_count: 1,
             has_leaf_children,
@@ -244,7 +250,7 @@ impl PieceTree {
             };
             Some((
                 &leaf.data.pieces[range.clone()],
-                &leaf.data.visible_lengths[range],
+                &leaf.get_lengths(self.selection)[range],
             ))
         })
     }
@@ -292,13 +298,13 @@ impl PieceTree {
     pub fn compute_offset(&mut self, position: Position) -> u32 {
         self.release_cursor();
         let leaf = &self.leaves[position.leaf as usize];
-        let mut offset = leaf.data.visible_lengths[..position.index]
+        let mut offset = leaf.get_lengths(self.selection)[..position.index]
             .iter()
             .map(|&length| u32::from(length))
             .sum();
         let mut link = leaf.parent;
         while let Some(branch) = self.branches.get(link.branch as usize) {
-            offset += branch.visible_lengths[..link.slot as usize]
+            offset += branch.visible_lengths[self.selection.get_index()][..link.slot as usize]
                 .iter()
                 .sum::<u32>();
             link = branch.parent;
@@ -306,33 +312,38 @@ impl PieceTree {
         offset
     }
 
-    /// Updates the ancestors and the total after a change to a leaf that the cursor does not hold.
-    fn publish_leaf_length(&mut self, leaf: u32) {
-        let change = self.update_ancestors(leaf, self.leaves[leaf as usize].sum_visible_lengths());
-        self.visible_length = self.visible_length.wrapping_add(change);
+    /// Stores the `visible_length` of `leaf` in its ancestors, and invalidates their summaries of it.
+    #[inline]
+    fn update_ancestors(&mut self, leaf: u32, visible_length: u32) {
+        let link = self.leaves[leaf as usize].parent;
+        let lengths = &self.branches[link.branch as usize].visible_lengths;
+        let previous_length = lengths[self.selection.get_index()][link.slot as usize];
+        self.add_to_ancestors(link, visible_length.wrapping_sub(previous_length));
     }
 
-    /// Returns the wrapping difference from the leaf's previous length.
-    #[inline]
-    fn update_ancestors(&mut self, leaf: u32, visible_length: u32) -> u32 {
-        let mut link = self.leaves[leaf as usize].parent;
-        let change = visible_length
-            .wrapping_sub(self.branches[link.branch as usize].visible_lengths[link.slot as usize]);
+    #[inline(always)]
+    fn add_to_ancestors(&mut self, mut link: ParentLink, length_change: u32) {
         while let Some(branch) = self.branches.get_mut(link.branch as usize) {
-            let length = &mut branch.visible_lengths[link.slot as usize];
-            *length = length.wrapping_add(change);
-            branch.valid_summaries &= !(1 << link.slot);
+            let slot = link.slot as usize % BRANCH_CAPACITY;
+            let length = &mut branch.visible_lengths[self.selection.get_index()][slot];
+            *length = length.wrapping_add(length_change);
+            branch.valid_summaries &= !(0b11 << (2 * slot));
             link = branch.parent;
         }
-        change
+    }
+
+    /// Brings the ancestors of the cursor's leaf up to date.
+    #[inline]
+    fn publish_edits(&mut self) {
+        if std::mem::replace(&mut self.cursor.stretch, NO_STRETCH) != NO_STRETCH {
+            self.update_ancestors(self.cursor.leaf, self.cursor.leaf_length);
+        }
     }
 
     #[inline]
     fn release_cursor(&mut self) {
-        let cursor = std::mem::take(&mut self.cursor);
-        if cursor.stretch != NO_STRETCH {
-            self.update_ancestors(cursor.leaf, cursor.leaf_length);
-        }
+        self.publish_edits();
+        self.cursor = Cursor::default();
     }
 
     /// Moves the cursor to the piece with the visible character at the tree offset `offset`.
@@ -348,7 +359,7 @@ impl PieceTree {
             mut piece_start,
             ..
         } = self.cursor;
-        let lengths = &self.leaves[leaf as usize].data.visible_lengths;
+        let lengths = self.leaves[leaf as usize].get_lengths(self.selection);
         while piece_start > offset {
             index -= 1;
             piece_start -= u32::from(lengths[index]);
@@ -366,7 +377,7 @@ impl PieceTree {
     pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
         let (position, skipped_count) = self.seek_offset(offset);
         let leaf = &self.leaves[position.leaf as usize].data;
-        let mut range = 0..leaf.visible_lengths[position.index];
+        let mut range = 0..leaf.visible_lengths[self.selection.get_index()][position.index];
         if range.end != leaf.pieces[position.index].length {
             range = self.get_visible_range(position);
         }
@@ -383,7 +394,7 @@ impl PieceTree {
             if offset >= leaf_end {
                 let cursor = self.find_leaf(offset);
                 let leaf = &*self.leaves[cursor.leaf as usize].data;
-                prefetch_value(&leaf.visible_lengths);
+                prefetch_value(&leaf.visible_lengths[self.selection.get_index()]);
                 targets.push((leaf, Some(offset - cursor.leaf_start)));
                 leaf_end = cursor.leaf_start + cursor.leaf_length;
             } else if let Some((_, only_offset)) = targets.last_mut() {
@@ -399,7 +410,7 @@ impl PieceTree {
             let pieces = leaf
                 .pieces
                 .iter()
-                .zip(&leaf.visible_lengths)
+                .zip(&leaf.visible_lengths[self.selection.get_index()])
                 .skip_while(|(_, length)| {
                     end += u32::from(**length);
                     end <= offset
@@ -418,13 +429,13 @@ impl PieceTree {
     fn find_leaf(&self, offset: u32) -> Cursor {
         let (mut branch, mut start) = (&self.branches[self.root as usize], 0);
         loop {
-            let mut slot = 0;
-            while start + branch.visible_lengths[slot] <= offset {
-                start += branch.visible_lengths[slot];
+            let (lengths, mut slot) = (&branch.visible_lengths[self.selection.get_index()], 0);
+            while start + lengths[slot] <= offset {
+                start += lengths[slot];
                 slot += 1;
             }
             if branch.has_leaf_children {
-                let (leaf, leaf_length) = (branch.children[slot], branch.visible_lengths[slot]);
+                let (leaf, leaf_length) = (branch.children[slot], lengths[slot]);
                 return Cursor {
                     leaf,
                     leaf_start: start,
@@ -435,115 +446,6 @@ impl PieceTree {
                 };
             }
             branch = &self.branches[branch.children[slot] as usize];
-        }
-    }
-
-    /// As [`Self::seek_offset`], but the piece is wholly visible and its leaf has room for an edit.
-    #[inline(always)]
-    pub fn seek_for_edit(&mut self, offset: u32) -> (Position, u16) {
-        loop {
-            let (position, piece_offset) = self.seek_offset(offset);
-            let leaf = &self.leaves[position.leaf as usize];
-            if leaf.is_full() {
-                self.split_cursor_leaf();
-            } else if leaf.data.visible_lengths[position.index]
-                != leaf.data.pieces[position.index].length
-            {
-                self.split_partly_visible_piece(position);
-            } else {
-                return (position, piece_offset);
-            }
-        }
-    }
-
-    #[cold]
-    fn split_partly_visible_piece(&mut self, position: Position) {
-        self.release_cursor();
-        let leaf = &mut self.leaves[position.leaf as usize];
-        let piece = &mut leaf.data.pieces[position.index];
-        let range = self
-            .deletions
-            .get_visible_range(piece, &self.stretches.counts);
-        let suffix = piece.split_off(if range.start > 0 {
-            range.start
-        } else {
-            range.end
-        });
-        leaf.insert_piece(position.index + 1, suffix, 0);
-        self.recount_leaf(position.leaf, u32::MAX);
-    }
-
-    /// Splits the wholly visible piece at the cursor after `length` characters.
-    #[inline(always)]
-    pub fn split_at_cursor(&mut self, length: u16) {
-        let Cursor { leaf, index, .. } = self.cursor;
-        let leaf = &mut self.leaves[leaf as usize];
-        let suffix = leaf.data.pieces[index].split_off(length);
-        leaf.data.visible_lengths[index] = length;
-        leaf.insert_piece(index + 1, suffix, suffix.length);
-    }
-
-    /// Inserts the visible `piece` after the wholly visible piece at the cursor.
-    #[inline(always)]
-    pub fn insert_after_cursor(&mut self, piece: Piece) {
-        let Cursor { leaf, index, .. } = self.cursor;
-        let leaf = &mut self.leaves[leaf as usize];
-        if leaf.data.pieces[index].try_append(&piece) {
-            leaf.data.visible_lengths[index] += piece.length;
-        } else {
-            self.cursor.piece_start += u32::from(leaf.data.visible_lengths[index]);
-            self.cursor.index += 1;
-            leaf.insert_piece(index + 1, piece, piece.length);
-        }
-        self.record_edit(piece.get_insertion().stretch, piece.length.into());
-    }
-
-    /// Inserts the visible `piece` before the piece at `position`.
-    pub fn insert_before(&mut self, mut position: Position, piece: Piece) {
-        self.release_cursor();
-        if self.leaves[position.leaf as usize].is_full() {
-            let right = self.split_leaf(position.leaf, LEAF_CAPACITY / 2);
-            if let Some(index) = position.index.checked_sub(LEAF_CAPACITY / 2) {
-                position = Position { leaf: right, index };
-            }
-        }
-        self.leaves[position.leaf as usize].insert_piece(position.index, piece, piece.length);
-        self.stretches
-            .record_touch(piece.get_insertion().stretch, position.leaf, u32::MAX);
-        self.publish_leaf_length(position.leaf);
-    }
-
-    /// Deletes `count` visible characters from the tree offset `offset`.
-    #[inline(always)]
-    pub fn delete_range(&mut self, offset: u32, mut count: u32, mut deletion: Stamp) {
-        while count > 0 {
-            let (position, piece_offset) = self.seek_for_edit(offset);
-            let mut length = self.get_piece(position).length - piece_offset;
-            if piece_offset > 0 {
-                self.split_at_cursor(piece_offset);
-                (self.cursor.index, self.cursor.piece_start) = (position.index + 1, offset);
-            }
-            if count < length.into() {
-                length = count as u16;
-                self.split_at_cursor(length);
-            }
-            let leaf = &mut self.leaves[position.leaf as usize].data;
-            self.deletions
-                .add_deletion(&mut leaf.pieces[self.cursor.index], deletion);
-            leaf.visible_lengths[self.cursor.index] = 0;
-            self.record_edit(deletion.stretch, -i32::from(length));
-            deletion = deletion.shift_by(length);
-            count -= u32::from(length);
-        }
-    }
-
-    #[inline]
-    fn record_edit(&mut self, stretch: u32, length_change: i32) {
-        self.cursor.leaf_length = self.cursor.leaf_length.wrapping_add_signed(length_change);
-        self.visible_length = self.visible_length.wrapping_add_signed(length_change);
-        if std::mem::replace(&mut self.cursor.stretch, stretch) != stretch {
-            self.stretches
-                .record_touch(stretch, self.cursor.leaf, u32::MAX);
         }
     }
 }

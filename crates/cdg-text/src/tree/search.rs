@@ -63,8 +63,9 @@ impl PieceTree {
 
     fn summarize_child(&mut self, number: u32, slot: usize) -> Summary {
         let branch = &self.branches[number as usize];
-        if branch.valid_summaries & 1 << slot != 0 {
-            return branch.summaries[slot];
+        let index = 2 * slot + self.selection.get_index();
+        if branch.valid_summaries & 1 << index != 0 {
+            return branch.summaries[index];
         }
         let child = branch.children[slot];
         let summary = if branch.has_leaf_children {
@@ -80,9 +81,9 @@ impl PieceTree {
         };
         let summary = summary.expect("nodes are not empty");
         let branch = &mut self.branches[number as usize];
-        branch.summaries.resize(BRANCH_CAPACITY, summary);
-        branch.summaries[slot] = summary;
-        branch.valid_summaries |= 1 << slot;
+        branch.summaries.resize(2 * BRANCH_CAPACITY, summary);
+        branch.summaries[index] = summary;
+        branch.valid_summaries |= 1 << index;
         summary
     }
 

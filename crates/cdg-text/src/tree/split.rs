@@ -16,7 +16,7 @@ impl PieceTree {
         } = self.cursor;
         self.release_cursor();
         let right = self.split_leaf(leaf, LEAF_CAPACITY / 2);
-        let mut leaf_length = self.leaves[leaf as usize].sum_visible_lengths();
+        let mut leaf_length = self.leaves[leaf as usize].sum_lengths(self.selection.get_index());
         if index >= LEAF_CAPACITY / 2 {
             (leaf, leaf_start, leaf_length) =
                 (right, leaf_start + leaf_length, total_length - leaf_length);
@@ -38,14 +38,22 @@ impl PieceTree {
         let mut right = Leaf::new(left.parent, left.next);
         let moved = index..usize::from(left.piece_count);
         right.data.pieces[..moved.len()].copy_from_slice(&left.data.pieces[moved.clone()]);
-        right.data.visible_lengths[..moved.len()]
-            .swap_with_slice(&mut left.data.visible_lengths[moved.clone()]);
+        for selection_index in 0..=usize::from(self.alternate.exists) {
+            right.data.visible_lengths[selection_index][..moved.len()]
+                .swap_with_slice(&mut left.data.visible_lengths[selection_index][moved.clone()]);
+        }
+        right.pending_masks = left
+            .pending_masks
+            .map(|mask| !(!mask).unbounded_shr(index as u32));
+        if self.alternate.cursor.leaf == leaf {
+            self.alternate.cursor = Cursor::default();
+        }
         (left.piece_count, right.piece_count) = (index as u8, moved.len() as u8);
         left.next = number;
-        let (link, moved_length) = (left.parent, right.sum_visible_lengths());
+        let (link, moved_lengths) = (left.parent, [right.sum_lengths(0), right.sum_lengths(1)]);
         self.leaves.push(right);
         self.record_touches(number);
-        self.insert_sibling(link, number, moved_length);
+        self.insert_sibling(link, number, moved_lengths);
         number
     }
 
@@ -75,21 +83,21 @@ impl PieceTree {
         }
     }
 
-    /// Inserts `child` after the node at `left`, from which it takes `moved_length`.
-    fn insert_sibling(&mut self, left: ParentLink, child: u32, moved_length: u32) {
+    /// Inserts `child` after the node at `left`, from which it takes `moved_lengths`.
+    fn insert_sibling(&mut self, left: ParentLink, child: u32, moved_lengths: [u32; 2]) {
         let branch = &mut self.branches[left.branch as usize];
         let slot = left.slot as usize + 1;
         branch
             .children
             .copy_within(slot..branch.child_count, slot + 1);
-        branch
-            .visible_lengths
-            .copy_within(slot..branch.child_count, slot + 1);
         branch.children[slot] = child;
-        branch.visible_lengths[slot] = moved_length;
-        branch.visible_lengths[slot - 1] -= moved_length;
+        for (lengths, length) in branch.visible_lengths.iter_mut().zip(moved_lengths) {
+            lengths.copy_within(slot..branch.child_count, slot + 1);
+            lengths[slot] = length;
+            lengths[slot - 1] -= length;
+        }
         branch.child_count += 1;
-        branch.valid_summaries &= (1 << left.slot) - 1;
+        branch.valid_summaries &= (1 << (2 * left.slot)) - 1;
         let is_full = branch.child_count == BRANCH_CAPACITY;
         self.link_children(left.branch, slot);
         if is_full {
@@ -121,7 +129,11 @@ impl PieceTree {
         const HALF: usize = BRANCH_CAPACITY / 2;
         if self.branches[branch as usize].parent.branch == NO_NODE {
             let mut root = Branch::new(false);
-            (root.children[0], root.visible_lengths[0]) = (branch, self.visible_length);
+            root.children[0] = branch;
+            let child_lengths = &self.branches[branch as usize].visible_lengths;
+            for (lengths, child_lengths) in root.visible_lengths.iter_mut().zip(child_lengths) {
+                lengths[0] = child_lengths.iter().sum();
+            }
             self.root = self.branches.len() as u32;
             self.branches.push(root);
             self.link_children(self.root, 0);
@@ -130,11 +142,18 @@ impl PieceTree {
         let left = &mut self.branches[branch as usize];
         let mut right = Branch::new(left.has_leaf_children);
         right.children[..HALF].copy_from_slice(&left.children[HALF..]);
-        right.visible_lengths[..HALF].swap_with_slice(&mut left.visible_lengths[HALF..]);
+        for (right, left) in right
+            .visible_lengths
+            .iter_mut()
+            .zip(&mut left.visible_lengths)
+        {
+            right[..HALF].swap_with_slice(&mut left[HALF..]);
+        }
         (left.child_count, right.child_count) = (HALF, HALF);
-        let (link, moved_length) = (left.parent, right.visible_lengths.iter().sum());
+        let link = left.parent;
+        let moved_lengths = right.visible_lengths.map(|lengths| lengths.iter().sum());
         self.branches.push(right);
         self.link_children(number, 0);
-        self.insert_sibling(link, number, moved_length);
+        self.insert_sibling(link, number, moved_lengths);
     }
 }

@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use cdg_graph::{Clock, Graph};
 
-use super::{LeafPieces, PieceTree, Position, list_set_bits};
+use super::{LEAF_CAPACITY, LeafPieces, PieceTree, Position, list_set_bits};
 use crate::piece::Piece;
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
+
+/// A larger change of version releases the cursor instead of moving it for each leaf.
+const MAX_CURSOR_UPDATE_COUNT: usize = 4;
 
 /// A leaf that a change of version may have affected.
 pub struct ChangedLeaf {
@@ -23,28 +26,73 @@ impl PieceTree {
             self.stretches.select_version(graph, clock, |_| {});
             return self.count_all_leaves();
         }
-        self.queue_recounts(graph, clock);
-        if !self.recount_queue.is_empty() {
+        if clock == self.stretches.get_clock() {
+            return;
+        }
+        self.index_touches();
+        let selection_index = self.selection.get_index();
+        self.stretches.select_version(graph, clock, |change| {
+            if change.is_retreat {
+                self.has_retreated = true;
+            } else {
+                self.deletion_skips[selection_index].handle_advance(change.stretch);
+            }
+            for touch in change.touches {
+                let leaf = &mut self.leaves[touch.leaf as usize];
+                let mut mask = if leaf.is_edited {
+                    u32::MAX
+                } else {
+                    touch.piece_mask
+                };
+                if !change.is_retreat {
+                    mask &= leaf.pending_masks[selection_index];
+                }
+                if leaf.recount_mask == 0 && mask != 0 {
+                    self.recount_queue.push(touch.leaf);
+                }
+                leaf.recount_mask |= mask;
+            }
+        });
+        if self.recount_queue.len() > MAX_CURSOR_UPDATE_COUNT
+            || self.leaves[self.cursor.leaf as usize].recount_mask != 0
+        {
             self.release_cursor();
         }
         while let Some(leaf) = self.recount_queue.pop() {
             if let Some(&upcoming) = self.recount_queue.iter().nth_back(PREFETCH_DISTANCE) {
                 let upcoming = &self.leaves[upcoming as usize];
-                prefetch_value(&upcoming.data.visible_lengths);
+                prefetch_value(upcoming.get_lengths(self.selection));
                 let pieces = list_set_bits(upcoming.recount_mask)
                     .map_while(|index| upcoming.data.pieces.get(index));
                 pieces.for_each(prefetch_value);
             }
-            self.recount_leaf(leaf, self.leaves[leaf as usize].recount_mask);
+            let change = self.recount_leaf(leaf);
+            if self.cursor.leaf_length > 0 && self.is_leaf_before(leaf, self.cursor.leaf) {
+                self.cursor.leaf_start = self.cursor.leaf_start.wrapping_add(change);
+                self.cursor.piece_start = self.cursor.piece_start.wrapping_add(change);
+            }
         }
+    }
+
+    #[inline]
+    fn is_leaf_before(&self, leaf: u32, other_leaf: u32) -> bool {
+        let mut links = [leaf, other_leaf].map(|leaf| self.leaves[leaf as usize].parent);
+        while links[0].branch != links[1].branch {
+            links = links.map(|link| self.branches[link.branch as usize].parent);
+        }
+        links[0].slot < links[1].slot
     }
 
     /// Lists in order the leaves that selecting `clock` would affect.
     pub fn list_changed_leaves(&mut self, graph: &Graph, clock: Clock) -> Vec<u32> {
-        let old_clock = self.stretches.get_clock();
-        self.queue_recounts(graph, clock);
-        self.queue_recounts(graph, old_clock);
-        let mut leaves = self.recount_queue.clone();
+        self.index_touches();
+        let (old_clock, mut leaves) = (self.stretches.get_clock(), Vec::new());
+        self.stretches.select_version(graph, clock, |change| {
+            leaves.extend(change.touches.iter().map(|touch| touch.leaf));
+        });
+        self.stretches.select_version(graph, old_clock, |_| {});
+        leaves.sort_unstable();
+        leaves.dedup();
         leaves.sort_by_cached_key(|&leaf| self.get_path_key(leaf));
         leaves
     }
@@ -105,42 +153,54 @@ impl PieceTree {
         }
     }
 
-    #[inline]
-    fn queue_recounts(&mut self, graph: &Graph, clock: Clock) {
-        if clock == self.stretches.get_clock() {
-            return;
-        }
-        self.index_touches();
-        self.stretches.select_version(graph, clock, |touches| {
-            for touch in touches {
-                let mask = &mut self.leaves[touch.leaf as usize].recount_mask;
-                if *mask == 0 {
-                    self.recount_queue.push(touch.leaf);
-                }
-                *mask |= touch.piece_mask;
-            }
-        });
-    }
-
     pub(super) fn count_all_leaves(&mut self) {
         self.is_counted = true;
-        (0..self.leaves.len() as u32).for_each(|leaf| self.recount_leaf(leaf, u32::MAX));
+        for leaf in 0..self.leaves.len() {
+            self.leaves[leaf].recount_mask = u32::MAX;
+            self.recount_leaf(leaf as u32);
+        }
     }
 
-    pub(super) fn recount_leaf(&mut self, number: u32, piece_mask: u32) {
+    /// Recounts the pieces in the leaf's `recount_mask`. Returns the wrapping change of length.
+    #[inline]
+    fn recount_leaf(&mut self, number: u32) -> u32 {
         let leaf = &mut self.leaves[number as usize];
-        leaf.recount_mask = 0;
-        let piece_mask = if leaf.is_edited { u32::MAX } else { piece_mask };
+        let all_pieces = u32::MAX >> (32 - leaf.piece_count);
+        let piece_mask = std::mem::take(&mut leaf.recount_mask) & all_pieces;
         let LeafPieces {
             visible_lengths,
             pieces,
         } = &mut *leaf.data;
-        for index in list_set_bits(piece_mask & u32::MAX >> (32 - leaf.piece_count)) {
+        let (selection_index, counts) = (self.selection.get_index(), &self.stretches.counts[..]);
+        let mut pending_mask = leaf.pending_masks[selection_index] & all_pieces & !piece_mask;
+        let mut change = 0u32;
+        for index in list_set_bits(piece_mask) {
+            let piece = &pieces[index % LEAF_CAPACITY];
             let range = self
                 .deletions
-                .get_visible_range(&pieces[index], &self.stretches.counts);
-            visible_lengths[index] = range.end - range.start;
+                .get_visible_range_with(piece, counts, |head| {
+                    self.deletion_skips[selection_index].skip_excluded(
+                        head,
+                        &self.deletions,
+                        counts,
+                    )
+                });
+            let length = range.end - range.start;
+            let previous_length = std::mem::replace(
+                &mut visible_lengths[selection_index][index % LEAF_CAPACITY],
+                length,
+            );
+            change = change
+                .wrapping_add(length.into())
+                .wrapping_sub(previous_length.into());
+            let is_pending = (piece.get_inserted_length(counts) < piece.length)
+                | (piece.has_deletion() & (length > 0));
+            pending_mask |= u32::from(is_pending) << index;
         }
-        self.publish_leaf_length(number);
+        leaf.pending_masks[selection_index] = pending_mask;
+        let link = leaf.parent;
+        self.add_to_ancestors(link, change);
+        self.visible_length = self.visible_length.wrapping_add(change);
+        change
     }
 }
