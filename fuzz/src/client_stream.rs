@@ -38,7 +38,6 @@ pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
     frames.push(ClientFrame::StateHash(StateHashReport {
         key: [1; 16],
         hash: [2; 16],
-        redaction_count: 1,
     }));
     frames
 }

@@ -213,7 +213,6 @@ impl Replica {
         let report = StateHashReport {
             key: self.document.compute_state_key(version),
             hash: std::array::from_fn(|index| hash.0[index]),
-            redaction_count: self.document.get_redaction_run_count() as u64,
         };
         let is_comparable =
             self.get_store().count_redacted_blobs()? == self.document.get_redacted_blob_count();

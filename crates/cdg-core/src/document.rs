@@ -11,9 +11,6 @@ use crate::index::Index;
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
 
-/// The branch that exists in every thread.
-pub const MAIN_BRANCH: &str = "main";
-
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The memory budget of merged files. The most recently used file stays even if it is larger.
@@ -175,12 +172,7 @@ impl<S: Source> Document<S> {
 
     /// Returns a number that increases whenever content is erased, by this thread or another.
     pub fn get_redaction_count(&self) -> usize {
-        self.get_redaction_run_count() + self.foreign_erasure_count
-    }
-
-    /// Returns the number of known redaction runs. State hashes are comparable only at equal counts.
-    pub fn get_redaction_run_count(&self) -> usize {
-        self.index.redactions.ids.len()
+        self.index.redactions.ids.len() + self.foreign_erasure_count
     }
 
     /// Returns the number of distinct blobs that the known redactions name.

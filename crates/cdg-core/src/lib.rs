@@ -26,8 +26,9 @@ mod tree;
 mod unit;
 mod write;
 
+pub use cdg_delta::MAIN_BRANCH;
 pub use cdg_text::BlockSource;
-pub use document::{Document, MAIN_BRANCH, Options};
+pub use document::{Document, Options};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use query::{

@@ -16,8 +16,10 @@ pub const TARGET_CHUNK_BYTES: usize = 512 << 10;
 pub const MAX_BLOB_BYTES: usize = 64 << 20;
 /// The most parents of one delta.
 pub const MAX_PARENT_COUNT: usize = 65_536;
-/// The most manifest parts in an import, and the most ranges or blobs in a redaction.
+/// The most manifest parts in an import, and the most blobs in a redaction delta.
 pub const MAX_REFERENCE_COUNT: usize = 65_536;
+/// The most ranges in a redaction delta. A copy of it travels with each log entry that it names.
+pub const MAX_REDACTED_RANGE_COUNT: usize = 256;
 /// The longest file path.
 pub const MAX_PATH_BYTES: usize = 4096;
 /// The longest branch name, author, external ID or commit name.

@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::{ActorId, DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    MAX_NAME_BYTES, MAX_PARENT_COUNT, MAX_REFERENCE_COUNT, MAX_RUN_BYTES, check_limit,
+    MAX_NAME_BYTES, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT, MAX_RUN_BYTES,
+    check_limit,
 };
 use crate::{BlobId, DecodeError, FileId, RunBody, validate_path};
+
+/// The branch that exists in every thread.
+pub const MAIN_BRANCH: &str = "main";
 
 /// Consecutive deltas of one actor. Each delta after the first has the previous one as its parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +33,7 @@ pub struct RunHeader {
     /// Unix time by the author's clock. It never affects the state.
     pub time_ms: u64,
     /// The message that caused the run. A message names its parent, or itself if it has none.
+    /// A redaction names itself.
     pub cause: DeltaId,
     /// Whether `cause` was inferred from timing instead of being reported.
     pub is_cause_inferred: bool,
@@ -92,7 +97,8 @@ pub enum Operation {
     Resolve {
         file: FileId,
     },
-    /// Erases text and blobs from every version.
+    /// Erases text and blobs from every version. It is the first delta of its actor and depends on
+    /// no delta, not even on its targets, so it can always be delivered before the erased text.
     Redact {
         ranges: Box<[TextRange]>,
         blobs: Box<[BlobId]>,
@@ -167,7 +173,7 @@ impl Operation {
         }
     }
 
-    fn list_redacted_ranges(&self) -> &[TextRange] {
+    pub fn list_redacted_ranges(&self) -> &[TextRange] {
         if let Self::Redact { ranges, .. } = self {
             ranges
         } else {
@@ -192,17 +198,24 @@ impl Operation {
             Self::Merge { source_branch } => {
                 check_limit("branch name length", source_branch.len(), MAX_NAME_BYTES)
             }
-            Self::Redact { ranges, blobs } => check_limit(
-                "redaction item count",
-                ranges.len().max(blobs.len()),
-                MAX_REFERENCE_COUNT,
-            ),
+            Self::Redact { ranges, blobs } => {
+                check_limit(
+                    "redacted range count",
+                    ranges.len(),
+                    MAX_REDACTED_RANGE_COUNT,
+                )?;
+                check_limit("redacted blob count", blobs.len(), MAX_REFERENCE_COUNT)
+            }
             _ => Ok(()),
         }
     }
 }
 
 impl RunHeader {
+    pub fn is_redaction(&self) -> bool {
+        matches!(self.operation, Operation::Redact { .. })
+    }
+
     pub fn get_delta_count(&self) -> u32 {
         if let Operation::Splices { count, .. } = self.operation {
             count
@@ -232,21 +245,18 @@ impl RunHeader {
             (_, Some(FileId::Created(creation))) => Some(creation),
             _ => None,
         };
-        let is_root_message =
-            self.cause == self.id && matches!(self.operation, Operation::Message { .. });
-        let cause = (!is_root_message).then_some(self.cause);
-        let redacted_runs = self
-            .operation
-            .list_redacted_ranges()
-            .iter()
-            .map(|range| range.run);
+        let is_own_cause = self.cause == self.id
+            && matches!(
+                self.operation,
+                Operation::Message { .. } | Operation::Redact { .. }
+            );
+        let cause = (!is_own_cause).then_some(self.cause);
         self.parents
             .iter()
             .copied()
             .chain(previous)
             .chain(cause)
             .chain(target)
-            .chain(redacted_runs)
     }
 
     /// Lists the blobs that the run needs directly. For an import these are the manifest parts.
@@ -284,11 +294,50 @@ impl RunHeader {
         check_limit("author length", self.author.len(), MAX_NAME_BYTES)?;
         let end_sequence = self.id.sequence as usize + self.get_delta_count() as usize;
         check_limit("delta count of one actor", end_sequence, i32::MAX as usize)?;
+        if self.is_redaction() && self.list_dependencies().next().is_some() {
+            return Err(DecodeError::Invalid("a redaction depends on another delta"));
+        }
         self.operation.validate()
     }
 }
 
+impl From<RunHeader> for Run {
+    /// Returns the run of an operation that has no splices and no text.
+    fn from(header: RunHeader) -> Self {
+        Self {
+            header,
+            body: RunBody::default(),
+        }
+    }
+}
+
 impl Run {
+    /// Returns the only delta of `actor`: a redaction of `ranges` and `blobs`. It is on `main`,
+    /// because that branch exists even on a replica that holds no other delta.
+    pub fn new_redaction(
+        actor: ActorId,
+        author: Arc<str>,
+        time_ms: u64,
+        ranges: &[TextRange],
+        blobs: &[BlobId],
+    ) -> Self {
+        let id = DeltaId::new(actor, 0);
+        let header = RunHeader {
+            id,
+            parents: Frontier::default(),
+            branch: MAIN_BRANCH.into(),
+            author,
+            time_ms,
+            cause: id,
+            is_cause_inferred: false,
+            operation: Operation::Redact {
+                ranges: ranges.into(),
+                blobs: blobs.into(),
+            },
+        };
+        header.into()
+    }
+
     /// Checks limits, paths, and that the body matches the operation. Every decoder accepts a run
     /// that passes. Offsets are not checked, because they depend on the state at the parents.
     pub fn validate(&self) -> Result<(), DecodeError> {

@@ -82,15 +82,15 @@ fn generate_run(rng: &mut StdRng) -> Run {
             source_branch: "fork".into(),
         },
         11 => Operation::Resolve { file },
-        12 => Operation::Redact {
-            ranges: [TextRange {
+        12 => {
+            let range = TextRange {
                 run: generate_id(rng),
                 offset: 1,
                 length: 2,
-            }]
-            .into(),
-            blobs: [blob].into(),
-        },
+            };
+            let actor = generate_id(rng).actor;
+            return Run::new_redaction(actor, "joelle".into(), rng.random(), &[range], &[blob]);
+        }
         _ => Operation::Splices {
             file,
             count: splices.len() as u32,

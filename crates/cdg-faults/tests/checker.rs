@@ -253,7 +253,7 @@ fn create_history() -> History {
             create_messages("***"),
         )
         .add_sync("", READER)
-        .add_status("status after redaction", READER, REDACTION, 6)
+        .add_status("status after redaction", READER, REDACTION, 5)
         .add_read(
             "erased messages",
             READER,
@@ -268,7 +268,11 @@ fn create_history() -> History {
         .add_action("", json!({"redact_blob": {"path": "b"}}))
         .add_action("", json!({"sync_blob": {"path": "b"}}))
         .add_action("clone after redaction", json!({"clone_blobs": {"b": null}}));
-    history
+    history.set_result(
+        "status after redaction",
+        "/version",
+        json!([SECOND_EDIT, REDACTION]),
+    )
 }
 
 /// The history ends with a download that lacks the second edit.
@@ -401,11 +405,11 @@ fn rejects_different_states_at_one_version() {
 #[test]
 fn rejects_a_later_version_that_reorders_characters() {
     let mut history = create_history();
-    history.add_read(
+    history.add_call(
         "",
         READER,
         "read_files",
-        REDACTION,
+        json!({"version": [SECOND_EDIT, REDACTION]}),
         json!({"files": {"f": "zxy"}}),
     );
     history.assert_violates(Promise::Convergence);
@@ -451,10 +455,10 @@ fn rejects_redacted_data_that_remains() {
 }
 
 #[test]
-fn rejects_placeholders_whose_redaction_does_not_follow() {
+fn rejects_placeholders_without_their_redaction() {
     create_history()
         .set_result("status after redaction", "", create_status(SECOND_EDIT, 4))
-        .assert_violates(Promise::AcknowledgedDeltasArrive);
+        .assert_violates(Promise::SavedDeltasSurvive);
 }
 
 #[test]

@@ -170,6 +170,7 @@ impl Config {
             cdg_replication::Config::new(cluster_id, self.node_id, seeds.collect());
         replication.shard_count = self.shard_count;
         let mut config = NodeConfig::new(replication);
+        config.host.receipt_key = self.cluster_secret.derive_receipt_key();
         for (size_mib, size_bytes) in [
             (self.limits.backlog_mib, &mut config.host.max_pending_bytes),
             (

@@ -24,6 +24,10 @@ impl ClusterSecret {
         format_token_secret(&blake3::derive_key("cdg node token v1", &self.0))
     }
 
+    pub(crate) fn derive_receipt_key(&self) -> [u8; 32] {
+        blake3::derive_key("cdg blob receipt v1", &self.0)
+    }
+
     pub(crate) fn derive_handshake_key(&self) -> [u8; 32] {
         blake3::derive_key("cdg peer handshake v1", &self.0)
     }

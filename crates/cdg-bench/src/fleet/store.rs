@@ -149,6 +149,13 @@ impl ReplicaStore for CheckingStore {
             .collect())
     }
 
+    fn read_unacknowledged_redactions(
+        &mut self,
+        _: &dyn Fn(ActorId) -> u32,
+    ) -> Result<Vec<Run>, StoreError> {
+        Ok(Vec::new())
+    }
+
     fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
         if !self.state.merge(&progress.state) {
             return Err(StoreError::Stale);

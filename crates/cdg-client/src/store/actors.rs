@@ -141,6 +141,14 @@ impl<'a> ActorTable<'a> {
         Ok(())
     }
 
+    /// Acknowledges the downloaded `sequences`, if they continue the acknowledged prefix of `actor`.
+    pub fn acknowledge_download(&mut self, actor: ActorId, sequences: Range<u32>) -> Result<()> {
+        if sequences.contains(&self.get_state(actor)?.acknowledged_length) {
+            self.acknowledge(DeltaId::new(actor, sequences.end - 1))?;
+        }
+        Ok(())
+    }
+
     pub fn is_any_unacknowledged(&mut self, ids: impl Iterator<Item = DeltaId>) -> Result<bool> {
         for id in ids {
             if id.sequence >= self.get_state(id.actor)?.acknowledged_length {

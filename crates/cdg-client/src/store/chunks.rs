@@ -1,11 +1,11 @@
 //! Rows of the `chunks` table: writing them, and reading series, bodies and pending uploads.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use cdg_delta::{Chunk, DecodeError, Run, RunHeader, RunSeries, decode_summary, encode_summary};
 use cdg_graph::{ActorId, DeltaId};
 use rusqlite::{Connection, Row};
-use rustc_hash::FxHashMap;
 
 use super::Store;
 use super::actors::ActorTable;
@@ -221,7 +221,11 @@ fn decode_row_series(row: &Row) -> Result<(Range<u64>, Vec<RunSeries>)> {
     Ok((position..position + run_count, series))
 }
 
-fn read_headers(connection: &Connection, pack: &Pack, position: u64) -> Result<Vec<RunHeader>> {
+pub(super) fn read_headers(
+    connection: &Connection,
+    pack: &Pack,
+    position: u64,
+) -> Result<Vec<RunHeader>> {
     let (_, chunk) = read_chunk(connection, pack, position)?;
     chunk
         .decode_headers()
@@ -278,20 +282,34 @@ pub(super) fn clear_pending_flags(connection: &Connection, actors: &mut ActorTab
     connection.execute_cached(sql, [end_position])
 }
 
-/// Checks that each of `duplicates` equals the stored, unacknowledged run with its ID. Otherwise a
-/// download could acknowledge a local run that the host has never received.
+/// Compares each of `duplicates` with the stored, unacknowledged run with its ID. A different header
+/// is an error. Returns those whose bodies differ, which only the host can judge: one side may show
+/// a redaction that the other lacks.
 pub(super) fn compare_pending_runs(
     connection: &Connection,
     pack: &Pack,
-    mut duplicates: FxHashMap<DeltaId, RunHeader>,
-) -> Result<()> {
+    mut duplicates: BTreeMap<DeltaId, Run>,
+) -> Result<Vec<DeltaId>> {
+    let mut different = Vec::new();
     if duplicates.is_empty() {
-        return Ok(());
+        return Ok(different);
     }
-    scan_chunks(connection, ChunkFilter::Pending, 0, |positions, _| {
-        for header in &read_headers(connection, pack, positions.start)? {
-            if duplicates.get(&header.id) == Some(header) {
-                duplicates.remove(&header.id);
+    scan_chunks(connection, ChunkFilter::Pending, 0, |positions, series| {
+        let mut id_ranges = series
+            .iter()
+            .map(|series| series.header.id..=series.get_last_id());
+        if id_ranges.any(|ids| duplicates.range(ids).next().is_some()) {
+            let (position, chunk) = read_chunk(connection, pack, positions.start)?;
+            let runs = chunk.decode_runs();
+            for stored in runs.map_err(|error| report_corrupt_chunk(position, error))? {
+                let id = stored.header.id;
+                match duplicates.remove(&id) {
+                    Some(run) if run.header != stored.header => {
+                        return Err(StoreError::ConflictingRun(id));
+                    }
+                    Some(run) if run.body != stored.body => different.push(id),
+                    _ => {}
+                }
             }
         }
         Ok(if duplicates.is_empty() {
@@ -302,8 +320,8 @@ pub(super) fn compare_pending_runs(
     })?;
     duplicates
         .into_keys()
-        .min()
-        .map_or(Ok(()), |id| Err(StoreError::ConflictingRun(id)))
+        .next()
+        .map_or(Ok(different), |id| Err(StoreError::ConflictingRun(id)))
 }
 
 pub(super) fn report_corrupt_chunk(position: u64, reason: impl ToString) -> StoreError {

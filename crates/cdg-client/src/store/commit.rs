@@ -3,13 +3,13 @@
 //! Decoding, compression and the pack file's write and fsync all happen before the write lock is
 //! taken, and the database's fsync after it is released.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, limits};
 use cdg_graph::DeltaId;
 use rusqlite::Connection;
-use rustc_hash::FxHashMap;
 
 use super::Store;
 use super::actors::{ActorTable, Upload, record_uploads, reset_acknowledgements};
@@ -20,6 +20,7 @@ use super::erasure::Redactions;
 use super::error::{Result, StoreError};
 use super::metadata::{read_metadata, write_metadata};
 use super::pack::{Pack, PackWriter};
+use super::redactions::list_redacted_ranges;
 use super::repack::{join_small_chunks, repack_window};
 
 /// A batch with at least this many payload bytes goes to the pack file, at the cost of a second
@@ -41,6 +42,8 @@ pub struct Batch {
     pub chunks: Vec<Chunk>,
     /// Acknowledges each of these deltas, and the earlier ones of its actor.
     pub acknowledged: Vec<DeltaId>,
+    /// The downloaded ranges, in log order. Each extends its actor's acknowledged prefix, up to
+    /// the first stored run that differs from the one in `chunks`.
     pub uploads: Vec<Upload>,
     /// Keys with their new values; `None` deletes the key.
     pub metadata: Vec<(String, Option<Vec<u8>>)>,
@@ -60,6 +63,8 @@ struct PreparedBatch<'a> {
     chunks: Vec<DecodedChunk>,
     /// Where the blobs start in the pack file, in order and back to back.
     blob_pack_offset: Option<u64>,
+    /// The skipped runs that differ from the stored, unacknowledged ones.
+    different_runs: BTreeSet<DeltaId>,
 }
 
 impl Store {
@@ -131,6 +136,7 @@ impl<'a> PreparedBatch<'a> {
             batch,
             chunks,
             blob_pack_offset: None,
+            different_runs: BTreeSet::new(),
         })
     }
 
@@ -154,15 +160,22 @@ impl<'a> PreparedBatch<'a> {
 
     /// Adds the new runs to `actors`, and removes the others from the batch.
     fn drop_known_runs(&mut self, connection: &Connection, actors: &mut ActorTable) -> Result<()> {
-        let mut pending_duplicates = FxHashMap::default();
+        let mut pending_duplicates = BTreeMap::new();
         for decoded in std::mem::take(&mut self.chunks) {
             let mut mask = Vec::with_capacity(decoded.headers.len());
+            let mut has_pending_duplicate = false;
             for header in &decoded.headers {
                 let is_new = actors.add_run(header)?;
-                if !is_new && actors.was_pending(header.get_last_id()) {
-                    pending_duplicates.insert(header.id, header.clone());
-                }
+                has_pending_duplicate |= !is_new && actors.was_pending(header.get_last_id());
                 mask.push(is_new);
+            }
+            if has_pending_duplicate {
+                let mut runs = decoded
+                    .chunk
+                    .decode_runs()
+                    .map_err(StoreError::InvalidChunk)?;
+                runs.retain(|run| actors.was_pending(run.header.get_last_id()));
+                pending_duplicates.extend(runs.into_iter().map(|run| (run.header.id, run)));
             }
             self.chunks.extend(
                 decoded
@@ -170,7 +183,9 @@ impl<'a> PreparedBatch<'a> {
                     .map_err(StoreError::InvalidChunk)?,
             );
         }
-        compare_pending_runs(connection, self.pack, pending_duplicates)
+        let different = compare_pending_runs(connection, self.pack, pending_duplicates)?;
+        self.different_runs.extend(different);
+        Ok(())
     }
 
     fn apply(&mut self, connection: &Connection, redactions: &mut Redactions) -> Result<Commit> {
@@ -208,13 +223,35 @@ impl<'a> PreparedBatch<'a> {
         for id in &self.batch.acknowledged {
             actors.acknowledge(*id)?;
         }
+        for &Upload {
+            actor,
+            ref sequences,
+            ..
+        } in &self.batch.uploads
+        {
+            let ids = DeltaId::new(actor, 0)..DeltaId::new(actor, sequences.end);
+            let different = self.different_runs.range(ids).next();
+            let end = different.map_or(sequences.end, |id| id.sequence);
+            actors.acknowledge_download(actor, sequences.start..end)?;
+        }
         if actors.has_acknowledged_stored_delta() {
             clear_pending_flags(connection, &mut actors)?;
         }
         let start = read_end(connection)?;
         let mut end = start;
-        for decoded in &self.chunks {
-            redactions.collect(&decoded.headers);
+        for decoded in &mut self.chunks {
+            // After a restore, the host can send text whose redaction only this store still has.
+            let ranges = list_redacted_ranges(connection, &decoded.headers)?;
+            if !ranges.is_empty()
+                && let Some(chunk) = decoded
+                    .chunk
+                    .redact(&ranges)
+                    .map_err(StoreError::InvalidChunk)?
+            {
+                decoded.chunk = chunk;
+                redactions.has_packed_target |= decoded.pack_offset.take().is_some();
+            }
+            redactions.add_runs(connection, &decoded.headers, end.position)?;
             end = decoded.write_row(connection, &mut actors, end)?;
         }
         let positions = start.position..end.position;

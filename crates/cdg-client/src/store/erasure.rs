@@ -18,6 +18,7 @@ use super::database::CachedQueries;
 use super::error::{IoContext, Result};
 use super::metadata::{read_metadata, write_metadata};
 use super::pack::Pack;
+use super::redactions::insert_redaction;
 use super::{Commit, Store};
 
 /// The part of `state.redaction_count` that no run accounts for.
@@ -29,21 +30,31 @@ pub(super) struct Redactions {
     ranges: Vec<TextRange>,
     blobs: Vec<BlobId>,
     run_count: usize,
+    /// Whether the commit appended text to the pack file that a stored redaction names.
+    pub has_packed_target: bool,
 }
 
 impl Redactions {
     pub fn is_empty(&self) -> bool {
-        self.run_count == 0
+        self.run_count == 0 && !self.has_packed_target
     }
 
-    pub fn collect(&mut self, headers: &[RunHeader]) {
-        for header in headers {
+    /// Records the redactions among `headers`, which are stored from `start_position` on.
+    pub fn add_runs(
+        &mut self,
+        connection: &Connection,
+        headers: &[RunHeader],
+        start_position: u64,
+    ) -> Result<()> {
+        for (header, position) in headers.iter().zip(start_position..) {
             if let Operation::Redact { ranges, blobs } = &header.operation {
+                insert_redaction(connection, header, position)?;
                 self.ranges.extend_from_slice(ranges);
                 self.blobs.extend_from_slice(blobs);
                 self.run_count += 1;
             }
         }
+        Ok(())
     }
 
     /// Rewrites the targets. Redactions are rare, so this scans all summaries instead of an index.

@@ -29,6 +29,7 @@ mod listeners;
 mod lock;
 mod metadata;
 mod pack;
+mod redactions;
 mod repack;
 mod snapshots;
 mod source;

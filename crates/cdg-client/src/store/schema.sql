@@ -49,6 +49,21 @@ CREATE TABLE uploaders (
     PRIMARY KEY (actor, start_sequence)
 ) WITHOUT ROWID;
 
+-- The actor and the position of each redaction run.
+CREATE TABLE redactions (
+    actor INTEGER PRIMARY KEY,
+    position INTEGER NOT NULL
+);
+
+-- The text that the redactions name, whether or not its run is stored yet.
+CREATE TABLE redacted_ranges (
+    actor INTEGER NOT NULL,
+    sequence INTEGER NOT NULL,
+    offset INTEGER NOT NULL,
+    length INTEGER NOT NULL,
+    PRIMARY KEY (actor, sequence, offset, length)
+) WITHOUT ROWID;
+
 -- A redacted blob keeps a row without a payload, so that it is never stored again.
 CREATE TABLE blobs (
     id BLOB NOT NULL UNIQUE,

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
-use cdg_delta::{BlobId, Chunk};
+use cdg_delta::{BlobId, Chunk, Run};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::DeltaRange;
 use cdg_protocol::client::{self, Progress, ReplicaStore, SyncState};
@@ -77,6 +77,13 @@ impl ReplicaStore for Store {
         max_bytes: usize,
     ) -> Result<Vec<Chunk>> {
         Ok(self.read_unsent_chunks(get_sent_length, max_bytes)?)
+    }
+
+    fn read_unacknowledged_redactions(
+        &mut self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+    ) -> Result<Vec<Run>> {
+        Ok(self.read_unsent_redactions(get_sent_length)?)
     }
 
     fn commit_progress(&mut self, progress: Progress) -> Result<u64> {

@@ -70,6 +70,30 @@ fn a_different_run_with_the_same_id_acknowledges_nothing() {
 }
 
 #[test]
+fn a_download_acknowledges_only_the_runs_before_one_with_different_text() {
+    let (_directory, store) = create_store();
+    store
+        .commit(create_batch(&[
+            create_message(1, 0, "a"),
+            create_message(1, 1, "b"),
+        ]))
+        .unwrap();
+    for sequences in [0..2, 2..3] {
+        let runs = sequences
+            .clone()
+            .map(|sequence| create_message(1, sequence, "a"));
+        let mut batch = create_batch(&Vec::from_iter(runs));
+        batch.uploads.push(Upload {
+            actor: ActorId(1),
+            sequences,
+            uploader: "ann".into(),
+        });
+        store.commit(batch).unwrap();
+        assert_eq!(store.get_actor(ActorId(1)).unwrap().acknowledged_length, 1);
+    }
+}
+
+#[test]
 fn random_commits_match_a_list_of_runs() {
     const ACTOR_COUNT: usize = 5;
     for seed in 0..4 {

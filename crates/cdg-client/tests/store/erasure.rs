@@ -10,13 +10,35 @@ use super::*;
 const SECRET: &str = "hunter2-secret";
 
 fn create_redaction(ranges: &[TextRange], blobs: &[BlobId]) -> Batch {
-    let mut run = create_message(9, 1, "");
-    run.header.cause = create_id(9, 0);
-    run.header.operation = Operation::Redact {
-        ranges: ranges.into(),
-        blobs: blobs.into(),
-    };
-    create_batch(&[create_message(9, 0, "Redaction"), run])
+    create_batch(&[Run::new_redaction(
+        ActorId(9),
+        "joelle".into(),
+        0,
+        ranges,
+        blobs,
+    )])
+}
+
+#[test]
+fn a_redaction_erases_a_run_that_is_stored_later() {
+    for length in [40, 100_000] {
+        let (directory, store) = create_store();
+        let batch = create_batch(&[create_message(1, 0, &generate_text(0, length as usize))]);
+        let bytes = batch.chunks[0].as_bytes().clone();
+        let range = TextRange {
+            run: create_id(1, 0),
+            offset: 0,
+            length,
+        };
+        store.commit(create_redaction(&[range], &[])).unwrap();
+        store.commit(batch).unwrap();
+        assert!(!contains_bytes(
+            directory.path(),
+            &bytes[bytes.len() - 24..][..20]
+        ));
+        let runs = read_all_runs(&store).unwrap();
+        assert!(runs[1].body.get_text() == "*".repeat(length as usize));
+    }
 }
 
 #[test]

@@ -48,7 +48,12 @@ fn deserialize_transcript<'de, D: serde::Deserializer<'de>>(
 }
 
 impl MessageTable {
-    pub fn add_message(&mut self, order_key: OrderKey, record: MessageRecord) -> MessageNumber {
+    /// Without `order_key`, the message is not part of the transcript.
+    pub fn add_message(
+        &mut self,
+        order_key: Option<OrderKey>,
+        record: MessageRecord,
+    ) -> MessageNumber {
         let number = MessageNumber(self.records.len() as u32);
         if let Some(external_id) = &record.external_id {
             let aliases = self.aliases.entry(external_id.clone()).or_default();
@@ -56,7 +61,7 @@ impl MessageTable {
                 aliases.partition_point(|alias| self.records[alias.0 as usize].id < record.id);
             aliases.insert(index, number);
         }
-        self.transcript.insert(order_key, number);
+        self.transcript.extend(order_key.map(|key| (key, number)));
         self.numbers.insert(record.id, number);
         self.records.push(record);
         number

@@ -9,7 +9,7 @@ mod runs;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, FileId, Operation, RunHeader, RunSeries, TextRange};
+use cdg_delta::{BlobId, FileId, Operation, Role, RunHeader, RunSeries, TextRange};
 use cdg_graph::{Clock, DeltaId, Graph, GraphError};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
@@ -46,7 +46,7 @@ pub(crate) struct Redactions {
     pub ids: BTreeSet<DeltaId>,
     pub ranges: FxHashMap<DeltaId, Vec<TextRange>>,
     pub blobs: FxHashSet<BlobId>,
-    /// The redactions that name a splice run of each file.
+    /// The redactions that name an earlier splice run of each file.
     pub files: FxHashMap<FileId, BTreeSet<DeltaId>>,
 }
 
@@ -236,21 +236,24 @@ impl Index {
 
     /// Adds the message that `header` creates, or finds its cause.
     fn link_message(&mut self, header: &RunHeader, run: RunNumber) -> MessageNumber {
-        let Operation::Message { role, external_id } = &header.operation else {
-            return self.get_cause(header);
+        let (role, external_id) = match &header.operation {
+            Operation::Message { role, external_id } => (*role, external_id.clone()),
+            // A redaction is its own cause: an empty message outside the transcript.
+            Operation::Redact { .. } => (Role::System, None),
+            _ => return self.get_cause(header),
         };
         let record = MessageRecord {
             id: header.id,
-            role: *role,
+            role,
             author: header.author.clone(),
             time_ms: header.time_ms,
             parent: (header.cause != header.id).then(|| self.get_cause(header)),
-            external_id: external_id.clone(),
+            external_id,
             text_runs: smallvec![run],
             edited_files: SmallVec::new(),
         };
-        self.messages
-            .add_message(self.get_order_key(header.id), record)
+        let order_key = (!header.is_redaction()).then(|| self.get_order_key(header.id));
+        self.messages.add_message(order_key, record)
     }
 
     fn add_redaction(&mut self, id: DeltaId, ranges: &[TextRange], blobs: &[BlobId]) {
@@ -262,7 +265,7 @@ impl Index {
                 .entry(range.run)
                 .or_default()
                 .push(*range);
-            if let Some(file) = self.runs[range.run].file {
+            if let Some(file) = self.runs.find_run(range.run).and_then(|run| run.file) {
                 self.redactions
                     .files
                     .entry(self.files[file].id)

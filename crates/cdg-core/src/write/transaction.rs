@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_delta::limits::MAX_REFERENCE_COUNT;
+use cdg_delta::limits::{MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT, check_limit};
 use cdg_delta::{BlobId, FileId, Operation, Role, Run, RunBody, RunHeader};
 use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,12 +11,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::files::{PendingText, TreeStatus};
 use crate::{Document, Error, Redaction, Result, Source, Writer};
 
+/// The most ranges in one [`Transaction::redact`]. Their deltas fit in a frame beside any chunk.
+const MAX_TOTAL_RANGE_COUNT: usize = 1 << 18;
+
 /// The result of a transaction. The caller saves the blobs and runs, and then ingests the runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
     pub runs: Vec<Run>,
     pub blobs: Vec<(BlobId, Bytes)>,
-    /// The last delta written, or the parents if there is none.
+    /// The last delta written other than a redaction, or the parents if there is none.
     pub version: Frontier,
 }
 
@@ -30,6 +33,8 @@ pub struct Transaction<'a, S> {
     /// The ingested deltas that the writes descend from.
     pub(super) clock: Clock,
     pub(super) commit: Commit,
+    /// They are not part of the chain of writes.
+    redactions: Vec<Run>,
     time_ms: u64,
     author: Arc<str>,
     /// The cause of the next writes, and whether it is inferred.
@@ -104,6 +109,7 @@ impl<'a, S: Source> Transaction<'a, S> {
                 version: parents,
                 ..Commit::default()
             },
+            redactions: Vec::new(),
             time_ms,
             cause: None,
             default_cause,
@@ -208,8 +214,15 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(true)
     }
 
-    /// Erases text and blobs from every version on every branch.
-    pub fn redact(&mut self, redaction: Redaction) -> Result<()> {
+    /// Erases text and blobs from every version on every branch, and returns the redaction deltas.
+    /// They have no parents, so they become further tips of `main`.
+    pub fn redact(&mut self, redaction: Redaction) -> Result<Frontier> {
+        check_limit(
+            "redacted range count",
+            redaction.ranges.len(),
+            MAX_TOTAL_RANGE_COUNT,
+        )
+        .map_err(Error::InvalidWrite)?;
         let index = &self.document.index;
         for range in &redaction.ranges {
             index.get_run(range.run)?;
@@ -226,14 +239,21 @@ impl<'a, S: Source> Transaction<'a, S> {
         {
             return Err(Error::ManifestRedaction(blob));
         }
-        let mut range_batches = redaction.ranges.chunks(MAX_REFERENCE_COUNT);
-        let mut blob_batches = redaction.blobs.chunks(MAX_REFERENCE_COUNT);
-        for _ in 0..range_batches.len().max(blob_batches.len()) {
-            let ranges = range_batches.next().unwrap_or_default().into();
-            let blobs = blob_batches.next().unwrap_or_default().into();
-            self.add_run(Operation::Redact { ranges, blobs }, RunBody::default())?;
+        let range_batches = redaction.ranges.chunks(MAX_REDACTED_RANGE_COUNT);
+        let blob_batches = redaction.blobs.chunks(MAX_REFERENCE_COUNT);
+        let mut runs = Vec::new();
+        for (ranges, blobs) in range_batches
+            .map(|ranges| (ranges, &[][..]))
+            .chain(blob_batches.map(|blobs| (&[][..], blobs)))
+        {
+            let actor = self.writer.create_redaction_actor();
+            let run = Run::new_redaction(actor, self.author.clone(), self.time_ms, ranges, blobs);
+            run.validate().map_err(Error::InvalidWrite)?;
+            runs.push(run);
         }
-        Ok(())
+        let ids = runs.iter().map(|run| run.header.id).collect();
+        self.redactions.extend(runs);
+        Ok(ids)
     }
 
     /// Returns the last delta written so far, or the parents if there is none.
@@ -242,13 +262,14 @@ impl<'a, S: Source> Transaction<'a, S> {
     }
 
     /// Returns the writes. Their IDs are never issued again, even if the caller fails to save them.
-    pub fn finish(self) -> Commit {
+    pub fn finish(mut self) -> Commit {
         if let Some(run) = self.commit.runs.last() {
             self.writer.issued_count = run.header.get_end_sequence();
         }
         if self.default_cause.is_some() {
             self.writer.default_cause = self.default_cause;
         }
+        self.commit.runs.append(&mut self.redactions);
         self.commit
     }
 

@@ -14,6 +14,8 @@ const MAX_ISSUED_COUNT: u32 = 1 << 30;
 #[derive(Debug)]
 pub struct Writer {
     actor: ActorId,
+    /// The value from which the next redaction's actor is derived.
+    redaction_actor: ActorId,
     /// The number of IDs that finished transactions have taken from `actor`, saved or not.
     pub(super) issued_count: u32,
     author: Arc<str>,
@@ -26,6 +28,7 @@ impl Writer {
     pub fn new(actor: ActorId, author: &str, branch: &str) -> Self {
         Self {
             actor,
+            redaction_actor: actor,
             issued_count: 0,
             author: author.into(),
             branch: branch.into(),
@@ -53,10 +56,14 @@ impl Writer {
     }
 
     pub fn rotate_actor(&mut self) -> ActorId {
-        let hash = blake3::derive_key("cdg actor rotation", &self.actor.0.to_le_bytes());
-        self.actor = ActorId(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+        self.actor = derive_actor("cdg actor rotation", self.actor);
         self.issued_count = 0;
         self.actor
+    }
+
+    pub(super) fn create_redaction_actor(&mut self) -> ActorId {
+        self.redaction_actor = derive_actor("cdg redaction actor", self.redaction_actor);
+        self.redaction_actor
     }
 
     /// Returns the ID of a new delta whose parents are `clock`. The actor is replaced if the delta
@@ -70,4 +77,9 @@ impl Writer {
         }
         DeltaId::new(self.actor, self.issued_count)
     }
+}
+
+fn derive_actor(context: &str, previous: ActorId) -> ActorId {
+    let hash = blake3::derive_key(context, &previous.0.to_le_bytes());
+    ActorId(u64::from_le_bytes(std::array::from_fn(|index| hash[index])))
 }

@@ -142,7 +142,7 @@ fn apply_random_write(
                 .map(drop)
         }
         20 => transaction.resolve_conflicts(path),
-        21 => transaction.redact(context.redaction.clone()),
+        21 => transaction.redact(context.redaction.clone()).map(drop),
         // One run for each keystroke, which the index joins into a series.
         22..26 => generate_splices(rng, *length)
             .chunks(1)

@@ -440,6 +440,7 @@ impl Version<'_> {
         let cause = self.model.deltas[&id].header.cause;
         match self.model.deltas[&cause].header.operation {
             Operation::Message { .. } => self.resolve_alias(cause),
+            Operation::Redact { .. } => cause,
             _ => self.get_cause(cause),
         }
     }

@@ -84,7 +84,7 @@ impl<'a> Graph<'a> {
     }
 
     /// Adds `call` if it is a write that took effect. Without a `version` parameter, its parents are
-    /// the branch heads among the `stored` writes.
+    /// the branch heads among the `stored` writes. A redaction has no parents.
     pub fn add_write(
         &mut self,
         call: &'a Call,
@@ -94,9 +94,7 @@ impl<'a> Graph<'a> {
         let delta_count = match call.method.as_str() {
             "edit_file" => list_elements(&call.params["splices"]).len(),
             "append_message" | "create_file" | "rename_file" | "add_comment" | "create_branch"
-            | "merge_branch" => 1,
-            // The command first writes a `system` message as the cause.
-            "redact" => 2,
+            | "merge_branch" | "redact" => 1,
             _ => return Ok(None),
         };
         let Some(id) = self.find_write_id(call) else {
@@ -104,6 +102,7 @@ impl<'a> Graph<'a> {
         };
         let index = self.writes.len();
         let mut ancestors = match call.params.get("version") {
+            _ if call.method == "redact" => WriteSet::new(),
             Some(version) => self.get_ancestors(version)?,
             None => self.get_branch_ancestors(stored, [branch, get_string(&call.params["branch"])]),
         };

@@ -246,13 +246,12 @@ pub(super) fn check_listed_texts<'a>(
 ) -> CheckResult<ErasedMessages<'a>> {
     let mut expected_texts = HashMap::new();
     for write in ancestors.ones().map(|index| &graph.writes[index]) {
-        if let ("message", "append_message" | "redact") | ("comment", "add_comment") =
+        if let ("message", "append_message") | ("comment", "add_comment") =
             (id_field, write.call.method.as_str())
         {
-            // The text of a redaction's `system` message is unspecified.
             expected_texts.insert(
                 write.get_delta_id(0).unwrap_or_default(),
-                write.call.params["text"].as_str(),
+                get_string(&write.call.params["text"]),
             );
         }
     }
@@ -265,7 +264,7 @@ pub(super) fn check_listed_texts<'a>(
             expected.is_some(),
             "{id_field} {id} is repeated or not an ancestor"
         );
-        if let Some(expected) = expected.flatten().filter(|&expected| expected != text) {
+        if let Some(expected) = expected.filter(|&expected| expected != text) {
             require!(
                 CompleteState,
                 text == "*".repeat(expected.chars().count()),

@@ -438,9 +438,9 @@ impl<'a> StoreChecker<'a> {
                     !stored.contains(redaction),
                     "the redacted message {id} has its text"
                 ),
-                // The host erases in place, so placeholders can arrive before a committed redaction.
+                // Placeholders never arrive before their redaction.
                 (Some(redaction), true) if !stored.contains(redaction) => {
-                    self.acknowledge_writes(call, &WriteSet::from_iter([redaction]))?
+                    self.record_stored_writes(call, &WriteSet::from_iter([redaction]))?
                 }
                 (Some(_), true) => {}
             }

@@ -6,22 +6,22 @@
 use bytes::Bytes;
 use cdg_delta::{BlobId, Operation, RunHeader, decode_manifest_part};
 
+use super::blob_upload::{BlobUpload, Step};
 use super::dialer::Failure;
 use super::erasure_check::ErasureCheck;
 use super::socket::Socket;
 use super::{ReplicaStore, SyncError};
 use crate::wire::{
     BlobContent, ClientFrame, EncodedBlob, MAX_ITEM_COUNT, Request, Response, ServerFrame,
-    TARGET_BLOB_BATCH_BYTES,
 };
 
-/// Returns the IDs for one request: the last of `ids`.
-fn get_batch(ids: &[BlobId]) -> &[BlobId] {
-    &ids[ids.len().saturating_sub(MAX_ITEM_COUNT)..]
+/// Returns the IDs for one request: the last of `ids`, in reverse order.
+pub fn get_batch(ids: &[BlobId]) -> Vec<BlobId> {
+    ids.iter().rev().take(MAX_ITEM_COUNT).copied().collect()
 }
 
 /// Lists the files of the manifest `parts`, without repeats. An absent or invalid part has none.
-fn list_manifest_blobs(
+pub fn list_manifest_blobs(
     store: &mut dyn ReplicaStore,
     parts: &[BlobId],
 ) -> Result<Vec<BlobId>, SyncError> {
@@ -35,111 +35,6 @@ fn list_manifest_blobs(
     ids.sort_unstable();
     ids.dedup();
     Ok(ids)
-}
-
-/// The steps of an upload, in order. Manifest parts are stored last, so a part that the server has
-/// implies all of its files, and a second import of a repository checks only the parts.
-#[derive(Clone, Copy)]
-enum Step {
-    Redact,
-    CheckParts,
-    CheckFiles,
-    PutFiles,
-    PutParts,
-}
-
-const STEPS: [Step; 5] = [
-    Step::Redact,
-    Step::CheckParts,
-    Step::CheckFiles,
-    Step::PutFiles,
-    Step::PutParts,
-];
-
-/// The blob writes that must commit before some runs are uploaded.
-#[derive(Default)]
-pub struct BlobUpload {
-    /// The IDs that wait for each step.
-    queues: [Vec<BlobId>; STEPS.len()],
-}
-
-impl BlobUpload {
-    pub fn add_header(&mut self, header: &RunHeader) {
-        let (step, ids) = match &header.operation {
-            Operation::Redact { blobs, .. } => (Step::Redact, &**blobs),
-            Operation::Import { .. } => (Step::CheckParts, header.list_blobs()),
-            _ => (Step::CheckFiles, header.list_blobs()),
-        };
-        self.queues[step as usize].extend(ids);
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.queues.iter().all(Vec::is_empty)
-    }
-
-    fn create_request(
-        &self,
-        store: &mut dyn ReplicaStore,
-        project: String,
-    ) -> Result<Option<(Request, Transfer)>, SyncError> {
-        let Some(step) = STEPS
-            .into_iter()
-            .find(|&step| !self.queues[step as usize].is_empty())
-        else {
-            return Ok(None);
-        };
-        let ids = get_batch(&self.queues[step as usize]).to_vec();
-        let mut id_count = ids.len();
-        let request = match step {
-            Step::Redact => Request::RedactBlobs { project, ids },
-            Step::CheckParts | Step::CheckFiles => Request::FindMissingBlobs { project, ids },
-            Step::PutFiles | Step::PutParts => {
-                let (mut blobs, mut byte_count) = (Vec::new(), 0);
-                id_count = 0;
-                for id in ids.iter().rev() {
-                    id_count += 1;
-                    // A blob that was redacted before its first upload has no content.
-                    let Some(content) = store.read_blob(id)? else {
-                        continue;
-                    };
-                    byte_count += content.len();
-                    blobs.push(EncodedBlob::compress(&content));
-                    if byte_count >= 2 * TARGET_BLOB_BATCH_BYTES {
-                        break;
-                    }
-                }
-                Request::PutBlobs { project, blobs }
-            }
-        };
-        Ok(Some((request, Transfer::Upload { step, id_count })))
-    }
-
-    fn handle_response(
-        &mut self,
-        store: &mut dyn ReplicaStore,
-        step: Step,
-        id_count: usize,
-        response: Response,
-    ) -> Result<(), SyncError> {
-        match (step, response) {
-            (Step::CheckParts, Response::MissingBlobs(parts)) => {
-                self.queues[Step::CheckFiles as usize].extend(list_manifest_blobs(store, &parts)?);
-                self.queues[Step::PutParts as usize].extend(parts);
-            }
-            (Step::CheckFiles, Response::MissingBlobs(files)) => {
-                self.queues[Step::PutFiles as usize].extend(files)
-            }
-            (Step::Redact | Step::PutFiles | Step::PutParts, Response::Done) => {}
-            _ => {
-                return Err(SyncError::from_protocol_violation(
-                    "unexpected response to a blob upload",
-                ));
-            }
-        }
-        let queue = &mut self.queues[step as usize];
-        queue.truncate(queue.len() - id_count);
-        Ok(())
-    }
 }
 
 /// The blobs that must be stored before some downloaded runs.
@@ -179,7 +74,7 @@ impl BlobDownload {
     }
 
     fn create_request(&self, project: String) -> Option<(Request, Transfer)> {
-        let ids: Vec<_> = get_batch(&self.missing).iter().rev().copied().collect();
+        let ids = get_batch(&self.missing);
         (!ids.is_empty()).then_some((Request::GetBlobs { project, ids }, Transfer::Download))
     }
 
@@ -199,7 +94,7 @@ impl BlobDownload {
             .zip(std::iter::from_fn(|| self.missing.pop()))
         {
             match content {
-                // Only a faulty uploader causes this, and it must not stall the thread.
+                // Only a loss of two disks causes this, and it must not stall the thread.
                 BlobContent::Missing => {}
                 BlobContent::Redacted => blobs.push((id, None)),
                 BlobContent::Compressed(bytes) => {
@@ -287,7 +182,9 @@ impl BlobConnection {
         }
         if self.transfer.is_none() {
             let next = match download.create_request(project.to_owned()) {
-                None => upload.create_request(store, project.to_owned())?,
+                None => upload.create_request(store, project.to_owned())?.map(
+                    |(request, step, id_count)| (request, Transfer::Upload { step, id_count }),
+                ),
                 next => next,
             };
             let create_check = || {

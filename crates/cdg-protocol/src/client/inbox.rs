@@ -54,7 +54,9 @@ impl Inbox {
     }
 
     fn is_empty(&self) -> bool {
-        self.progress.acknowledged.is_empty() && self.progress.state == self.stored
+        self.progress.acknowledged.is_empty()
+            && !self.has_downloads()
+            && self.progress.state == self.stored
     }
 
     pub fn has_downloads(&self) -> bool {
@@ -82,11 +84,6 @@ impl Inbox {
         lengths: impl ExactSizeIterator<Item = (ActorId, u32)>,
     ) {
         self.has_acknowledgements |= lengths.len() > 0;
-        self.add_lengths(cursor, lengths);
-    }
-
-    /// Records that the log up to `cursor` holds the actors up to `lengths`.
-    fn add_lengths(&mut self, cursor: Cursor, lengths: impl IntoIterator<Item = (ActorId, u32)>) {
         for length in lengths {
             self.progress.acknowledged.push(length);
             self.progress.state.acknowledged.advance_to(cursor);
@@ -105,9 +102,17 @@ impl Inbox {
             ServerFrame::Chunk {
                 end,
                 uploaders,
+                redactions,
                 chunk,
                 ..
             } => {
+                if !redactions.is_empty() {
+                    self.byte_count += redactions.get_memory_bytes();
+                    self.progress.downloads.push(Download {
+                        payload: Payload::Runs(redactions.list_runs().to_vec()),
+                        uploaders: Vec::new(),
+                    });
+                }
                 let headers = chunk
                     .decode_headers()
                     .map_err(SyncError::from_protocol_violation)?;
@@ -158,10 +163,7 @@ impl Inbox {
             )));
         }
         self.byte_count += run_count as usize * HEADER_BYTES;
-        self.add_lengths(
-            end,
-            uploaders.iter().map(|(range, _)| (range.actor, range.end)),
-        );
+        self.progress.state.acknowledged.advance_to(end);
         self.advance_cursor(end);
         self.progress
             .downloads

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, DecodeError, Operation, RunHeader};
+use cdg_delta::{BlobId, Chunk, DecodeError, Operation, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 
@@ -28,6 +28,7 @@ pub struct MemoryStore {
     /// The chunks before this index are acknowledged.
     acknowledged_chunk_count: usize,
     actors: FxHashMap<ActorId, ActorRecord>,
+    redactions: Vec<Run>,
     /// `None` marks a redacted blob.
     blobs: BTreeMap<BlobId, Option<Bytes>>,
 }
@@ -82,6 +83,18 @@ impl MemoryStore {
         for (&actor, &length) in &lengths {
             self.actors.entry(actor).or_default().length = length;
         }
+        let redactions = self.redactions.iter();
+        let ranges: Vec<_> = redactions
+            .flat_map(|run| run.header.operation.list_redacted_ranges())
+            .filter(|range| lengths.contains_key(&range.run.actor))
+            .copied()
+            .collect();
+        if !ranges.is_empty() {
+            chunk = chunk
+                .redact(&ranges)
+                .map_err(convert_decode_error)?
+                .unwrap_or(chunk);
+        }
         self.chunks.push(chunk);
         self.chunk_lengths.push(lengths.into_iter().collect());
         headers
@@ -98,6 +111,7 @@ impl MemoryStore {
         let Operation::Redact { ranges, blobs } = &header.operation else {
             return Ok(());
         };
+        self.redactions.push(header.clone().into());
         self.blobs.extend(blobs.iter().map(|&id| (id, None)));
         for chunk in &mut self.chunks {
             if let Some(redacted) = chunk.redact(ranges)? {
@@ -105,6 +119,39 @@ impl MemoryStore {
             }
         }
         Ok(())
+    }
+
+    /// Lists the runs of a download that differ from the unacknowledged runs with their IDs.
+    fn list_different_runs(
+        &self,
+        chunk: &Chunk,
+        headers: &[RunHeader],
+    ) -> Result<Vec<DeltaId>, DecodeError> {
+        let is_pending = |&RunHeader { id, .. }: &RunHeader| {
+            (self.get_acknowledged_length(id.actor)..self.get_actor_length(id.actor))
+                .contains(&id.sequence)
+        };
+        if !headers.iter().any(is_pending) {
+            return Ok(Vec::new());
+        }
+        let runs = chunk
+            .decode_runs()?
+            .into_iter()
+            .filter(|run| is_pending(&run.header));
+        let mut different: FxHashMap<_, _> = runs.map(|run| (run.header.id, run)).collect();
+        for chunk in &self.chunks[self.acknowledged_chunk_count..] {
+            for stored in chunk.decode_runs()? {
+                if different.get(&stored.header.id) == Some(&stored) {
+                    different.remove(&stored.header.id);
+                }
+            }
+        }
+        Ok(different.into_keys().collect())
+    }
+
+    fn acknowledge_length(&mut self, actor: ActorId, length: u32) {
+        let record = self.actors.entry(actor).or_default();
+        record.acknowledged_length = length.clamp(record.acknowledged_length, record.length);
     }
 
     pub fn insert_blob(&mut self, content: Bytes) -> BlobId {
@@ -201,16 +248,40 @@ impl ReplicaStore for MemoryStore {
         Ok(chunks)
     }
 
+    fn read_unacknowledged_redactions(
+        &mut self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+    ) -> Result<Vec<Run>, StoreError> {
+        let is_unsent =
+            |actor| get_sent_length(actor).max(self.get_acknowledged_length(actor)) == 0;
+        let runs = self.redactions.iter();
+        Ok(runs
+            .filter(|run| is_unsent(run.header.id.actor))
+            .cloned()
+            .collect())
+    }
+
     fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
         let mut state = self.state;
         if !state.merge(&progress.state) {
             return Err(StoreError::Stale);
         }
+        for (actor, length) in progress.acknowledged {
+            self.acknowledge_length(actor, length);
+        }
         let mut delta_count = 0;
         for download in progress.downloads {
             let (chunk, headers) = download.payload.into_chunk();
+            let different = self
+                .list_different_runs(&chunk, &headers)
+                .map_err(convert_decode_error)?;
             delta_count += self.save_runs(chunk, headers)?;
             for (range, uploader) in download.uploaders {
+                if range.start <= self.get_acknowledged_length(range.actor) {
+                    let ends = different.iter().filter(|id| id.actor == range.actor);
+                    let end = ends.map(|id| id.sequence).fold(range.end, u32::min);
+                    self.acknowledge_length(range.actor, end);
+                }
                 let uploaders = &mut self.actors.entry(range.actor).or_default().uploaders;
                 match uploaders.last_mut() {
                     Some((end, last_uploader))
@@ -221,10 +292,6 @@ impl ReplicaStore for MemoryStore {
                     _ => uploaders.push((range.end, uploader)),
                 }
             }
-        }
-        for (actor, length) in progress.acknowledged {
-            let record = self.actors.entry(actor).or_default();
-            record.acknowledged_length = length.clamp(record.acknowledged_length, record.length);
         }
         while let Some(lengths) = self.chunk_lengths.get(self.acknowledged_chunk_count)
             && lengths

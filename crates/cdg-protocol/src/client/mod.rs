@@ -1,5 +1,6 @@
 //! The client state machine: one-shot and live sync of one replica of one thread.
 
+mod blob_upload;
 mod blobs;
 mod dialer;
 mod erasure_check;
@@ -366,6 +367,8 @@ impl SyncClient {
         {
             self.has_buffered_frames = session.inbox.is_full();
             self.status.downloaded_count += session.inbox.commit_progress(store)?;
+            // A download can add runs that only the host can acknowledge, such as early redactions.
+            session.uploader.handle_saved();
         }
         received
     }

@@ -9,8 +9,8 @@ use super::requests::SyncRequests;
 use super::socket::{Socket, Transport};
 use super::uploader::Uploader;
 use super::{ReplicaStore, SyncError, SyncState, SyncStatus};
+use crate::ThreadName;
 use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
-use crate::{DeltaRange, ThreadName};
 
 pub struct Session {
     thread: ThreadName,
@@ -96,20 +96,16 @@ impl Session {
                 ServerFrame::Opened(hint) => {
                     (self.is_open, self.failover_hint, status.last_error) = (true, hint, None);
                 }
-                ServerFrame::Inventory { cursor, lengths } => {
-                    self.inbox.add_acknowledged(
-                        cursor,
-                        self.uploader.handle_inventory(&lengths)?.into_iter(),
-                    );
+                ServerFrame::Inventory { lengths } => {
+                    self.uploader.handle_inventory(&lengths)?;
                     requests.record_negotiation(transport.now_ms);
                 }
                 ServerFrame::Acknowledged {
                     cursor,
                     is_downloaded,
                 } => {
-                    let ranges = self.uploader.handle_acknowledgement()?;
-                    status.uploaded_count +=
-                        ranges.iter().map(DeltaRange::get_delta_count).sum::<u64>();
+                    let (ranges, uploaded_count) = self.uploader.handle_acknowledgement()?;
+                    status.uploaded_count += uploaded_count;
                     status.last_error = None;
                     self.inbox.add_acknowledged(
                         cursor,
@@ -131,6 +127,9 @@ impl Session {
                         "{} refuses uploads: it is overloaded or its disk is full",
                         self.socket.address
                     )));
+                }
+                ServerFrame::DigestMismatch { accepted_count } => {
+                    self.uploader.handle_digest_mismatch(accepted_count)
                 }
                 ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
                 ServerFrame::Delegate {

@@ -95,7 +95,8 @@ impl Payload {
 #[derive(Clone, Debug)]
 pub struct Download {
     pub payload: Payload,
-    /// The authenticated uploader of every delta in the payload.
+    /// The authenticated uploader of every delta in the payload. It is empty for redactions that
+    /// arrive ahead of their own entry.
     pub uploaders: Vec<(DeltaRange, Arc<str>)>,
 }
 
@@ -103,7 +104,7 @@ pub struct Download {
 pub struct Progress {
     /// In log order. They may hold runs that the store has.
     pub downloads: Vec<Download>,
-    /// Acknowledged lengths, the downloads' included. An actor may repeat.
+    /// The lengths that the host has acknowledged. An actor may repeat.
     pub acknowledged: Vec<(ActorId, u32)>,
     pub state: SyncState,
 }
@@ -134,8 +135,17 @@ pub trait ReplicaStore {
         max_bytes: usize,
     ) -> Result<Vec<Chunk>, StoreError>;
 
+    /// Reads the unacknowledged redactions whose actor has a `get_sent_length` of 0.
+    fn read_unacknowledged_redactions(
+        &mut self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+    ) -> Result<Vec<Run>, StoreError>;
+
     /// In one transaction: merges the sync state, or fails with [`StoreError::Stale`]; stores the
     /// new runs; and raises the acknowledged lengths. Returns the number of new deltas.
+    ///
+    /// Each range in [`Download::uploaders`] that continues an acknowledged prefix extends it, up
+    /// to the first stored run that differs from the downloaded one.
     fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError>;
 
     /// In one transaction: resets the sync state, and makes every delta unacknowledged.

@@ -1,6 +1,8 @@
 //! The upload half of a session: negotiation, then a window of pipelined uploads.
 //!
 //! The store records each acknowledgement, so a new session resumes after the last one.
+//! Redactions go first, so the host never holds placeholders without their redaction. Runs whose
+//! IDs the host has are replaced by a digest, so only equal content is acknowledged.
 
 use std::collections::VecDeque;
 
@@ -8,11 +10,11 @@ use cdg_delta::{Chunk, DecodeError, Run};
 use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
 
-use super::blobs::BlobUpload;
+use super::blob_upload::BlobUpload;
 use super::socket::Socket;
 use super::{ReplicaStore, SyncError};
 use crate::DeltaRange;
-use crate::wire::{ClientFrame, DeltaRanges, MAX_OFFER_COUNT, Upload};
+use crate::wire::{ClientFrame, DeltaRanges, MAX_OFFER_COUNT, RunDigest, Upload};
 
 const WINDOW_BYTES: usize = 2 << 20;
 /// When this many uploads are unacknowledged, further saves wait and then share one upload.
@@ -21,12 +23,22 @@ const WINDOW_UPLOAD_COUNT: usize = 16;
 const SAMPLE_COUNT: usize = 10;
 /// Smaller stored chunks are repacked before an upload, because they compress poorly.
 const MIN_UNCHANGED_CHUNK_BYTES: usize = 32 << 10;
+/// The decoded size at which a digest takes no further run.
+const DIGEST_BYTES: usize = 2 << 20;
+
+/// An upload or a digest that the host has not acknowledged.
+struct SentFrame {
+    ranges: DeltaRanges,
+    /// Both counts are 0 for a digest.
+    byte_count: usize,
+    delta_count: u64,
+}
 
 #[derive(Default)]
 enum Phase {
     #[default]
     Starting,
-    /// `is_sample` is whether the offer omits some unacknowledged actors.
+    /// `is_sample` is whether it is a first offer that omits some unacknowledged actors.
     Offered {
         ranges: Vec<DeltaRange>,
         is_sample: bool,
@@ -45,9 +57,14 @@ pub struct Uploader {
     is_drained: bool,
     /// The length of each actor in the uploads that are queued, in flight or just acknowledged.
     sent_lengths: FxHashMap<ActorId, u32>,
+    /// The host's length of each offered actor of which it has unacknowledged deltas.
+    host_lengths: FxHashMap<ActorId, u32>,
+    /// The cause may be a redaction that the store lacks, so the host must see the runs.
+    has_digest_mismatch: bool,
+    /// They are sent before `queue`, whose runs may depend on theirs.
+    digests: VecDeque<RunDigest>,
     queue: VecDeque<Upload>,
-    /// The ranges and the size of each unacknowledged upload.
-    in_flight: VecDeque<(DeltaRanges, usize)>,
+    in_flight: VecDeque<SentFrame>,
     acknowledged_count: u64,
     /// The queue waits until these blobs are durable.
     pub blobs: BlobUpload,
@@ -77,32 +94,33 @@ impl Uploader {
         }
     }
 
-    /// Returns the offered lengths that the host has already committed.
-    pub fn handle_inventory(&mut self, lengths: &[u32]) -> Result<Vec<(ActorId, u32)>, SyncError> {
+    pub fn handle_inventory(&mut self, lengths: &[u32]) -> Result<(), SyncError> {
         let Phase::Offered { ranges, is_sample } = &self.phase else {
             return Err(SyncError::from_protocol_violation(
                 "inventory without an offer",
             ));
         };
-        let known: Vec<_> = std::iter::zip(ranges, lengths)
-            .filter(|(range, length)| **length > range.start)
-            .map(|(range, &length)| (range.actor, length.min(range.end)))
+        self.host_lengths = std::iter::zip(ranges, lengths)
+            .filter(|(range, length)| **length > range.start && !self.has_digest_mismatch)
+            .map(|(range, &length)| (range.actor, length))
             .collect();
         // If the host has some of the sample, it probably has some of the other actors too.
-        self.phase = if *is_sample && !known.is_empty() {
+        self.phase = if *is_sample && !self.host_lengths.is_empty() {
             Phase::Paused { retry_ms: 0 }
         } else {
             Phase::Streaming
         };
         self.is_drained = false;
-        Ok(known)
+        Ok(())
     }
 
-    /// Returns the ranges of the oldest upload, which is now committed.
-    pub fn handle_acknowledgement(&mut self) -> Result<DeltaRanges, SyncError> {
+    /// Returns the ranges of the oldest upload, which is now committed, and the number of deltas
+    /// that it transferred.
+    pub fn handle_acknowledgement(&mut self) -> Result<(DeltaRanges, u64), SyncError> {
         self.acknowledged_count += 1;
-        let oldest = self.in_flight.pop_front().map(|(ranges, _)| ranges);
+        let oldest = self.in_flight.pop_front();
         oldest
+            .map(|sent| (sent.ranges, sent.delta_count))
             .ok_or_else(|| SyncError::from_protocol_violation("acknowledgement without an upload"))
     }
 
@@ -110,7 +128,13 @@ impl Uploader {
         self.in_flight
             .truncate(accepted_count.saturating_sub(self.acknowledged_count) as usize);
         self.queue.clear();
+        self.digests.clear();
         self.phase = Phase::Paused { retry_ms };
+    }
+
+    pub fn handle_digest_mismatch(&mut self, accepted_count: u64) {
+        self.has_digest_mismatch = true;
+        self.handle_refusal(accepted_count, 0);
     }
 
     /// Sends what the phase and the window allow. `is_store_current` is whether the store has
@@ -122,7 +146,10 @@ impl Uploader {
         store: &mut dyn ReplicaStore,
         is_store_current: bool,
     ) -> Result<(), SyncError> {
-        let is_settled = is_store_current && self.in_flight.is_empty() && self.queue.is_empty();
+        let is_settled = is_store_current
+            && self.in_flight.is_empty()
+            && self.digests.is_empty()
+            && self.queue.is_empty();
         if is_settled {
             self.sent_lengths.clear();
         }
@@ -148,8 +175,8 @@ impl Uploader {
             (self.phase, self.is_drained) = (Phase::Streaming, true);
             return Ok(());
         }
-        let is_sample = ranges.len() > max_count;
-        if is_sample {
+        let is_sample = ranges.len() > max_count && matches!(self.phase, Phase::Starting);
+        if ranges.len() > max_count {
             ranges = sample_ranges(&ranges, max_count);
         }
         socket.send_frame(&ClientFrame::Offer(
@@ -167,19 +194,29 @@ impl Uploader {
         socket: &mut Socket,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
-        let mut window_bytes: usize = self
-            .in_flight
-            .iter()
-            .map(|(_, byte_count)| byte_count)
-            .sum();
+        let mut window_bytes: usize = self.in_flight.iter().map(|sent| sent.byte_count).sum();
         while window_bytes < WINDOW_BYTES
             && self.in_flight.len() < WINDOW_UPLOAD_COUNT
             && self.blobs.is_finished()
         {
-            if let Some(upload) = self.queue.pop_front() {
+            if let Some(digest) = self.digests.pop_front() {
+                self.in_flight.push_back(SentFrame {
+                    ranges: digest.ranges.clone(),
+                    byte_count: 0,
+                    delta_count: 0,
+                });
+                socket.send_frame(&ClientFrame::Digest(digest));
+            } else if let Some(upload) = self.queue.pop_front() {
                 window_bytes += upload.get_byte_count();
-                self.in_flight
-                    .push_back((upload.ranges.clone(), upload.get_byte_count()));
+                self.in_flight.push_back(SentFrame {
+                    ranges: upload.ranges.clone(),
+                    byte_count: upload.get_byte_count(),
+                    delta_count: upload.get_delta_count(),
+                });
+                if !upload.blobs.is_empty() {
+                    let receipt = self.blobs.get_receipt(&upload.blobs);
+                    socket.send_frame(&ClientFrame::BlobReceipt(receipt));
+                }
                 socket.send_frame(&ClientFrame::Upload(upload.into()));
             } else if self.is_drained {
                 break;
@@ -192,11 +229,17 @@ impl Uploader {
 
     fn read_uploads(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
         let get_sent_length = |actor| self.sent_lengths.get(&actor).copied().unwrap_or(0);
-        let chunks = store.read_unacknowledged(&get_sent_length, WINDOW_BYTES)?;
+        let mut chunks = store.read_unacknowledged(&get_sent_length, WINDOW_BYTES)?;
         self.is_drained = chunks.is_empty();
         if self.is_drained {
             return Ok(());
         }
+        // Read after the chunks, so this includes every redaction that they show.
+        let redactions = store.read_unacknowledged_redactions(&get_sent_length)?;
+        if !redactions.is_empty() {
+            chunks = Chunk::encode_all(&redactions);
+        }
+        self.blobs = BlobUpload::default();
         // Listed after the read, so an actor that is absent here is acknowledged, not newer.
         let starts = store
             .list_unacknowledged()?
@@ -214,7 +257,7 @@ impl Uploader {
         starts: &FxHashMap<ActorId, u32>,
     ) -> Result<(), DecodeError> {
         let is_single = chunks.len() == 1;
-        let mut loose_runs = Vec::new();
+        let (mut loose_runs, mut known_runs) = (Vec::new(), Vec::new());
         for chunk in chunks {
             let mut runs = chunk.decode_runs()?;
             let run_count = runs.len();
@@ -226,6 +269,11 @@ impl Uploader {
                 *sent_length = header.get_end_sequence().max(*sent_length);
                 is_new
             });
+            if !self.host_lengths.is_empty() {
+                known_runs.extend(runs.extract_if(.., |Run { header, .. }| {
+                    Some(&header.id.sequence) < self.host_lengths.get(&header.id.actor)
+                }));
+            }
             runs.iter()
                 .for_each(|run| self.blobs.add_header(&run.header));
             if runs.len() == run_count
@@ -238,7 +286,22 @@ impl Uploader {
                 loose_runs.extend(runs);
             }
         }
+        self.queue_digests(known_runs);
         self.queue_runs(&loose_runs)
+    }
+
+    fn queue_digests(&mut self, runs: Vec<Run>) {
+        let (mut group, mut byte_count) = (Vec::new(), 0);
+        let mut runs = runs.into_iter();
+        while let Some(run) = runs.next() {
+            byte_count += size_of::<Run>() + run.body.get_byte_count();
+            group.push(run);
+            if byte_count >= DIGEST_BYTES || runs.as_slice().is_empty() {
+                self.digests
+                    .push_back(RunDigest::compute(std::mem::take(&mut group)));
+                byte_count = 0;
+            }
+        }
     }
 
     fn queue_runs(&mut self, runs: &[Run]) -> Result<(), DecodeError> {

@@ -1,8 +1,10 @@
 //! The host's limits and counters.
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct HostConfig {
     pub shard_count: u32,
+    /// Authenticates blob receipts. It is secret, and equal on all nodes of a cluster.
+    pub receipt_key: [u8; 32],
     /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
     /// uploads are refused at three quarters of it, and one thread's uploads at half.
     pub max_pending_bytes: usize,
@@ -30,6 +32,7 @@ impl Default for HostConfig {
     fn default() -> Self {
         Self {
             shard_count: 256,
+            receipt_key: [0; 32],
             max_pending_bytes: 128 << 20,
             thread_cache_bytes: 128 << 20,
             entry_cache_bytes: 256 << 20,
@@ -48,6 +51,7 @@ impl HostConfig {
     pub fn new_tiny(shard_count: u32) -> Self {
         Self {
             shard_count,
+            receipt_key: [0; 32],
             max_pending_bytes: 8 << 10,
             thread_cache_bytes: 2 << 10,
             entry_cache_bytes: 8 << 10,

@@ -2,13 +2,16 @@
 //! approximate offsets of each actor's runs. Loading reads a checkpoint and the entries after it.
 //!
 //! ```text
-//! checkpoint = version end varint(end_position) varint(packed_offset) varint(redaction_count)
-//!              count actor*
+//! checkpoint = version end varint(end_position) varint(packed_offset)
+//!              count actor* count (target_actor redaction_actor varint(sequence))*
 //! actor      = id varint(length) varint(sample_position) count (varint(sequence) varint(offset))*
 //! ```
 
-use cdg_delta::DecodeError;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
 use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::{DecodeError, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -45,11 +48,18 @@ pub struct LogIndex {
     pub committed: Cursor,
     /// The entries before this offset need no repacking.
     pub packed_offset: u64,
-    /// Entries do not record this, so each redaction writes a checkpoint.
+    /// The number of redactions that were appended since the index was loaded.
     pub redaction_count: u64,
     checkpoint_position: u64,
     sample_count: usize,
     actors: FxHashMap<ActorId, ActorRecord>,
+    /// The redactions that name runs beyond the log: for a target's actor and a redaction's actor,
+    /// the last named sequence number. Only checkpoints record this, so each redaction writes one.
+    early_redactions: BTreeMap<(ActorId, ActorId), u32>,
+}
+
+fn get_target_bounds(actor: ActorId) -> RangeInclusive<(ActorId, ActorId)> {
+    (actor, ActorId(0))..=(actor, ActorId(u64::MAX))
 }
 
 impl LogIndex {
@@ -101,7 +111,36 @@ impl LogIndex {
                 self.sample_count += 1;
             }
             record.length = range.end;
+            self.early_redactions
+                .extract_if(get_target_bounds(range.actor), |_, sequence| {
+                    *sequence < range.end
+                })
+                .for_each(drop);
         }
+    }
+
+    /// Records a redaction in the last appended entry.
+    pub fn add_redaction(&mut self, header: &RunHeader) {
+        self.redaction_count += 1;
+        for target in header
+            .operation
+            .list_redacted_ranges()
+            .iter()
+            .map(|range| range.run)
+        {
+            if target.sequence >= self.get_length(target.actor) {
+                let key = (target.actor, header.id.actor);
+                let sequence = self.early_redactions.entry(key).or_default();
+                *sequence = target.sequence.max(*sequence);
+            }
+        }
+    }
+
+    /// Lists the redactions that name a run of `actor` which the log lacks.
+    pub fn list_early_redactions(&self, actor: ActorId) -> impl Iterator<Item = DeltaId> {
+        self.early_redactions
+            .range(get_target_bounds(actor))
+            .map(|(&(_, redaction_actor), _)| DeltaId::new(redaction_actor, 0))
     }
 
     pub fn commit_entry(&mut self, entry: &Entry) {
@@ -114,6 +153,7 @@ impl LogIndex {
     pub fn get_memory_bytes(&self) -> usize {
         self.actors.capacity() * size_of::<(ActorId, ActorRecord)>()
             + self.sample_count * size_of::<(u32, u64)>()
+            + self.early_redactions.len() * size_of::<(ActorId, ActorId, u32)>()
     }
 
     /// Returns whether the log has grown by at least `interval_bytes` since the last checkpoint.
@@ -130,7 +170,6 @@ impl LogIndex {
         for value in [
             self.end_position,
             self.packed_offset,
-            self.redaction_count,
             self.actors.len() as u64,
         ] {
             write_varint(&mut output, value);
@@ -148,6 +187,12 @@ impl LogIndex {
                 },
             );
         }
+        write_varint(&mut output, self.early_redactions.len() as u64);
+        for (&(target_actor, redaction_actor), &sequence) in &self.early_redactions {
+            write_actor(&mut output, target_actor);
+            write_actor(&mut output, redaction_actor);
+            write_varint(&mut output, sequence.into());
+        }
         output
     }
 
@@ -161,7 +206,6 @@ impl LogIndex {
                 "packed_offset is past the end of the log",
             ));
         }
-        let redaction_count = reader.read_varint()?;
         let actors: FxHashMap<_, _> = reader.read_list("actor count", usize::MAX, |reader| {
             let (actor, length, sample_position) = (
                 read_actor(reader)?,
@@ -181,16 +225,23 @@ impl LogIndex {
                 },
             ))
         })?;
+        let early_redactions = reader.read_list("redaction count", usize::MAX, |reader| {
+            Ok((
+                (read_actor(reader)?, read_actor(reader)?),
+                reader.read_u32()?,
+            ))
+        })?;
         reader.expect_end()?;
         Ok(Self {
             end,
             end_position,
             committed: end,
             packed_offset,
-            redaction_count,
+            redaction_count: 0,
             checkpoint_position: end_position,
             sample_count: actors.values().map(|record| record.samples.len()).sum(),
             actors,
+            early_redactions,
         })
     }
 }

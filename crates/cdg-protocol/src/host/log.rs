@@ -1,7 +1,8 @@
 //! The committed log of one thread, as stored in its shard.
 //!
 //! ```text
-//! entry = version start end varint(end_position) count (actor start end)* uploaders chunk
+//! entry = version start end varint(end_position) count (actor start end)* uploaders
+//!         redactions chunk
 //! ```
 //!
 //! An entry's key holds its end offset, so the first key above an offset is the entry with that run.
@@ -11,14 +12,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::binary::{Reader, write_varint};
-use cdg_delta::limits::{MAX_CHUNK_RUN_COUNT, TARGET_CHUNK_BYTES};
+use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_delta::{Chunk, DecodeError};
+use cdg_graph::DeltaId;
 
 use super::keys::build_entry_key;
-use crate::cursor::{read_actor, write_actor};
 use crate::store::{ReadError, ShardReader};
-use crate::wire::{DeltaRanges, ServerFrame, Uploaders, read_shared_bytes, write_list};
-use crate::{Cursor, DeltaRange, ShardId, ThreadName};
+use crate::wire::{
+    DeltaRanges, Redactions, ServerFrame, Uploaders, read_ranges, read_shared_bytes, write_ranges,
+};
+use crate::{Cursor, ShardId, ThreadName};
 
 const FORMAT_VERSION: u8 = 1;
 /// The memory that an entry or a frame takes beside its chunk, approximately.
@@ -35,6 +38,8 @@ pub(super) struct Entry {
     pub end_position: u64,
     pub ranges: DeltaRanges,
     pub uploaders: Uploaders,
+    /// All of them are applied to `chunk`.
+    pub redactions: Redactions,
     pub chunk: Chunk,
 }
 
@@ -43,8 +48,12 @@ impl Entry {
         (self.start.offset..self.end.offset).contains(&offset)
     }
 
+    pub fn contains_delta(&self, id: DeltaId) -> bool {
+        self.ranges.iter().any(|range| range.contains(id))
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
-        self.chunk.as_bytes().len() + ENTRY_OVERHEAD_BYTES
+        self.chunk.as_bytes().len() + self.redactions.get_memory_bytes() + ENTRY_OVERHEAD_BYTES
     }
 
     pub fn to_frame(&self, has_more: bool) -> ServerFrame {
@@ -52,6 +61,7 @@ impl Entry {
             end: self.end,
             has_more,
             uploaders: self.uploaders.clone(),
+            redactions: self.redactions.clone(),
             chunk: self.chunk.clone(),
         }
     }
@@ -63,12 +73,9 @@ impl Entry {
         self.start.encode(&mut output);
         self.end.encode(&mut output);
         write_varint(&mut output, self.end_position);
-        write_list(&mut output, &self.ranges, |output, range| {
-            write_actor(output, range.actor);
-            write_varint(output, range.start.into());
-            write_varint(output, range.end.into());
-        });
+        write_ranges(&mut output, &self.ranges);
         self.uploaders.encode(&mut output);
+        self.redactions.encode(&mut output);
         output.extend_from_slice(self.chunk.as_bytes());
         output
     }
@@ -80,14 +87,9 @@ impl Entry {
             start: Cursor::decode(reader)?,
             end: Cursor::decode(reader)?,
             end_position: reader.read_varint()?,
-            ranges: reader.read_list("actor count", MAX_CHUNK_RUN_COUNT, |reader| {
-                Ok(DeltaRange {
-                    actor: read_actor(reader)?,
-                    start: reader.read_u32()?,
-                    end: reader.read_u32()?,
-                })
-            })?,
+            ranges: read_ranges(reader)?,
             uploaders: Uploaders::decode(reader)?,
+            redactions: Redactions::decode(reader)?,
             chunk: Chunk::from_bytes(read_shared_bytes(reader, bytes))?,
         })
     }

@@ -5,15 +5,18 @@
 //! is applied does it acknowledge and broadcast the upload. Nothing here outlives leadership:
 //! all durable state is in the shard.
 
+mod blobs;
 mod catalog;
 mod config;
 mod delegation;
 mod downloads;
+mod duplicates;
 mod index;
 mod keys;
 mod log;
 mod offers;
 mod outbox;
+mod redaction;
 mod repack;
 mod requests;
 mod sessions;
@@ -195,6 +198,8 @@ impl Host {
             } => self.handle_fetch(reader, connection, &thread, start, end_offset)?,
             ClientFrame::Offer(lengths) => self.handle_offer(connection, lengths)?,
             ClientFrame::Upload(upload) => self.handle_upload(reader, connection, *upload)?,
+            ClientFrame::Digest(digest) => self.handle_digest(reader, connection, &digest)?,
+            ClientFrame::BlobReceipt(receipt) => self.handle_blob_receipt(connection, receipt)?,
             ClientFrame::Barrier { id } => self.handle_barrier(connection, id)?,
             ClientFrame::Subscribe(is_subscribed) => {
                 self.handle_subscribe(connection, is_subscribed)?

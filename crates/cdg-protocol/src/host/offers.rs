@@ -139,13 +139,8 @@ impl Host {
                 .iter()
                 .map(|&(actor, _)| index.get_committed_length(actor))
                 .collect();
-            self.outbox.send_frame(
-                connection,
-                ServerFrame::Inventory {
-                    cursor: index.committed,
-                    lengths,
-                },
-            );
+            self.outbox
+                .send_frame(connection, ServerFrame::Inventory { lengths });
             negotiation.grant_lease(connection, offer, index, self.now_ms);
         }
     }

@@ -219,6 +219,7 @@ fn merge_entries(entries: &[Entry], runs: Vec<Run>) -> Option<Entry> {
         end_position: last.end_position,
         ranges,
         uploaders,
+        redactions: entries.iter().map(|entry| &entry.redactions).collect(),
         chunk,
     })
 }

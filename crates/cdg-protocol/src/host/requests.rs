@@ -1,20 +1,17 @@
 //! Requests outside a session: blobs, thread lists and thread deletion.
 
-use cdg_delta::BlobId;
-
+use super::blobs::{BlobReader, REDACTED_MARKER, STORED_MARKER};
 use super::catalog::{self, ThreadStatus};
 use super::keys::{build_blob_key, build_blob_marker_key, build_redacted_blob_key};
 use super::sessions::create_deletion_refusal;
 use super::shards::{Completion, ConfirmedRead};
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
 use super::{ConnectionId, Host};
-use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::wire::{
-    BlobContent, MAX_ITEM_COUNT, Request, Response, ServerFrame, TARGET_BLOB_BATCH_BYTES,
-};
+use crate::store::{ShardReader, WriteBatch};
+use crate::wire::{Request, Response, ServerFrame};
 use crate::{AccessRole, Refusal, ShardId, get_project_shard, get_thread_shard};
 
-enum Outcome {
+pub(super) enum Outcome {
     /// A response, and its payload size.
     Reply(Response, usize),
     /// A batch whose commit answers the request.
@@ -34,6 +31,7 @@ impl Host {
             .and_then(|shard| match request {
                 // A deposed leader can at worst ask for a blob again, and its writes do not commit.
                 Request::FindMissingBlobs { .. }
+                | Request::CertifyBlobs { .. }
                 | Request::PutBlobs { .. }
                 | Request::RedactBlobs { .. } => {
                     self.run_request(reader, connection, shard, id, request);
@@ -63,6 +61,7 @@ impl Host {
         };
         let shard = match request {
             Request::FindMissingBlobs { project, .. }
+            | Request::CertifyBlobs { project, .. }
             | Request::GetBlobs { project, .. }
             | Request::ListRedactedBlobs { project, .. } => {
                 route_project(project, AccessRole::Read)?
@@ -169,6 +168,20 @@ impl Host {
                 }
                 .find_missing(ids)?);
             }
+            Request::CertifyBlobs { project, ids, kind } => {
+                let complete_parts = &mut self.shards[shard as usize].complete_parts;
+                return Ok(BlobReader {
+                    reader,
+                    shard,
+                    project: &project,
+                }
+                .issue_receipts(
+                    &self.config.receipt_key,
+                    kind,
+                    &ids,
+                    complete_parts,
+                )?);
+            }
             Request::GetBlobs { project, ids } => {
                 return Ok(BlobReader {
                     reader,
@@ -237,75 +250,5 @@ impl Host {
                 .unwrap_or("the node is overloaded")
                 .into(),
         })
-    }
-}
-
-const STORED_MARKER: u8 = 0;
-const REDACTED_MARKER: u8 = 1;
-
-/// Reads the blobs of one project. Markers answer existence checks without reading contents.
-struct BlobReader<'a> {
-    reader: &'a mut dyn ShardReader,
-    shard: ShardId,
-    project: &'a str,
-}
-
-impl BlobReader<'_> {
-    fn read_marker(&mut self, id: &BlobId) -> Result<Option<u8>, ReadError> {
-        let marker = self
-            .reader
-            .get(self.shard, &build_blob_marker_key(self.project, id))?;
-        Ok(marker.and_then(|marker| marker.first().copied()))
-    }
-
-    fn has_marker(&mut self, id: &BlobId) -> Result<bool, ReadError> {
-        Ok(self.read_marker(id)?.is_some())
-    }
-
-    fn find_missing(&mut self, ids: Vec<BlobId>) -> Result<Outcome, ReadError> {
-        let mut missing = Vec::new();
-        for id in ids {
-            if !self.has_marker(&id)? {
-                missing.push(id);
-            }
-        }
-        let byte_count = size_of_val(&missing[..]);
-        Ok(Outcome::Reply(Response::MissingBlobs(missing), byte_count))
-    }
-
-    fn list_redacted(&mut self, start: &BlobId) -> Result<Outcome, ReadError> {
-        let start = build_redacted_blob_key(self.project, start);
-        let mut end = build_redacted_blob_key(self.project, &BlobId([u8::MAX; 32]));
-        end.push(0);
-        let mut ids = Vec::new();
-        self.reader.scan(self.shard, &start, &end, &mut |key, _| {
-            ids.extend(key.last_chunk().copied().map(BlobId));
-            ids.len() < MAX_ITEM_COUNT
-        })?;
-        let byte_count = size_of_val(&ids[..]);
-        Ok(Outcome::Reply(Response::RedactedBlobs(ids), byte_count))
-    }
-
-    fn read_contents(&mut self, ids: &[BlobId]) -> Result<Outcome, ReadError> {
-        let (mut contents, mut byte_count) = (Vec::new(), 0);
-        for id in ids {
-            contents.push(
-                match self
-                    .reader
-                    .get(self.shard, &build_blob_key(self.project, id))?
-                {
-                    Some(compressed) => {
-                        byte_count += compressed.len();
-                        BlobContent::Compressed(compressed)
-                    }
-                    None if self.read_marker(id)? == Some(REDACTED_MARKER) => BlobContent::Redacted,
-                    None => BlobContent::Missing,
-                },
-            );
-            if byte_count >= TARGET_BLOB_BATCH_BYTES {
-                break;
-            }
-        }
-        Ok(Outcome::Reply(Response::Blobs(contents), byte_count))
     }
 }

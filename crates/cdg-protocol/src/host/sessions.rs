@@ -264,10 +264,6 @@ impl Host {
     ) -> Result<(), Refusal> {
         let has_capacity = self.has_bulk_capacity();
         let context = self.get_session(connection, SessionKind::Host)?;
-        // A replica that lacks a redaction may or may not have downloaded its text already erased.
-        if report.redaction_count != context.thread.index.redaction_count {
-            return Ok(());
-        }
         let (shard, key, hash) = (context.thread.log.shard, report.key, report.hash);
         let storage_key = build_state_hash_key(&context.thread.log.name, key[0]);
         let stored = reader.get(shard, &storage_key)?;

@@ -3,12 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
+use rustc_hash::FxHashSet;
+
 use super::keys::write_erasure_version;
 use super::log::ENTRY_OVERHEAD_BYTES;
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, HostOutput};
 use crate::store::{ShardReader, WriteBatch};
-use crate::wire::{Request, Response};
+use crate::wire::{BlobReceipt, Request, Response};
 use crate::{Cursor, Refusal, ShardId};
 
 const NO_LEADER_RETRY_DELAY_MS: u32 = 50;
@@ -93,6 +95,8 @@ pub(super) struct Shard {
     pub pending_erasure_count: usize,
     /// The fetches that wait for this follower to apply more of the log.
     pub stalled_fetches: BTreeSet<ConnectionId>,
+    /// The receipts of the manifest parts whose files are known to be stored.
+    pub complete_parts: FxHashSet<BlobReceipt>,
     open_proposal: Option<OpenProposal>,
     proposals: VecDeque<ProposedWrite>,
     reads: Vec<(ConnectionId, ConfirmedRead)>,

@@ -1,12 +1,14 @@
 //! The upload path: admission, proposal, and acknowledgement after the commit.
 
+use super::outbox::Outbox;
 use super::sessions::SessionKind;
 use super::shards::{Completion, ConfirmedRead};
+use super::thread::Thread;
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host};
 use crate::Refusal;
 use crate::store::ShardReader;
-use crate::wire::{ServerFrame, Upload};
+use crate::wire::{BlobReceipt, RunDigest, ServerFrame, Upload};
 
 pub(super) const OVERLOAD_RETRY_DELAY_MS: u32 = 100;
 
@@ -15,6 +17,7 @@ pub(super) struct UploadState {
     accepted_count: u64,
     /// Later uploads may depend on a refused one, so all are dropped until the next offer.
     pub is_refused: bool,
+    blob_receipt: BlobReceipt,
 }
 
 impl Host {
@@ -35,8 +38,9 @@ impl Host {
             Some(_) => self.overload_reason.is_none() && self.pending_bytes < max_pending_bytes,
             None => self.has_bulk_capacity(),
         };
+        let receipt_key = self.config.receipt_key;
         let context = self.get_session(connection, SessionKind::Host)?;
-        context.check_write_role()?;
+        let authorization = context.check_write_role();
         let (thread, state, outbox) = (context.thread, &mut context.session.upload, context.outbox);
         if state.is_refused {
             return Ok(());
@@ -62,10 +66,13 @@ impl Host {
             thread.log.shard,
             upload.suffix.offset,
         );
-        let upload = thread.validate_upload(reader, upload)?;
+        let blob_check = check_receipt(&receipt_key, thread, &upload, state.blob_receipt);
+        let upload = thread.remove_duplicates(reader, upload)?;
         outbox.metrics.duplicate_run_count +=
             run_count - upload.as_ref().map_or(0, |upload| upload.suffix.offset);
         if let Some(upload) = upload {
+            // A reader may learn that the log has its runs, but may not add any.
+            authorization.and(blob_check)?;
             // A deposed leader lacks dependencies that the client has from a follower or from
             // another process, so only a confirmed leader may refuse.
             if let Err(refusal) = thread.check_dependencies(&upload) {
@@ -81,16 +88,44 @@ impl Host {
                 checkpoint_interval_bytes,
             )?;
             self.propose_batch(shard, batch, Completion::Thread(id));
-        } else if let Some(last_write) = thread.pending.back_mut() {
-            last_write.duplicate_uploaders.push(connection);
         } else {
-            outbox.send_frame(
-                connection,
-                ServerFrame::Acknowledged {
-                    cursor: thread.index.committed,
-                    is_downloaded: false,
-                },
-            );
+            acknowledge_duplicate(thread, outbox, connection);
+        }
+        self.threads
+            .trim_entry_caches(id, self.config.entry_cache_bytes);
+        Ok(())
+    }
+
+    pub(super) fn handle_blob_receipt(
+        &mut self,
+        connection: ConnectionId,
+        receipt: BlobReceipt,
+    ) -> Result<(), Refusal> {
+        let context = self.get_session(connection, SessionKind::Host)?;
+        context.session.upload.blob_receipt = receipt;
+        Ok(())
+    }
+
+    pub(super) fn handle_digest(
+        &mut self,
+        reader: &mut dyn ShardReader,
+        connection: ConnectionId,
+        digest: &RunDigest,
+    ) -> Result<(), Refusal> {
+        let context = self.get_session(connection, SessionKind::Host)?;
+        let (id, state) = (context.session.thread, &mut context.session.upload);
+        if state.is_refused {
+            return Ok(());
+        }
+        if context.thread.matches_digest(reader, digest)? {
+            state.accepted_count += 1;
+            acknowledge_duplicate(context.thread, context.outbox, connection);
+        } else {
+            state.is_refused = true;
+            let frame = ServerFrame::DigestMismatch {
+                accepted_count: state.accepted_count,
+            };
+            context.outbox.send_frame(connection, frame);
         }
         self.threads
             .trim_entry_caches(id, self.config.entry_cache_bytes);
@@ -143,5 +178,36 @@ impl Host {
         self.answer_offers(id);
         self.threads
             .release_thread(id, self.config.thread_cache_bytes);
+    }
+}
+
+/// Refuses an upload unless `receipt` proves that the cluster holds every blob that it names.
+fn check_receipt(
+    key: &[u8; 32],
+    thread: &Thread,
+    upload: &Upload,
+    receipt: BlobReceipt,
+) -> Result<(), Refusal> {
+    let compute_receipt =
+        |&(kind, id)| BlobReceipt::compute(key, thread.log.name.get_project(), kind, id);
+    if upload.blobs.is_empty() || receipt == upload.blobs.iter().map(compute_receipt).collect() {
+        return Ok(());
+    }
+    Err(Refusal::Invalid(
+        "the upload names a blob without a valid receipt".into(),
+    ))
+}
+
+/// Acknowledges runs that the log has, after the pending writes, which may hold them.
+fn acknowledge_duplicate(thread: &mut Thread, outbox: &mut Outbox, connection: ConnectionId) {
+    match thread.pending.back_mut() {
+        Some(last_write) => last_write.duplicate_uploaders.push(connection),
+        None => {
+            let frame = ServerFrame::Acknowledged {
+                cursor: thread.index.committed,
+                is_downloaded: false,
+            };
+            outbox.send_frame(connection, frame);
+        }
     }
 }

@@ -11,7 +11,8 @@ use super::framing::{
     write_str,
 };
 use super::{
-    MAX_FRAME_BYTES, MAX_HELLO_BYTES, MAX_OFFER_COUNT, PREFACE, PROTOCOL_VERSION, Request, Upload,
+    BlobReceipt, MAX_FRAME_BYTES, MAX_HELLO_BYTES, MAX_OFFER_COUNT, PREFACE, PROTOCOL_VERSION,
+    Request, RunDigest, Upload,
 };
 use crate::cursor::{read_actor, write_actor};
 use crate::{Cursor, Refusal, ThreadName};
@@ -36,6 +37,8 @@ mod tag {
     pub const RESUME: u8 = 12;
     pub const STATE_HASH: u8 = 13;
     pub const REQUEST: u8 = 14;
+    pub const DIGEST: u8 = 30;
+    pub const BLOB_RECEIPT: u8 = 31;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +57,10 @@ pub enum ClientFrame {
     /// Names actors with unacknowledged deltas, and their lengths. The reply is an inventory.
     Offer(Vec<(ActorId, u32)>),
     Upload(Box<Upload>),
+    /// Is acknowledged like an upload, if the host has equal runs.
+    Digest(RunDigest),
+    /// Covers all the blobs that the next upload names.
+    BlobReceipt(BlobReceipt),
     /// Requests every entry that was committed before this frame arrived.
     Barrier {
         id: u64,
@@ -89,8 +96,6 @@ pub struct StateHashReport {
     /// A digest of what the state depends on: the version and the set of redactions.
     pub key: [u8; 16],
     pub hash: [u8; 16],
-    /// The number of redaction deltas that the replica held.
-    pub redaction_count: u64,
 }
 
 /// Encodes the frames that a client sends on one connection.
@@ -145,6 +150,14 @@ impl ClientEncoder {
                 output.push(tag::UPLOAD_RUNS);
                 self.runs.encode_runs(runs, output);
             }
+            ClientFrame::Digest(digest) => {
+                output.push(tag::DIGEST);
+                digest.encode(output);
+            }
+            ClientFrame::BlobReceipt(receipt) => {
+                output.push(tag::BLOB_RECEIPT);
+                receipt.encode(output);
+            }
             ClientFrame::Barrier { id } => {
                 output.push(tag::BARRIER);
                 write_varint(output, *id);
@@ -175,7 +188,6 @@ impl ClientEncoder {
             ClientFrame::StateHash(report) => {
                 output.push(tag::STATE_HASH);
                 output.extend(report.key.iter().chain(&report.hash));
-                write_varint(output, report.redaction_count);
             }
             ClientFrame::Request { id, request } => {
                 output.push(tag::REQUEST);
@@ -284,6 +296,8 @@ impl ServerDecoder {
                     .decode_runs(std::mem::take(reader).get_remaining())?;
                 ClientFrame::Upload(Upload::from_runs(runs)?.into())
             }
+            tag::DIGEST => ClientFrame::Digest(RunDigest::decode(reader)?),
+            tag::BLOB_RECEIPT => ClientFrame::BlobReceipt(BlobReceipt::decode(reader)?),
             tag::BARRIER => ClientFrame::Barrier {
                 id: reader.read_varint()?,
             },
@@ -302,7 +316,6 @@ impl ServerDecoder {
             tag::STATE_HASH => ClientFrame::StateHash(StateHashReport {
                 key: reader.read_array()?,
                 hash: reader.read_array()?,
-                redaction_count: reader.read_varint()?,
             }),
             tag::REQUEST => ClientFrame::Request {
                 id: reader.read_varint()?,

@@ -11,18 +11,24 @@
 //! parallel and not on the node's thread.
 
 mod client_frame;
+mod digest;
 mod framing;
+mod receipt;
+mod redactions;
 mod request;
 mod server_frame;
 mod upload;
 
 pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder, StateHashReport};
+pub use digest::RunDigest;
+pub use receipt::{BlobKind, BlobReceipt};
+pub use redactions::Redactions;
 pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
 pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, Uploaders};
 pub use upload::Upload;
 
 pub(crate) use framing::{read_shared_bytes, write_list};
-pub(crate) use upload::DeltaRanges;
+pub(crate) use upload::{DeltaRanges, read_ranges, write_ranges};
 
 /// The first bytes from a client. They distinguish the protocol from HTTP and TLS.
 pub const PREFACE: &[u8; 3] = b"\xCDG\0";

@@ -6,8 +6,8 @@ use cdg_delta::binary::{Reader, write_bytes, write_compressed, write_varint};
 use cdg_delta::limits::{MAX_BLOB_BYTES, check_limit};
 use cdg_delta::{BlobId, DecodeError};
 
-use super::framing::{read_thread_name, write_list, write_str};
-use super::{MAX_FRAME_BYTES, MAX_ITEM_COUNT};
+use super::framing::{read_bool, read_thread_name, write_list, write_str};
+use super::{BlobKind, BlobReceipt, MAX_FRAME_BYTES, MAX_ITEM_COUNT};
 use crate::{ShardId, ThreadName};
 
 const BLOB_COMPRESSION_LEVEL: i32 = 3;
@@ -29,6 +29,12 @@ pub enum Request {
     FindMissingBlobs {
         project: String,
         ids: Vec<BlobId>,
+    },
+    /// Asks for the receipts of those of `ids` that the project stores or has redacted.
+    CertifyBlobs {
+        project: String,
+        ids: Vec<BlobId>,
+        kind: BlobKind,
     },
     PutBlobs {
         project: String,
@@ -62,6 +68,8 @@ pub enum Response {
         next_after: String,
     },
     MissingBlobs(Vec<BlobId>),
+    /// One item for each of a non-empty prefix of the requested IDs.
+    Receipts(Vec<Option<BlobReceipt>>),
     /// The contents of a non-empty prefix of the requested IDs.
     Blobs(Vec<BlobContent>),
     /// One page, which is the last unless it has [`MAX_ITEM_COUNT`] IDs.
@@ -120,6 +128,10 @@ impl Request {
             Self::FindMissingBlobs { project, ids } => write_blob_request(0, project, ids),
             Self::GetBlobs { project, ids } => write_blob_request(1, project, ids),
             Self::RedactBlobs { project, ids } => write_blob_request(2, project, ids),
+            Self::CertifyBlobs { project, ids, kind } => {
+                write_blob_request(8, project, ids);
+                output.push((*kind == BlobKind::ManifestPart).into());
+            }
             Self::ListRedactedBlobs { project, start } => {
                 output.push(7);
                 write_str(output, project);
@@ -184,6 +196,15 @@ impl Request {
                 project: read_name_prefix(reader)?,
                 start: BlobId(reader.read_array()?),
             },
+            8 => Self::CertifyBlobs {
+                project: read_name_prefix(reader)?,
+                ids: read_blob_ids(reader)?,
+                kind: if read_bool(reader)? {
+                    BlobKind::ManifestPart
+                } else {
+                    BlobKind::File
+                },
+            },
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })
     }
@@ -200,6 +221,15 @@ impl Response {
             Self::RedactedBlobs(ids) => {
                 output.push(5);
                 write_blob_ids(output, ids);
+            }
+            Self::Receipts(receipts) => {
+                output.push(6);
+                write_list(output, receipts, |output, receipt| {
+                    output.push(receipt.is_some().into());
+                    if let Some(receipt) = receipt {
+                        receipt.encode(output);
+                    }
+                });
             }
             Self::Blobs(contents) => {
                 output.push(2);
@@ -260,6 +290,11 @@ impl Response {
             },
             4 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
             5 => Self::RedactedBlobs(read_blob_ids(reader)?),
+            6 => Self::Receipts(reader.read_list("blob count", MAX_ITEM_COUNT, |reader| {
+                read_bool(reader)?
+                    .then(|| BlobReceipt::decode(reader))
+                    .transpose()
+            })?),
             _ => return Err(DecodeError::Invalid("unknown response tag")),
         })
     }

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::framing::{
     read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
 };
-use super::{MAX_FRAME_BYTES, MAX_OFFER_COUNT, Response};
+use super::{MAX_FRAME_BYTES, MAX_OFFER_COUNT, Redactions, Response};
 use crate::{Cursor, Refusal};
 
 /// A smaller payload is cheaper to copy than to write as its own buffer.
@@ -39,6 +39,7 @@ mod tag {
     pub const CREDIT_REQUEST: u8 = 12;
     pub const PONG: u8 = 13;
     pub const STATE_HASH_MISMATCH: u8 = 14;
+    pub const DIGEST_MISMATCH: u8 = 30;
     pub const RESPONSE: u8 = 15;
     pub const RECALL: u8 = 16;
 }
@@ -61,7 +62,6 @@ pub enum ServerFrame {
     CursorMismatch,
     /// The length of each offered actor in the committed log that ends at `cursor`.
     Inventory {
-        cursor: Cursor,
         lengths: Vec<u32>,
     },
     /// The oldest unacknowledged upload is in the committed log that ends at `cursor`.
@@ -75,12 +75,17 @@ pub enum ServerFrame {
         accepted_count: u64,
         delay_ms: u32,
     },
+    /// As [`Self::UploadsRefused`], because the log's runs differ from a digest.
+    DigestMismatch {
+        accepted_count: u64,
+    },
     /// The next log entry, which ends at `end`. It may repeat runs that the client holds. With
     /// `has_more`, the next entry follows as soon as there is credit.
     Chunk {
         end: Cursor,
         has_more: bool,
         uploaders: Uploaders,
+        redactions: Redactions,
         chunk: Chunk,
     },
     /// The next log entry, in the stream encoding.
@@ -240,8 +245,8 @@ impl ServerEncoder {
                 write_varint(output, hint.max_idle_delay_ms.into());
             }
             ServerFrame::CursorMismatch => output.push(tag::CURSOR_MISMATCH),
-            ServerFrame::Inventory { cursor, lengths } => {
-                self.write_tagged_cursor(output, tag::INVENTORY, cursor);
+            ServerFrame::Inventory { lengths } => {
+                output.push(tag::INVENTORY);
                 write_list(output, lengths, |output, &length| {
                     write_varint(output, length.into())
                 });
@@ -252,6 +257,10 @@ impl ServerEncoder {
             } => {
                 self.write_tagged_cursor(output, tag::ACKNOWLEDGED, cursor);
                 output.push((*is_downloaded).into());
+            }
+            ServerFrame::DigestMismatch { accepted_count } => {
+                output.push(tag::DIGEST_MISMATCH);
+                write_varint(output, *accepted_count);
             }
             ServerFrame::UploadsRefused {
                 accepted_count,
@@ -265,11 +274,13 @@ impl ServerEncoder {
                 end,
                 has_more,
                 uploaders,
+                redactions,
                 chunk,
             } => {
                 self.write_tagged_cursor(output, tag::CHUNK, end);
                 output.push((*has_more).into());
                 uploaders.encode(output);
+                redactions.encode(output);
                 return Some(chunk.as_bytes());
             }
             ServerFrame::Runs {
@@ -354,7 +365,6 @@ impl ClientDecoder {
             }),
             tag::CURSOR_MISMATCH => ServerFrame::CursorMismatch,
             tag::INVENTORY => ServerFrame::Inventory {
-                cursor: self.read_cursor(reader)?,
                 lengths: reader.read_list(
                     "offered actor count",
                     MAX_OFFER_COUNT,
@@ -365,6 +375,9 @@ impl ClientDecoder {
                 cursor: self.read_cursor(reader)?,
                 is_downloaded: read_bool(reader)?,
             },
+            tag::DIGEST_MISMATCH => ServerFrame::DigestMismatch {
+                accepted_count: reader.read_varint()?,
+            },
             tag::UPLOADS_REFUSED => ServerFrame::UploadsRefused {
                 accepted_count: reader.read_varint()?,
                 delay_ms: reader.read_u32()?,
@@ -373,6 +386,7 @@ impl ClientDecoder {
                 end: self.read_cursor(reader)?,
                 has_more: read_bool(reader)?,
                 uploaders: Uploaders::decode(reader)?,
+                redactions: Redactions::decode(reader)?,
                 chunk: Chunk::from_bytes(read_shared_bytes(reader, bytes))?,
             },
             tag::RUNS => ServerFrame::Runs {

@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
-use cdg_delta::{Chunk, DecodeError, Operation, Run, RunHeader, TextRange};
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
+use cdg_delta::{BlobId, Chunk, DecodeError, Operation, Run, RunHeader};
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::{BlobKind, write_list};
+use crate::cursor::{read_actor, write_actor};
 use crate::{Cursor, DeltaRange};
 
 // Within these limits, the stream encoding is smaller than a chunk.
@@ -17,6 +21,24 @@ const MAX_LIVE_BODY_BYTES: usize = 512;
 /// One range for each actor, in order of first appearance.
 pub(crate) type DeltaRanges = SmallVec<[DeltaRange; 1]>;
 
+pub(crate) fn write_ranges(output: &mut Vec<u8>, ranges: &[DeltaRange]) {
+    write_list(output, ranges, |output, range| {
+        write_actor(output, range.actor);
+        write_varint(output, range.start.into());
+        write_varint(output, range.end.into());
+    });
+}
+
+pub(crate) fn read_ranges(reader: &mut Reader<'_>) -> Result<DeltaRanges, DecodeError> {
+    reader.read_list("actor count", MAX_CHUNK_RUN_COUNT, |reader| {
+        Ok(DeltaRange {
+            actor: read_actor(reader)?,
+            start: reader.read_u32()?,
+            end: reader.read_u32()?,
+        })
+    })
+}
+
 /// Structurally valid runs in causal order. Each actor's runs are consecutive.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Upload {
@@ -26,9 +48,9 @@ pub struct Upload {
     pub(crate) ranges: DeltaRanges,
     /// The deltas that the host must already hold: the latest of each actor.
     pub(crate) dependencies: SmallVec<[DeltaId; 2]>,
-    pub(crate) redactions: Vec<TextRange>,
-    /// The number of redaction deltas.
-    pub(crate) redaction_count: u64,
+    pub(crate) redactions: Vec<Run>,
+    /// The blobs that the runs name, without repeats.
+    pub(crate) blobs: Vec<(BlobKind, BlobId)>,
     /// The cursor of a log that holds only these runs.
     pub(crate) suffix: Cursor,
     /// The time of the first run.
@@ -58,7 +80,7 @@ impl Upload {
             ranges: SmallVec::new(),
             dependencies: SmallVec::new(),
             redactions: Vec::new(),
-            redaction_count: 0,
+            blobs: Vec::new(),
             suffix: Cursor::from_headers(headers.clone()),
             time_ms: first_run.header.time_ms,
         };
@@ -90,11 +112,15 @@ impl Upload {
                 Some(previous) if previous.end == range.start => previous.end = range.end,
                 Some(_) => return Err(DecodeError::Invalid("an actor's runs are not consecutive")),
             }
-            if let Operation::Redact { ranges, .. } = &header.operation {
-                self.redactions.extend_from_slice(ranges);
-                self.redaction_count += 1;
+            if header.is_redaction() {
+                self.redactions.push(header.clone().into());
+            }
+            for &blob in header.list_blobs() {
+                self.blobs.push((BlobKind::from_header(header), blob));
             }
         }
+        self.blobs.sort_unstable();
+        self.blobs.dedup();
         self.dependencies = dependencies.into_values().collect();
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! Blobs are stored once for each project, before the deltas that need them.
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, FileMode, ManifestEntry, Operation, RunBody, encode_manifest};
-use cdg_protocol::client::{MemoryStore, ReplicaStore};
-use cdg_protocol::wire::{MAX_ITEM_COUNT, Request, Response};
+use cdg_delta::{BlobId, FileMode, ManifestEntry, Operation, Run, RunBody, encode_manifest};
+use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError};
+use cdg_protocol::wire::{
+    BlobKind, BlobReceipt, ClientFrame, EncodedBlob, MAX_ITEM_COUNT, Request, Response, Upload,
+};
 
 use crate::harness::{THREAD, WRITER_TOKEN, World};
 use crate::writer::Writer;
@@ -98,16 +100,7 @@ fn redacted_blob_is_not_uploaded_again() {
     let mut world = World::new();
     let (replica, mut writer, blobs) = import_repository(&mut world, THREAD, 2);
     world.sync_replica(replica).unwrap();
-    world.save_run(
-        replica,
-        writer.write_run(
-            Operation::Redact {
-                ranges: [].into(),
-                blobs: [blobs[0]].into(),
-            },
-            RunBody::default(),
-        ),
-    );
+    world.save_run(replica, writer.write_redaction(&[], &blobs[..1]));
     world.sync_replica(replica).unwrap();
     let (laptop, ..) = import_repository(&mut world, "project/laptop", 3);
     world.sync_replica(laptop).unwrap();
@@ -122,18 +115,81 @@ fn redacted_blob_is_not_uploaded_again() {
 }
 
 #[test]
-fn missing_blob_does_not_stall_the_thread() {
+fn delta_whose_blob_exists_nowhere_is_not_acknowledged() {
     let mut world = World::new();
-    let (author, mut writer) = (world.add_replica(), Writer::new(1));
-    world.add_replica();
-    world.save_run(author, writer.write_message("one"));
-    let operation = Operation::CreateFile {
+    let author = world.add_replica();
+    for run in write_blob_runs(BlobKind::File, BlobId([1; 32])) {
+        world.save_run(author, run);
+    }
+    assert!(matches!(
+        world.sync_replica(author),
+        Err(SyncError::Corrupt(_))
+    ));
+    assert_eq!(world.list_host_runs(), []);
+}
+
+fn write_blob_runs(kind: BlobKind, blob: BlobId) -> Vec<Run> {
+    let operation = match kind {
+        BlobKind::File => Operation::CreateFile {
+            path: "a".into(),
+            mode: FileMode::Regular,
+            blob: Some(blob),
+        },
+        BlobKind::ManifestPart => Operation::Import {
+            commit: "c0".into(),
+            manifest: [blob].into(),
+        },
+    };
+    let mut writer = Writer::new(1);
+    vec![
+        writer.write_message("one"),
+        writer.write_run(operation, RunBody::default()),
+    ]
+}
+
+/// Stores `content`, and requests its receipt.
+fn put_blob(world: &mut World, kind: BlobKind, content: &[u8]) -> Option<BlobReceipt> {
+    let (project, ids) = (String::from("project"), vec![BlobId::compute(content)]);
+    let request = Request::PutBlobs {
+        project: project.clone(),
+        blobs: vec![EncodedBlob::compress(content)],
+    };
+    world.send_request(WRITER_TOKEN, request).unwrap();
+    match world.send_request(WRITER_TOKEN, Request::CertifyBlobs { project, ids, kind }) {
+        Ok(Response::Receipts(receipts)) => receipts[0],
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+#[test]
+fn host_refuses_a_delta_unless_the_cluster_has_all_its_blobs() {
+    let mut world = World::new();
+    let file = BlobId::compute(b"file");
+    let entry = ManifestEntry {
         path: "a".into(),
         mode: FileMode::Regular,
-        blob: Some(BlobId([1; 32])),
+        blob: file,
+        scalar_count: None,
     };
-    world.save_run(author, writer.write_run(operation, RunBody::default()));
-    world.assert_convergence();
+    let part = encode_manifest(&[entry]).remove(0);
+    let is_accepted = |world: &mut World, kind, blob, receipt: Option<BlobReceipt>| {
+        let mut connection = world.open_raw_session(WRITER_TOKEN);
+        if let Some(receipt) = receipt {
+            world.exchange_frames(&mut connection, ClientFrame::BlobReceipt(receipt));
+        }
+        let upload = Upload::from_runs(write_blob_runs(kind, blob)).unwrap();
+        world.exchange_frames(&mut connection, ClientFrame::Upload(upload.into()));
+        !world.list_host_runs().is_empty()
+    };
+    let (kind, part_id) = (BlobKind::ManifestPart, BlobId::compute(&part));
+    assert_eq!(put_blob(&mut world, kind, &part), None);
+    for receipt in [None, put_blob(&mut world, BlobKind::File, &part)] {
+        assert!(!is_accepted(&mut world, BlobKind::File, file, receipt));
+        assert!(!is_accepted(&mut world, kind, part_id, receipt));
+    }
+    put_blob(&mut world, BlobKind::File, b"file");
+    let receipt = put_blob(&mut world, kind, &part);
+    assert!(is_accepted(&mut world, kind, part_id, receipt));
 }
 
 #[test]
@@ -147,11 +203,7 @@ fn blobs_that_another_thread_redacts_leave_syncing_and_live_replicas() {
     for replica in [redactor, laptop, watcher] {
         world.sync_replica(replica).unwrap();
     }
-    let operation = Operation::Redact {
-        ranges: [].into(),
-        blobs: ids[1..].into(),
-    };
-    world.save_run(redactor, writer.write_run(operation, RunBody::default()));
+    world.save_run(redactor, writer.write_redaction(&[], &ids[1..]));
     world.sync_replica(redactor).unwrap();
 
     let list_stored = |world: &mut World, replica: usize| {

@@ -1,6 +1,6 @@
 //! Redaction in the host's log, and thread deletion.
 
-use cdg_delta::{Operation, Run, RunBody, TextRange};
+use cdg_delta::{Operation, Run, TextRange};
 use cdg_graph::DeltaId;
 use cdg_protocol::client::{MemoryStore, SyncError};
 use cdg_protocol::wire::{MAX_ITEM_COUNT, Request, Response, ServerFrame};
@@ -10,18 +10,101 @@ use crate::validation::upload_runs;
 use crate::writer::Writer;
 
 pub fn write_redaction(writer: &mut Writer, run: DeltaId, offset: u32, length: u32) -> Run {
-    writer.write_run(
-        Operation::Redact {
-            ranges: [TextRange {
-                run,
-                offset,
-                length,
-            }]
-            .into(),
-            blobs: [].into(),
-        },
-        RunBody::default(),
+    writer.write_redaction(
+        &[TextRange {
+            run,
+            offset,
+            length,
+        }],
+        &[],
     )
+}
+
+/// Checks that `runs` hold the redaction of each placeholder, and no redacted text.
+pub fn assert_exact_erasure(runs: &[Run]) {
+    let operations = runs.iter().map(|run| &run.header.operation);
+    let ranges: Vec<_> = operations
+        .flat_map(Operation::list_redacted_ranges)
+        .collect();
+    for Run { header, body } in runs {
+        let ranges: Vec<_> = ranges
+            .iter()
+            .filter(|range| range.run == header.id)
+            .collect();
+        for (character, offset) in body.get_text().chars().zip(0..16) {
+            let is_redacted = ranges
+                .iter()
+                .any(|range| (range.offset..range.offset + range.length).contains(&offset));
+            assert_eq!(
+                character == '*',
+                is_redacted,
+                "offset {offset} of run {}",
+                header.id
+            );
+        }
+    }
+}
+
+/// Saves a secret and then several windows of other runs. Returns the secret's unsaved redaction.
+fn save_secret_and_backlog(world: &mut World, replica: usize) -> Run {
+    let mut writer = Writer::new(1);
+    let secret = writer.write_message("key=abc");
+    world.save_run(replica, secret.clone());
+    for _ in 0..40 {
+        world.save_run(replica, writer.write_random_message(400_000));
+    }
+    write_redaction(&mut writer, secret.header.id, 4, 3)
+}
+
+#[test]
+fn interrupted_upload_leaves_no_placeholders_without_their_redaction() {
+    let mut world = World::new();
+    let author = world.add_replica();
+    let redaction = save_secret_and_backlog(&mut world, author);
+    world.save_run(author, redaction);
+    world.set_live(author, true);
+    world.wait_until(|world| world.get_metrics().upload_count > 1);
+    world.set_live(author, false);
+    let reader = world.add_replica();
+    world.sync_replica(reader).unwrap();
+    let runs = world.list_replica_runs(reader);
+    assert!(runs.len() < 40 && runs[0].body.get_text() == "key=***");
+    assert_exact_erasure(&runs);
+}
+
+#[test]
+fn interrupted_download_leaves_no_placeholders_without_their_redaction() {
+    let mut world = World::new();
+    let author = world.add_replica();
+    let redaction = save_secret_and_backlog(&mut world, author);
+    world.sync_replica(author).unwrap();
+    world.save_run(author, redaction);
+    world.sync_replica(author).unwrap();
+    let reader = world.add_replica_with(THREAD, "reader:read", MemoryStore::default());
+    let request = world.start_sync(reader);
+    world.wait_until(|world| world.replicas[reader].store.get_delta_count() > 0);
+    let runs = world.list_replica_runs(reader);
+    assert!(runs.len() < 40 && runs[0].body.get_text() == "key=***");
+    assert_exact_erasure(&runs);
+    world.finish_sync(reader, request).unwrap();
+    world.assert_convergence();
+}
+
+#[test]
+fn redaction_erases_a_target_that_is_uploaded_after_a_failover() {
+    let mut world = World::new();
+    let (watcher, mut writer) = (world.add_replica(), Writer::new(1));
+    let runs = ["one", "key=abc"].map(|text| writer.write_message(text));
+    let redaction = write_redaction(&mut writer, runs[1].header.id, 4, 3);
+    upload_runs(&mut world, WRITER_TOKEN, vec![redaction]);
+    world.set_live(watcher, true);
+    for (leader, run) in (1..).zip(runs) {
+        world.elect_leader(leader);
+        world.advance_time(500);
+        upload_runs(&mut world, WRITER_TOKEN, vec![run]);
+    }
+    assert_eq!(world.list_host_runs()[1].body.get_text(), "key=***");
+    world.assert_convergence();
 }
 
 fn list_thread_names(world: &mut World, prefix: &str) -> Vec<String> {

@@ -3,7 +3,6 @@
 use cdg_protocol::client::SyncError;
 use cdg_protocol::wire::StateHashReport;
 
-use crate::erasure::write_redaction;
 use crate::harness::World;
 use crate::writer::Writer;
 
@@ -116,24 +115,18 @@ fn delegated_downloads_survive_silent_and_lagging_followers() {
 }
 
 #[test]
-fn unequal_state_hashes_are_reported_unless_a_redaction_is_missing() {
+fn unequal_state_hashes_are_reported() {
     let mut world = World::new();
-    let replicas = [(); 4].map(|()| world.add_replica());
-    let mut writer = Writer::new(1);
-    let message = writer.write_message("one");
-    world.save_run(0, message.clone());
-    world.save_run(0, write_redaction(&mut writer, message.header.id, 0, 1));
+    let replicas = [(); 3].map(|()| world.add_replica());
+    world.save_run(0, Writer::new(1).write_message("one"));
     world.sync_replica(0).unwrap();
     world.elect_leader(1);
-    for (replica, (hash, redaction_count)) in
-        replicas.into_iter().zip([(1, 1), (1, 1), (3, 0), (2, 1)])
-    {
+    for (replica, hash) in replicas.into_iter().zip([1, 1, 2]) {
         world.replicas[replica]
             .client
             .report_state_hash(StateHashReport {
                 key: [9; 16],
                 hash: [hash; 16],
-                redaction_count,
             });
         assert_eq!(
             matches!(world.sync_replica(replica), Err(SyncError::Corrupt(_))),

@@ -3,7 +3,7 @@
 use cdg_graph::DeltaId;
 use rand::prelude::*;
 
-use crate::erasure::write_redaction;
+use crate::erasure::{assert_exact_erasure, write_redaction};
 use crate::harness::World;
 use crate::writer::Writer;
 
@@ -60,6 +60,7 @@ fn run_seed(seed: u64) {
             _ => {}
         }
         world.advance_time(*[0, 1, 2, 30].choose(&mut random).unwrap());
+        assert_exact_erasure(&world.list_replica_runs(replica));
     }
     world.has_quorum = true;
     world.add_replica();

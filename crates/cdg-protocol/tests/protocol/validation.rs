@@ -6,6 +6,7 @@ use cdg_protocol::Refusal;
 use cdg_protocol::client::{MemoryStore, SyncError};
 use cdg_protocol::wire::{ClientFrame, Request, ServerFrame, Upload};
 
+use crate::erasure::write_redaction;
 use crate::harness::{THREAD, WRITER_TOKEN, World, parse_name};
 use crate::writer::Writer;
 
@@ -68,6 +69,36 @@ fn known_id_with_different_content_is_refused() {
             matches!(reply, Some(ServerFrame::Acknowledged { .. })),
             has_quorum
         );
+    }
+}
+
+#[test]
+fn store_that_reused_an_id_gets_no_acknowledgement() {
+    // A literal `*` is not a placeholder, and a redaction covers only its own range.
+    for (committed_text, text) in [("a=one", "a=two"), ("a=one", "a=o*e"), ("a=o*e", "a=one")] {
+        for has_redaction in [false, true] {
+            let mut world = World::new();
+            let mut runs = vec![Writer::new(1).write_message(committed_text)];
+            let redaction = write_redaction(&mut Writer::new(2), runs[0].header.id, 0, 1);
+            runs.extend(has_redaction.then_some(redaction));
+            upload_runs(&mut world, WRITER_TOKEN, runs.clone());
+
+            let (replica, mut writer) = (world.add_replica(), Writer::new(1));
+            world.save_run(replica, writer.write_message(text));
+            world.save_run(replica, writer.write_message("child"));
+            let result = world.sync_replica(replica);
+            assert!(
+                matches!(result, Err(SyncError::Invalid(_))),
+                "{text}: {result:?}"
+            );
+            assert_eq!(
+                world.replicas[replica]
+                    .store
+                    .get_acknowledged_length(ActorId(1)),
+                0
+            );
+            assert_eq!(world.list_host_runs().len(), runs.len());
+        }
     }
 }
 

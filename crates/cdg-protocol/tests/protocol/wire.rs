@@ -6,9 +6,9 @@ use bytes::{Bytes, BytesMut};
 use cdg_delta::{BlobId, Chunk};
 use cdg_graph::ActorId;
 use cdg_protocol::wire::{
-    BlobContent, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob, FailoverHint, PREFACE,
-    PROTOCOL_VERSION, Request, Response, ServerDecoder, ServerEncoder, ServerFrame,
-    StateHashReport, ThreadSummary, Upload, Uploaders,
+    BlobContent, BlobKind, BlobReceipt, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob,
+    FailoverHint, PREFACE, PROTOCOL_VERSION, Redactions, Request, Response, RunDigest,
+    ServerDecoder, ServerEncoder, ServerFrame, StateHashReport, ThreadSummary, Upload, Uploaders,
 };
 use cdg_protocol::{Cursor, Refusal};
 use rand::prelude::*;
@@ -36,6 +36,10 @@ fn list_client_frames() -> Vec<ClientFrame> {
         ClientFrame::Barrier { id: 1 },
         ClientFrame::Subscribe(true),
         ClientFrame::Credit(1 << 40),
+        ClientFrame::Digest(RunDigest::compute(vec![
+            Writer::new(2).write_message("one"),
+        ])),
+        ClientFrame::BlobReceipt(BlobReceipt::default()),
         ClientFrame::Ping,
         ClientFrame::Progress,
         ClientFrame::Fetch {
@@ -47,7 +51,6 @@ fn list_client_frames() -> Vec<ClientFrame> {
         ClientFrame::StateHash(StateHashReport {
             key: [1; 16],
             hash: [2; 16],
-            redaction_count: 3,
         }),
     ];
     let runs = [
@@ -68,6 +71,11 @@ fn list_client_frames() -> Vec<ClientFrame> {
         Request::FindMissingBlobs {
             project: "p".into(),
             ids: vec![BlobId([1; 32])],
+        },
+        Request::CertifyBlobs {
+            project: "p".into(),
+            ids: vec![BlobId([4; 32])],
+            kind: BlobKind::ManifestPart,
         },
         Request::GetBlobs {
             project: "p".into(),
@@ -100,7 +108,6 @@ fn list_server_frames() -> Vec<ServerFrame> {
         }),
         ServerFrame::CursorMismatch,
         ServerFrame::Inventory {
-            cursor: CURSOR,
             lengths: vec![0, 70_000],
         },
         ServerFrame::Acknowledged {
@@ -115,6 +122,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
             end: CURSOR,
             has_more: true,
             uploaders: Uploaders::default(),
+            redactions: Redactions::default(),
             chunk: Chunk::encode(&[writer.write_message("one")]),
         },
         ServerFrame::Runs {
@@ -134,6 +142,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
             end_offset: 3,
         },
         ServerFrame::CreditRequest(4),
+        ServerFrame::DigestMismatch { accepted_count: 2 },
         ServerFrame::Recall,
         ServerFrame::Pong,
         ServerFrame::StateHashMismatch,
@@ -152,6 +161,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
     }];
     let responses = [
         Response::Admin(Bytes::from("{}")),
+        Response::Receipts(vec![None, Some(BlobReceipt::default())]),
         Response::Done,
         Response::Threads {
             shard_count: 256,

@@ -1,12 +1,15 @@
 //! Builds valid runs.
 
-use cdg_delta::{FileId, Operation, Role, Run, RunBody, RunHeader, SpliceWriter};
+use cdg_delta::{
+    BlobId, FileId, Operation, Role, Run, RunBody, RunHeader, SpliceWriter, TextRange,
+};
 use cdg_graph::{ActorId, DeltaId};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 
 pub struct Writer {
     next_id: DeltaId,
+    redaction_count: u64,
     pub parent: Option<DeltaId>,
 }
 
@@ -14,6 +17,7 @@ impl Writer {
     pub fn new(actor: u64) -> Self {
         Self {
             next_id: DeltaId::new(ActorId(actor), 0),
+            redaction_count: 0,
             parent: None,
         }
     }
@@ -33,6 +37,12 @@ impl Writer {
         self.parent = Some(header.get_last_id());
         self.next_id = header.get_last_id().advance_by(1);
         Run { header, body }
+    }
+
+    pub fn write_redaction(&mut self, ranges: &[TextRange], blobs: &[BlobId]) -> Run {
+        self.redaction_count += 1;
+        let actor = ActorId(self.next_id.actor.0 ^ self.redaction_count << 32);
+        Run::new_redaction(actor, "author".into(), 0, ranges, blobs)
     }
 
     pub fn write_message(&mut self, text: &str) -> Run {

@@ -42,9 +42,6 @@ impl Workload {
                 Check::Freshness => Violation::new(Check::Durability, violation.detail),
                 _ => violation,
             })?;
-        for replica in &self.replicas {
-            self.threads[replica.thread_index].check_early_erasures(&replica.store)?;
-        }
 
         for mut replica in old_replicas {
             replica.set_offline(cluster, false);

@@ -1,12 +1,12 @@
 //! Random local writes through the real document API.
 
 use bytes::Bytes;
-use cdg_core::{Commit, Document, MAIN_BRANCH, MemorySource, Transaction, Unit, Writer};
+use cdg_core::{Commit, Document, MAIN_BRANCH, MemorySource, Redaction, Transaction, Unit, Writer};
 use cdg_delta::{FileMode, Role};
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::model::{Origin, ThreadModel};
 use crate::Violation;
@@ -37,18 +37,35 @@ pub(super) fn create_random_commit(
         transaction.merge_branch(&branch)?;
         return Ok(transaction.finish());
     }
-    if random.random_ratio(1, 40)
-        && let Some(&message) = document.list_message_ids(&head)?.choose(random)
+    if random.random_ratio(1, 20) {
+        let messages = document.list_message_ids(&head)?;
+        // The latest messages are often not uploaded yet.
+        let candidates = messages.iter().rev().take(1 << random.random_range(1..8));
+        if let Some(&message) = candidates.choose(random) {
+            let redaction = document.locate_message(message)?;
+            let mut transaction = document.begin_transaction(writer, None, TIME_MS)?;
+            model
+                .redactions
+                .push((message, transaction.redact(redaction)?[0]));
+            return Ok(transaction.finish());
+        }
+    }
+    let mut text_files = document.list_files(&head)?;
+    if random.random_ratio(1, 60)
+        && let Some(blob) = text_files
+            .iter()
+            .filter_map(|file| file.blob)
+            .choose(random)
     {
-        let redaction = document.locate_message(message)?;
         let mut transaction = document.begin_transaction(writer, None, TIME_MS)?;
-        transaction.redact(redaction)?;
-        let commit = transaction.finish();
-        model.redactions.push((message, commit.version[0]));
-        return Ok(commit);
+        transaction.redact(Redaction {
+            ranges: Vec::new(),
+            blobs: vec![blob],
+        })?;
+        model.redacted_blobs.insert(blob);
+        return Ok(transaction.finish());
     }
 
-    let mut text_files = document.list_files(&head)?;
     text_files.retain(|file| file.blob.is_none());
     let existing_path = text_files.choose(random).map(|file| &*file.path);
     if let Some(path) = existing_path.filter(|_| random.random_ratio(3, 4)) {

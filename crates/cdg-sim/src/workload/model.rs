@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_core::{Document, MemorySource, StateHash, Unit};
-use cdg_delta::{Chunk, REDACTION_PLACEHOLDER, Run, RunBody};
+use cdg_delta::{BlobId, Chunk, REDACTION_PLACEHOLDER, Run, RunBody};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::ThreadName;
 use cdg_protocol::client::MemoryStore;
@@ -34,11 +34,9 @@ pub(super) struct ThreadModel {
     pub deletions: Vec<(char, DeltaId)>,
     /// Pairs of a message and a delta that redacts it.
     pub redactions: Vec<(DeltaId, DeltaId)>,
+    pub redacted_blobs: BTreeSet<BlobId>,
     runs: BTreeMap<DeltaId, Run>,
-    /// Keyed by the deltas and the early erasures.
-    state_hashes: BTreeMap<(DeltaSet, BTreeSet<DeltaId>), StateHash>,
-    /// Every message that any replica has held as an early erasure.
-    early_erasures: BTreeSet<DeltaId>,
+    state_hashes: BTreeMap<DeltaSet, StateHash>,
     character_count: u32,
 }
 
@@ -60,9 +58,9 @@ impl ThreadModel {
             insertions: BTreeMap::new(),
             deletions: Vec::new(),
             redactions: Vec::new(),
+            redacted_blobs: BTreeSet::new(),
             runs: BTreeMap::new(),
             state_hashes: BTreeMap::new(),
-            early_erasures: BTreeSet::new(),
             character_count: 0,
         }
     }
@@ -131,6 +129,7 @@ impl ThreadModel {
         store: &MemoryStore,
         document: &mut Document<MemorySource>,
     ) -> Result<(), Violation> {
+        self.check_erasure(store.list_chunks())?;
         let version = document.get_graph().get_frontier();
         let mut expected = self.insertions.clone();
         expected.retain(|_, origin| contains_delta(store, origin.delta));
@@ -174,9 +173,7 @@ impl ThreadModel {
         );
 
         let hash = document.compute_state_hash(&version)?;
-        let early_erasures = self.list_early_erasures(store)?;
-        self.early_erasures.extend(&early_erasures);
-        let key = (self.list_deltas(store), early_erasures);
+        let key = self.list_deltas(store);
         let expected_hash = *self.state_hashes.entry(key).or_insert(hash);
         ensure!(
             Convergence,
@@ -186,55 +183,24 @@ impl ThreadModel {
         Ok(())
     }
 
-    /// Checks that `chunks` hold no text that one of their own redactions covers.
+    /// Checks that `chunks` hold no text that one of their own redactions covers, and no other
+    /// placeholders.
     pub fn check_erasure(&self, chunks: &[Chunk]) -> Result<(), Violation> {
         let texts = self.read_redactable_texts(chunks)?;
-        for (message, redaction) in &self.redactions {
-            let is_leaked = texts.contains_key(redaction) && !is_erased(&texts[message]);
+        for (message, _) in &self.redactions {
+            let Some(body) = texts.get(message) else {
+                continue;
+            };
+            let has_redaction = (self.redactions.iter())
+                .any(|(target, redaction)| target == message && texts.contains_key(redaction));
             ensure!(
                 Erasure,
-                !is_leaked,
-                "the text of the redacted message {message} is still stored"
+                is_erased(body) == has_redaction,
+                "message {message} is {:?}, and has_redaction is {has_redaction}",
+                body.get_text()
             );
         }
         Ok(())
-    }
-
-    /// Checks that only committed redactions have erased text. `store` must hold the host's log.
-    pub fn check_early_erasures(&self, store: &MemoryStore) -> Result<(), Violation> {
-        for message in &self.early_erasures {
-            let mut redactions = self
-                .redactions
-                .iter()
-                .filter(|(target, _)| target == message);
-            let is_committed = redactions.any(|(_, delta)| contains_delta(store, *delta));
-            ensure!(
-                Durability,
-                is_committed,
-                "message {message} was erased without a committed redaction"
-            );
-        }
-        Ok(())
-    }
-
-    /// The host erases text in place, so a replica in the middle of a download can hold an erased
-    /// message before the delta that redacts it. Such messages are part of its set of redactions.
-    fn list_early_erasures(&self, store: &MemoryStore) -> Result<BTreeSet<DeltaId>, Violation> {
-        let texts = self.read_redactable_texts(store.list_chunks())?;
-        let mut messages: BTreeSet<_> = self
-            .redactions
-            .iter()
-            .map(|&(message, _)| message)
-            .collect();
-        messages.retain(|message| texts.get(message).is_some_and(is_erased));
-        for (message, _) in self
-            .redactions
-            .iter()
-            .filter(|(_, delta)| contains_delta(store, *delta))
-        {
-            messages.remove(message);
-        }
-        Ok(messages)
     }
 
     /// Returns the bodies of all runs, or nothing in a thread without redactions.

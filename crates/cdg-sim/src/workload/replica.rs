@@ -242,6 +242,7 @@ impl Replica {
 
     /// Checks the new chunks of the store and adds them to the document.
     fn ingest_chunks(&mut self, model: &ThreadModel) -> Result<(), Violation> {
+        let mut has_redacted_run = false;
         while let Some(chunk) = self
             .store
             .list_chunks()
@@ -251,10 +252,17 @@ impl Replica {
             self.ingested_chunk_count += 1;
             for run in chunk.decode_runs()? {
                 model.check_delivery(&mut self.ingested_deltas, &run)?;
+                has_redacted_run |= model.redactions.iter().any(|&(id, _)| id == run.header.id);
                 for blob in run.header.list_blobs() {
                     let Ok(Some(content)) = self.store.read_blob(blob) else {
-                        let detail = format!("run {} was stored before its blob", run.header.id);
-                        return Err(Violation::new(Check::CausalOrder, detail));
+                        ensure!(
+                            CausalOrder,
+                            model.redacted_blobs.contains(blob)
+                                && self.store.contains_blob(blob) == Ok(true),
+                            "run {} was stored before its blob",
+                            run.header.id
+                        );
+                        continue;
                     };
                     let id = self.document.get_source_mut().add_blob(content);
                     ensure!(
@@ -265,6 +273,9 @@ impl Replica {
                 }
             }
             self.document.add_chunk(chunk)?;
+        }
+        if has_redacted_run {
+            model.check_erasure(self.store.list_chunks())?;
         }
         Ok(())
     }

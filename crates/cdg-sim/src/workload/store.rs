@@ -1,12 +1,15 @@
 //! A client store that can be full, and that checks what the sync client writes to it.
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk};
+use cdg_delta::{BlobId, Chunk, Run};
 use cdg_graph::ActorId;
 use cdg_protocol::DeltaRange;
 use cdg_protocol::client::{MemoryStore, Progress, ReplicaStore, StoreError, SyncState};
 
 use crate::{Check, Violation};
+
+/// Splits a small backlog into many uploads, so that faults fall between them.
+const MAX_READ_BYTES: usize = 256;
 
 pub(super) struct CheckedStore<'a> {
     pub store: &'a mut MemoryStore,
@@ -39,7 +42,15 @@ impl ReplicaStore for CheckedStore<'_> {
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
     ) -> Result<Vec<Chunk>, StoreError> {
-        self.store.read_unacknowledged(get_sent_length, max_bytes)
+        self.store
+            .read_unacknowledged(get_sent_length, max_bytes.min(MAX_READ_BYTES))
+    }
+
+    fn read_unacknowledged_redactions(
+        &mut self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+    ) -> Result<Vec<Run>, StoreError> {
+        self.store.read_unacknowledged_redactions(get_sent_length)
     }
 
     fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {

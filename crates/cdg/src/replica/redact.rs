@@ -28,7 +28,7 @@ pub struct Arguments {
     /// With --path: the version, as comma-separated delta IDs [default: the head of --branch]
     #[arg(long, requires = "path", value_delimiter = ',', value_name = "DELTAS")]
     version: Vec<DeltaId>,
-    /// The branch that records the redaction; it takes effect on all branches
+    /// The branch whose files are read and rewritten; the redaction takes effect on all branches
     #[arg(long, default_value = MAIN_BRANCH)]
     branch: String,
     #[command(flatten)]
@@ -70,7 +70,7 @@ struct Report {
     blob_count: usize,
     /// The imported files whose remaining text is written again.
     rewritten_paths: Vec<Arc<str>>,
-    /// The redaction delta; absent in a dry run.
+    /// The redaction deltas; absent in a dry run.
     version: Option<Frontier>,
     acknowledged: bool,
 }
@@ -125,7 +125,7 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         acknowledged: false,
     };
     if !arguments.dry_run {
-        let (_, version) = replica.write_at(Some(&head), |transaction| {
+        let (version, _) = replica.write_at(Some(&head), |transaction| {
             rewrite_files(transaction, &retained_files)?;
             transaction.redact(redaction)
         })?;

@@ -1,0 +1,52 @@
+//! The substitute for an upload of runs whose IDs the host already has.
+//!
+//! ```text
+//! digest = count (actor start end)* hash
+//! ```
+
+use cdg_delta::binary::Reader;
+use cdg_delta::{DecodeError, Run, StreamEncoder};
+
+use super::{DeltaRanges, read_ranges, write_ranges};
+use crate::DeltaRange;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunDigest {
+    /// One range for each actor, sorted by actor.
+    pub(crate) ranges: DeltaRanges,
+    /// Covers every header field, splice and character of the runs in `ranges`.
+    pub(crate) hash: [u8; 16],
+}
+
+impl RunDigest {
+    /// `runs` may be in any order, but each actor's must be consecutive.
+    pub fn compute(mut runs: Vec<Run>) -> Self {
+        runs.sort_by_key(|run| run.header.id);
+        let ranges = runs
+            .chunk_by(|left, right| left.header.id.actor == right.header.id.actor)
+            .map(|runs| DeltaRange {
+                end: runs[runs.len() - 1].header.get_end_sequence(),
+                ..DeltaRange::from(&runs[0].header)
+            })
+            .collect();
+        let (mut bytes, mut hash) = (Vec::new(), [0; 16]);
+        StreamEncoder::default().encode_runs(&runs, &mut bytes);
+        blake3::Hasher::new()
+            .update(&bytes)
+            .finalize_xof()
+            .fill(&mut hash);
+        Self { ranges, hash }
+    }
+
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        write_ranges(output, &self.ranges);
+        output.extend_from_slice(&self.hash);
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            ranges: read_ranges(reader)?,
+            hash: reader.read_array()?,
+        })
+    }
+}
