@@ -36,7 +36,7 @@ pub struct Upload {
     pub uploader: Arc<str>,
 }
 
-type ActorRow = (i64, u32, u32, u32);
+type ActorRow = (i64, u32, u32);
 
 impl Store {
     /// Returns zero lengths for an unknown actor.
@@ -53,7 +53,7 @@ impl Store {
             .shared
             .database
             .use_connection(|connection| connection.list_rows(sql, []))?;
-        rows.into_iter().map(check_row).collect()
+        Ok(rows.into_iter().map(decode_row).collect())
     }
 
     pub fn get_counts(&self) -> Result<Counts> {
@@ -174,17 +174,15 @@ impl<'a> ActorTable<'a> {
 
     /// Writes the changed rows. The added runs, if any, start at `first_position`.
     pub fn save(self, first_position: u64) -> Result<()> {
-        let sql = "INSERT INTO actors VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE
-                   SET length = ?2, acknowledged_length = ?3, checksum = ?4";
+        let sql = "INSERT INTO actors VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+                   SET length = ?2, acknowledged_length = ?3";
         for (actor, (stored, current)) in self.states {
             if current != stored {
-                let checksum = compute_checksum(actor, current);
                 let index = self.new_actor_indexes.get(&actor).copied().unwrap_or(0);
                 let row = (
                     actor.0.cast_signed(),
                     current.length,
                     current.acknowledged_length,
-                    checksum,
                     first_position + index as u64,
                 );
                 self.connection.execute_cached(sql, row)?;
@@ -195,11 +193,8 @@ impl<'a> ActorTable<'a> {
 }
 
 pub(super) fn list_actors(connection: &Connection) -> Result<Vec<(ActorId, ActorState)>> {
-    connection
-        .list_rows("SELECT * FROM actors", [])?
-        .into_iter()
-        .map(check_row)
-        .collect()
+    let rows = connection.list_rows("SELECT * FROM actors", [])?;
+    Ok(rows.into_iter().map(decode_row).collect())
 }
 
 /// Marks every delta as unacknowledged.
@@ -254,32 +249,15 @@ fn read_actor(connection: &Connection, actor: ActorId) -> Result<ActorState> {
         "SELECT * FROM actors WHERE actor = ?1",
         [actor.0.cast_signed()],
     )? {
-        Some(row) => Ok(check_row(row)?.1),
+        Some(row) => Ok(decode_row(row).1),
         None => Ok(ActorState::default()),
     }
 }
 
-fn check_row(
-    (actor, length, acknowledged_length, checksum): ActorRow,
-) -> Result<(ActorId, ActorState)> {
-    let actor = ActorId(actor.cast_unsigned());
+fn decode_row((actor, length, acknowledged_length): ActorRow) -> (ActorId, ActorState) {
     let state = ActorState {
         length,
         acknowledged_length,
     };
-    if checksum != compute_checksum(actor, state) {
-        return Err(StoreError::new_corrupt(
-            format!("actor {actor}"),
-            "checksum mismatch",
-        ));
-    }
-    Ok((actor, state))
-}
-
-fn compute_checksum(actor: ActorId, state: ActorState) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&actor.0.to_le_bytes());
-    hasher.update(&state.length.to_le_bytes());
-    hasher.update(&state.acknowledged_length.to_le_bytes());
-    hasher.finalize()
+    (ActorId(actor.cast_unsigned()), state)
 }

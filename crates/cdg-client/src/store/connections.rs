@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::error::{IoContext, Result, StoreError};
+use super::vfs::{PAGE_BYTES, register_vfs};
 
-/// A keystroke rewrites four pages, and large payloads are in the pack file, so pages are small.
-pub(super) const PAGE_BYTES: u32 = 1024;
 /// The log size at which a commit copies the log into the database.
-const CHECKPOINT_BYTES: u32 = 4 << 20;
+const CHECKPOINT_BYTES: usize = 4 << 20;
 /// Bounds waits on SQLite's own locks, which only recovery, closing and erasure contend for.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -86,14 +86,22 @@ fn get_error_code(error: &StoreError) -> Option<ErrorCode> {
 
 pub(super) fn open_connection(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags)?;
+    let connection = Connection::open_with_flags_and_vfs(path, flags, register_vfs())?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(48);
+    set_checkpoint_on_close(&connection, false)?;
     // The first of these reads the schema, and so allocates the log index.
     connection.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON")?;
     connection.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_BYTES / PAGE_BYTES)?;
     connection.pragma_update(None, "journal_size_limit", 2 * CHECKPOINT_BYTES)?;
+    set_checkpoint_on_close(&connection, true)?;
     Ok(connection)
+}
+
+/// It is disabled while a store opens, because a checkpoint of a damaged log would hide the damage.
+pub(super) fn set_checkpoint_on_close(connection: &Connection, is_enabled: bool) -> Result<()> {
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, !is_enabled)?;
+    Ok(())
 }
 
 fn open_read_only_connection(path: &Path) -> Result<Connection> {
@@ -111,8 +119,11 @@ fn open_read_only_connection(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY
         | OpenFlags::SQLITE_OPEN_NO_MUTEX
         | OpenFlags::SQLITE_OPEN_URI;
-    let connection =
-        Connection::open_with_flags(format!("file:{encoded_path}?readonly_shm=1"), flags)?;
+    let connection = Connection::open_with_flags_and_vfs(
+        format!("file:{encoded_path}?readonly_shm=1"),
+        flags,
+        register_vfs(),
+    )?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     Ok(connection)
 }

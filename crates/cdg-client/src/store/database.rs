@@ -13,10 +13,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
 
-use super::connections::{ConnectionPool, PAGE_BYTES, open_connection};
+use super::commit_number::CommitNumber;
+use super::connections::{ConnectionPool, open_connection, set_checkpoint_on_close};
 use super::error::{IoContext, Result, StoreError};
 use super::lock::{FileGuard, LockableFile};
 use super::sync_path;
+use super::vfs::{PAGE_BYTES, reserve_checksum_bytes};
 
 const DATABASE_FILE: &str = "store.db";
 const LOG_FILE: &str = "store.db-wal";
@@ -28,6 +30,8 @@ pub(super) struct Database {
     write_lock: LockableFile,
     /// Opened after a commit, because SQLite can replace the file until a writable connection exists.
     log: OnceLock<File>,
+    /// The last commit of this process, or else the one that it found.
+    last_commit: Mutex<CommitNumber>,
     commit_count: AtomicU64,
     synced_commit_count: Mutex<u64>,
     has_sync_failed: AtomicBool,
@@ -56,6 +60,7 @@ impl Database {
         let connection =
             open_connection(&std::path::absolute(&temporary_path).describe("resolve", directory)?)?;
         connection.pragma_update(None, "page_size", PAGE_BYTES)?;
+        reserve_checksum_bytes(&connection)?;
         connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
         connection.execute_batch(include_str!("schema.sql"))?;
         connection.execute("INSERT INTO state (thread) VALUES (?1)", [thread])?;
@@ -71,19 +76,24 @@ impl Database {
     /// Opens the database, and returns it with the name of its thread.
     pub fn open(directory: &Path) -> Result<(Self, String)> {
         let connections = ConnectionPool::new(directory.join(DATABASE_FILE));
-        let thread = connections.use_connection(|connection| {
+        let (thread, last_commit) = connections.use_connection(|connection| {
+            set_checkpoint_on_close(connection, false)?;
             match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
                 FORMAT_VERSION => {}
                 0 => return Err(StoreError::new_corrupt(DATABASE_FILE, "no format version")),
                 version => return Err(StoreError::UnsupportedFormat(version)),
             }
-            Ok(connection.query_row("SELECT thread FROM state", [], |row| row.get(0))?)
+            let last_commit = CommitNumber::read_checked(connection)?;
+            let thread = connection.query_row("SELECT thread FROM state", [], |row| row.get(0))?;
+            set_checkpoint_on_close(connection, true)?;
+            Ok((thread, last_commit))
         })?;
         let database = Self {
             directory: directory.to_owned(),
             connections,
             write_lock: LockableFile::open(directory, "write.lock")?,
             log: OnceLock::new(),
+            last_commit: Mutex::new(last_commit),
             commit_count: AtomicU64::new(0),
             synced_commit_count: Mutex::new(0),
             has_sync_failed: AtomicBool::new(false),
@@ -112,19 +122,27 @@ impl Database {
             let transaction =
                 connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
             let value = operation(&transaction)?;
+            let number = CommitNumber::increment(&transaction)?;
             transaction.commit()?;
             self.commit_count.fetch_add(1, Ordering::SeqCst);
+            *self.last_commit.lock() = number;
             Ok(value)
         })
     }
 
-    pub fn flush(&self) -> Result<()> {
+    pub fn get_last_commit(&self) -> CommitNumber {
+        *self.last_commit.lock()
+    }
+
+    /// Returns a commit that is now durable, unless there was nothing to sync.
+    pub fn flush(&self) -> Result<Option<CommitNumber>> {
         let required_count = self.commit_count.load(Ordering::SeqCst);
         let mut synced_count = self.synced_commit_count.lock();
         if *synced_count >= required_count {
-            return Ok(());
+            return Ok(None);
         }
         self.check_poison()?;
+        let covered_commit = self.get_last_commit();
         let covered_count = self.commit_count.load(Ordering::SeqCst);
         if let Err(error) = self.sync_log() {
             // The kernel may have dropped the dirty pages, so a retry could report a false success.
@@ -132,7 +150,7 @@ impl Database {
             return Err(error).describe("sync", &self.directory.join(LOG_FILE));
         }
         *synced_count = covered_count;
-        Ok(())
+        Ok(Some(covered_commit))
     }
 
     fn sync_log(&self) -> std::io::Result<()> {

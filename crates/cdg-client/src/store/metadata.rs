@@ -1,12 +1,10 @@
-//! Small checksummed values that commit atomically with runs, such as the sync cursor.
+//! Small values that commit atomically with runs, such as the sync cursor.
 
 use rusqlite::Connection;
 
 use super::Store;
 use super::database::CachedQueries;
-use super::error::{Result, StoreError};
-
-type MetadataRow = (String, u32, Vec<u8>);
+use super::error::Result;
 
 impl Store {
     pub fn get_metadata(&self, key: &str) -> Result<Option<Vec<u8>>> {
@@ -18,23 +16,17 @@ impl Store {
     /// Returns the entries whose key starts with `prefix`, sorted by key.
     pub fn list_metadata(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
         // No UTF-8 string contains the byte 0xff, so it bounds every key with the prefix.
-        let sql = "SELECT key, checksum, value FROM metadata
+        let sql = "SELECT key, value FROM metadata
                    WHERE key >= ?1 AND key < ?1 || x'ff' ORDER BY key";
-        let rows = self
-            .shared
+        self.shared
             .database
-            .use_connection(|connection| connection.list_rows(sql, [prefix]))?;
-        rows.into_iter().map(check_row).collect()
+            .use_connection(|connection| connection.list_rows(sql, [prefix]))
     }
 }
 
 pub(super) fn read_metadata(connection: &Connection, key: &str) -> Result<Option<Vec<u8>>> {
-    let sql = "SELECT key, checksum, value FROM metadata WHERE key = ?1";
-    let entry = connection
-        .find_row(sql, [key])?
-        .map(check_row)
-        .transpose()?;
-    Ok(entry.map(|(_, value)| value))
+    let row = connection.find_row("SELECT value FROM metadata WHERE key = ?1", [key])?;
+    Ok(row.map(|(value,)| value))
 }
 
 pub(super) fn write_metadata(
@@ -45,23 +37,8 @@ pub(super) fn write_metadata(
     let Some(value) = value else {
         return connection.execute_cached("DELETE FROM metadata WHERE key = ?1", [key]);
     };
-    let sql = "INSERT OR REPLACE INTO metadata (key, checksum, value) VALUES (?1, ?2, ?3)";
-    connection.execute_cached(sql, (key, compute_checksum(key, value), value))
-}
-
-fn check_row((key, checksum, value): MetadataRow) -> Result<(String, Vec<u8>)> {
-    if checksum != compute_checksum(&key, &value) {
-        return Err(StoreError::new_corrupt(
-            format!("metadata {key:?}"),
-            "checksum mismatch",
-        ));
-    }
-    Ok((key, value))
-}
-
-fn compute_checksum(key: &str, value: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(key.as_bytes());
-    hasher.update(value);
-    hasher.finalize()
+    connection.execute_cached(
+        "INSERT OR REPLACE INTO metadata VALUES (?1, ?2)",
+        (key, value),
+    )
 }

@@ -4,7 +4,7 @@
 //! store.db     SQLite: chunk index, small chunks and blobs, acknowledgements, metadata
 //! pack         append-only payloads of large commits, referenced from store.db
 //! snapshots/   one checksummed cache file for each snapshot; safe to delete
-//! saved        a lower bound on the number of saved runs, to detect their loss
+//! saved        lower bounds on the saved commits and runs, to detect their loss
 //! *.lock       empty files that carry advisory locks
 //! ```
 //!
@@ -21,6 +21,7 @@ mod boundary;
 mod check;
 mod chunks;
 mod commit;
+mod commit_number;
 mod connections;
 mod database;
 mod erasure;
@@ -34,6 +35,7 @@ mod repack;
 mod snapshots;
 mod source;
 mod sync_progress;
+mod vfs;
 mod watermark;
 
 use std::path::{Path, PathBuf};
@@ -89,20 +91,22 @@ impl Store {
             return Err(StoreError::NotFound(directory.to_owned()));
         }
         let directory = std::path::absolute(directory).describe("resolve", directory)?;
+        let watermark = Watermark::open(&directory)?;
+        // It is read first, so that a concurrent save cannot cause a false alarm.
+        let saved = watermark.read_bounds();
         let (database, thread) = Database::open(&directory)?;
+        if saved.is_some_and(|saved| database.get_last_commit().is_before(saved.commit)) {
+            return Err(watermark.report_loss());
+        }
         let shared = Arc::new(SharedState {
             pack: Pack::open(&directory)?,
-            watermark: Watermark::open(&directory)?,
+            watermark,
             listeners: Listeners::default(),
             directory,
             thread,
             database,
         });
         let store = Self { shared };
-        store
-            .shared
-            .watermark
-            .check_database(|| store.get_end_position())?;
         store.try_finish_erasure();
         if let Err(error) = store.flush_earlier_commits() {
             // A store on a full disk must still open for reading.
@@ -137,7 +141,7 @@ impl Store {
             ..
         } = &*self.shared;
         let end_position = self.get_end_position()?;
-        if watermark.read_position().unwrap_or(0) >= end_position {
+        if watermark.read_bounds().map_or(0, |saved| saved.position) >= end_position {
             return Ok(false);
         }
         // All processes append to one log, so the fsync of an empty commit covers theirs.

@@ -1,5 +1,5 @@
 -- Format version 1 of store.db. A payload is either inline (`data`) or in the pack file
--- (`pack_offset`); `byte_count` is its length in both cases.
+-- (`pack_offset`); `byte_count` is its length in both cases. Each page has a checksum; see vfs.rs.
 
 -- Exactly one row.
 CREATE TABLE state (
@@ -33,7 +33,6 @@ CREATE TABLE actors (
     actor INTEGER PRIMARY KEY,
     length INTEGER NOT NULL,
     acknowledged_length INTEGER NOT NULL,
-    checksum INTEGER NOT NULL,
     -- Increases in the order in which the actors were first stored.
     ordinal INTEGER NOT NULL
 );
@@ -74,6 +73,5 @@ CREATE TABLE blobs (
 
 CREATE TABLE metadata (
     key TEXT PRIMARY KEY,
-    checksum INTEGER NOT NULL,
     value BLOB NOT NULL
 ) WITHOUT ROWID;

@@ -116,6 +116,8 @@ fn a_newer_format_is_refused() {
     let path = directory.path().join("store.db");
     let mut bytes = fs::read(&path).unwrap();
     bytes[USER_VERSION_LOW_BYTE] = 99;
+    let checksum = crc32fast::hash(&[&[0; 8], &bytes[..1020]].concat());
+    bytes[1020..1024].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();
     assert!(matches!(
         Store::open_existing(directory.path()),
@@ -146,6 +148,55 @@ fn opening_a_store_saves_the_commits_of_a_process_that_died_before_its_fsync() {
         store.commit_unsynced(batch).unwrap();
         Store::open_existing(store.get_directory()).unwrap();
     });
+}
+
+#[test]
+fn a_damaged_log_never_puts_old_pages_over_checkpointed_ones() {
+    let (directory, store) = create_store();
+    for sequence in 0..40 {
+        store
+            .commit_unsynced(create_batch(&[create_message(1, sequence, "text")]))
+            .unwrap();
+    }
+    // A process that dies after a checkpoint leaves the log beside the updated database file.
+    let path = directory.path().join("store.db-wal");
+    let mut log = fs::read(&path).unwrap();
+    drop(store);
+    let middle = log.len() / 2;
+    log[middle] ^= 1;
+    fs::write(path, log).unwrap();
+    for _ in 0..2 {
+        let result = Store::open_existing(directory.path());
+        assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+    }
+}
+
+#[test]
+fn a_log_that_is_damaged_after_its_recovery_is_corrupt() {
+    let (directory, store) = create_store();
+    let mut batch = Batch::default();
+    batch.metadata.push(("key".into(), Some(b"content".into())));
+    store.commit(batch).unwrap();
+    let path = directory.path().join("store.db-wal");
+    let mut log = fs::read(&path).unwrap();
+    let offset = log.windows(10).position(|bytes| bytes == b"keycontent");
+    log[offset.unwrap()] ^= 1;
+    fs::write(path, log).unwrap();
+    let result = Store::open_existing(directory.path()).and_then(|store| store.get_metadata("key"));
+    assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+}
+
+/// SQLite rewrites and reads back the frames of a transaction that exceeds its page cache.
+#[test]
+fn uncommitted_log_frames_are_not_mistaken_for_damage() {
+    let (_directory, store) = create_store();
+    let mut batch = Batch::default();
+    let keys = (0..30_000).map(|seed| generate_text(seed, 16));
+    batch
+        .metadata
+        .extend(keys.map(|key| (key, Some(vec![0; 150]))));
+    store.commit(batch).unwrap();
+    assert_eq!(store.list_metadata("").unwrap().len(), 30_000);
 }
 
 fn check_damaged_log(commit_batch: impl Fn(&Store, Batch)) {

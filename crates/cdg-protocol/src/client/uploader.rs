@@ -79,6 +79,7 @@ impl Uploader {
     pub fn is_idle(&self) -> bool {
         matches!(self.phase, Phase::Streaming)
             && self.is_drained
+            && self.digests.is_empty()
             && self.queue.is_empty()
             && self.in_flight.is_empty()
     }
