@@ -69,6 +69,24 @@ impl Content {
         }
     }
 
+    /// Appends the `byte_count` bytes that `fill` writes, and returns their scalar range. Returns
+    /// `None` if `fill` returns false or the bytes are not UTF-8.
+    pub fn append_utf8(
+        &mut self,
+        byte_count: usize,
+        fill: impl FnOnce(&mut [u8]) -> bool,
+    ) -> Option<Range<u32>> {
+        let start = self.bytes.len();
+        self.bytes.resize(start + byte_count, 0);
+        let is_filled = fill(&mut self.bytes[start..]);
+        if is_filled && self.bytes[start..].is_ascii() {
+            return Some(start as u32..self.get_length());
+        }
+        let text = String::from_utf8(self.bytes[start..].to_vec());
+        self.bytes.truncate(start);
+        Some(self.append_text(&text.ok().filter(|_| is_filled)?))
+    }
+
     #[inline]
     fn append_character(&mut self, character: char) {
         if character.is_ascii() {

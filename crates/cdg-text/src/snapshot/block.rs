@@ -174,8 +174,10 @@ impl BlockEncoder {
             output,
             ..
         } = tables;
-        compressed_text.resize(lz4_flex::block::get_maximum_output_size(text.len()), 0);
-        let compressed_length = lz4_flex::block::compress_into(text, compressed_text)
+        let max_length =
+            lz4::block::compress_bound(text.len()).expect("a block is smaller than 2 GB");
+        compressed_text.resize(max_length, 0);
+        let compressed_length = lz4::block::compress_to_buffer(text, None, false, compressed_text)
             .expect("compression into a buffer of the LZ4 bound succeeds");
         output.clear();
         write_table(output, &tables.shapes);

@@ -89,15 +89,24 @@ impl BlockList {
 
     /// Returns the text at the selected version.
     pub fn read_text(&mut self, stretches: &Stretches) -> Result<String, DecodeError> {
-        let (mut reader, mut text, counts) =
-            (BlockReader::default(), Vec::new(), &stretches.counts);
-        self.counted_clock = Some(stretches.get_clock());
-        for (index, pieces) in self.resident.iter().enumerate() {
-            self.lengths[index] = if pieces.is_empty() {
-                reader.copy_visible_text(&self.stored, index, counts, &mut text)?
-            } else {
-                copy_visible_characters(pieces, &self.content, &self.deletions, counts, &mut text)
+        let length = self.compute_length(stretches)? as usize;
+        // The margin covers a few non-ASCII characters, and the fixed-size copies of `copy_text`.
+        let mut text = Vec::with_capacity(length + length / 64 + 32);
+        let (mut reader, counts) = (BlockReader::default(), &stretches.counts);
+        for index in (0..self.lengths.len()).filter(|&index| self.lengths[index] > 0) {
+            let length = match &self.resident[index][..] {
+                [] => reader.copy_visible_text(&self.stored, index, counts, &mut text)?,
+                pieces => copy_visible_characters(
+                    pieces,
+                    &self.content,
+                    &self.deletions,
+                    counts,
+                    &mut text,
+                ),
             };
+            if length != self.lengths[index] {
+                return Err(WRONG_SUMMARY);
+            }
         }
         Ok(convert_to_string(text))
     }

@@ -47,7 +47,6 @@ pub struct BlockReader {
     lists: [Vec<u32>; 2],
     later_deletions: [Vec<u32>; 3],
     pieces: Vec<Piece>,
-    text: Vec<u8>,
     content: Content,
     boundaries: Vec<u32>,
 }
@@ -89,12 +88,15 @@ impl BlockReader {
         header: &BlockHeader,
         content: &mut Content,
     ) -> Result<u32, DecodeError> {
-        self.text.resize(self.text_byte_count, 0);
-        let byte_count =
-            lz4_flex::block::decompress_into(&self.bytes[self.text_range.clone()], &mut self.text)
-                .or(Err(INVALID_TEXT))?;
-        let text = str::from_utf8(&self.text[..byte_count]).or(Err(INVALID_TEXT))?;
-        let range = content.append_text(text);
+        let compressed = &self.bytes[self.text_range.clone()];
+        let decompress = |buffer: &mut [u8]| {
+            let result =
+                lz4::block::decompress_to_buffer(compressed, Some(buffer.len() as i32), buffer);
+            result.is_ok_and(|byte_count| byte_count == buffer.len())
+        };
+        let range = content
+            .append_utf8(self.text_byte_count, decompress)
+            .ok_or(INVALID_TEXT)?;
         if range.end - range.start != header.character_count {
             return Err(INVALID_TEXT);
         }
@@ -238,16 +240,12 @@ impl BlockReader {
     ) -> Result<u32, DecodeError> {
         let header = &stored.headers[index];
         let summary_length = self.summary.compute_length(&header.summary, counts)?;
-        if summary_length == Some(0) {
-            return Ok(0);
-        }
         let mut content = std::mem::take(&mut self.content);
         content.clear();
         let length = if summary_length.is_some() {
             self.load_block(stored, index)?;
             self.decode_text(header, &mut content)?;
             self.copy_whole_pieces(&content, output)
-                .filter(|&length| Some(length) == summary_length)
                 .ok_or(INVALID_PIECE)?
         } else {
             let mut deletions = DeletionLists::default();
