@@ -1,24 +1,33 @@
 //! Writes piece blocks: about 1,000 consecutive pieces and their text.
 //!
+//! A block is stored as two parts. A piece is *transient* if the stretch that inserted it also
+//! deleted it first, as with a corrected typo. No version that the summary answers shows one, so the
+//! text of those versions needs only the first part.
+//!
 //! ```text
-//! block = table(length, 2 * insertion entry + is_typed, 4 * first deletion entry + step + 1)
-//!         varint(byte_count) varint(length) lz4(text)
-//!         table(insertion index, first deletion index, right depth, left depth)
-//!         table(piece index, 2 * count + continues_list)     the pieces with later deletions
-//!         table(4 * entry + step + 1, index, extension)      `count` rows for each, oldest first
+//! outline = text                                               of the pieces that are not transient
+//!           table(length, insertion entry, first deletion entry)   the same; equal neighbors joined
+//! details = text                                               of the transient pieces
+//!           table(length, 2 * insertion entry + is_typed, 4 * first deletion entry + step + 1,
+//!                 insertion index, first deletion index, right depth, left depth)
+//!           table(piece index, 2 * count + continues_list)     the pieces with later deletions
+//!           table(4 * entry + step + 1, index, extension)      `count` rows for each, oldest first
+//! text    = varint(byte_count) varint(length) lz4(UTF-8)
 //! ```
 //!
 //! [`super::column`] describes tables, and entries are those of the block's [`super::summary`].
 //! `extension` is how far a deletion extends past its piece. With `continues_list`, a piece also
 //! has the deletions that extend past the previous piece with later deletions.
 //!
-//! A version that the summary answers needs nothing after the text. Block boundaries depend on the
-//! pieces at the boundary, not on positions, so an edit changes only the blocks around it.
+//! Block boundaries depend on the pieces at the boundary, not on positions, so an edit changes only
+//! the blocks around it.
+
+use std::hint::select_unpredictable;
 
 use bytes::Bytes;
 use cdg_delta::binary::{write_bytes, write_varint};
 
-use super::column::{push_row, write_table};
+use super::column::{list_rows, push_row, write_table};
 use super::summary::SummaryWriter;
 use crate::content::Content;
 use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece};
@@ -28,14 +37,21 @@ pub const CHARACTERS_PER_WEIGHT: u32 = 64;
 /// The minimum weight of a block, and the mean weight from there to the next boundary.
 const BOUNDARY_WEIGHT: u32 = if cfg!(test) { 3 } else { 512 };
 pub const MEAN_BLOCK_WEIGHT: u32 = 2 * BOUNDARY_WEIGHT;
-const MAX_BLOCK_WEIGHT: u32 = 4 * BOUNDARY_WEIGHT;
+pub const MAX_BLOCK_WEIGHT: u32 = 4 * BOUNDARY_WEIGHT;
 pub const MAX_BLOCK_CHARACTER_COUNT: u32 =
     MAX_BLOCK_WEIGHT * CHARACTERS_PER_WEIGHT + MAX_PIECE_LENGTH;
+
+#[derive(Clone, Copy)]
+pub enum Part {
+    Outline,
+    Details,
+}
 
 /// What the root of a snapshot holds about one piece block.
 #[derive(Clone)]
 pub struct BlockHeader {
-    pub checksum: u32,
+    /// One for each [`Part`].
+    pub checksums: [u32; 2],
     pub piece_count: u32,
     pub character_count: u32,
     pub summary: Bytes,
@@ -45,15 +61,16 @@ pub struct BlockHeader {
 pub struct BlockEncoder {
     summary: SummaryWriter,
     tables: Tables,
-    pub blocks: Vec<(BlockHeader, Bytes)>,
+    pub blocks: Vec<(BlockHeader, [Bytes; 2])>,
 }
 
 #[derive(Default)]
 struct Tables {
     weight: u32,
-    text: Vec<u8>,
-    shapes: [Vec<u32>; 3],
-    details: [Vec<u32>; 4],
+    /// One for each [`Part`].
+    texts: [Vec<u8>; 2],
+    outline: [Vec<u32>; 3],
+    pieces: [Vec<u32>; 7],
     lists: [Vec<u32>; 2],
     later_deletions: [Vec<u32>; 3],
     /// The list head and the child depth of the previous piece with later deletions.
@@ -95,20 +112,20 @@ impl BlockEncoder {
             summary, tables, ..
         } = self;
         tables.weight += weight;
-        content.copy_text(piece.content_start, piece.length.into(), &mut tables.text);
         let insertion_entry = summary.add_stamp(insertion, piece.length, 1);
         let deletion_entry = summary.add_stamp(deletion, piece.length, -1);
-        push_row(
-            &mut tables.shapes,
-            [
-                piece.length.into(),
-                insertion_entry << 1 | insertion.step as u32,
-                deletion_entry << 2 | (deletion.step + 1) as u32,
-            ],
+        let (length, is_transient) = (piece.length.into(), insertion_entry == deletion_entry);
+        content.copy_text(
+            piece.content_start,
+            length,
+            &mut tables.texts[usize::from(is_transient)],
         );
         push_row(
-            &mut tables.details,
+            &mut tables.pieces,
             [
+                length,
+                insertion_entry << 1 | insertion.step as u32,
+                deletion_entry << 2 | (deletion.step + 1) as u32,
                 insertion.index.into(),
                 deletion.index.into(),
                 piece.right_depth,
@@ -141,7 +158,7 @@ impl BlockEncoder {
         let prefix = (tables.deletion_buffer.len() as u32) << 1 | u32::from(continues_list);
         push_row(
             &mut tables.lists,
-            [tables.shapes[0].len() as u32 - 1, prefix],
+            [tables.pieces[0].len() as u32 - 1, prefix],
         );
         while let Some(deletion) = tables.deletion_buffer.pop() {
             let stamp = deletion.get_stamp(piece.right_depth);
@@ -168,38 +185,72 @@ impl BlockEncoder {
         if std::mem::take(&mut tables.weight) == 0 {
             return;
         }
+        tables.fill_outline();
         let Tables {
-            text,
+            texts,
+            outline,
+            pieces,
+            lists,
+            later_deletions,
             compressed_text,
             output,
             ..
         } = tables;
-        let max_length =
-            lz4::block::compress_bound(text.len()).expect("a block is smaller than 2 GB");
-        compressed_text.resize(max_length, 0);
-        let compressed_length = lz4::block::compress_to_buffer(text, None, false, compressed_text)
-            .expect("compression into a buffer of the LZ4 bound succeeds");
-        output.clear();
-        write_table(output, &tables.shapes);
-        write_varint(output, text.len() as u64);
-        write_bytes(output, &compressed_text[..compressed_length]);
-        for table in [
-            &mut tables.details[..],
-            &mut tables.lists,
-            &mut tables.later_deletions,
-        ] {
-            write_table(output, table);
-            table.iter_mut().for_each(Vec::clear);
-        }
+        let (piece_count, character_count) = (pieces[0].len() as u32, pieces[0].iter().sum());
+        let mut encode_part = |part: Part, tables: &mut [&mut [Vec<u32>]]| {
+            output.clear();
+            write_text(output, &texts[part as usize], compressed_text);
+            texts[part as usize].clear();
+            for table in tables {
+                write_table(output, table);
+                table.iter_mut().for_each(Vec::clear);
+            }
+            Bytes::copy_from_slice(output)
+        };
+        let parts = [
+            encode_part(Part::Outline, &mut [outline]),
+            encode_part(Part::Details, &mut [pieces, lists, later_deletions]),
+        ];
         let header = BlockHeader {
-            checksum: crc32fast::hash(output),
-            piece_count: tables.shapes[0].len() as u32,
-            character_count: tables.shapes[0].iter().sum(),
+            checksums: parts.each_ref().map(|part| crc32fast::hash(part)),
+            piece_count,
+            character_count,
             summary: self.summary.take_summary().into(),
         };
-        self.blocks.push((header, Bytes::copy_from_slice(output)));
-        text.clear();
-        tables.shapes.iter_mut().for_each(Vec::clear);
+        self.blocks.push((header, parts));
         tables.previous_list = (0, 0);
     }
+}
+
+impl Tables {
+    fn fill_outline(&mut self) {
+        let [lengths, insertions, deletions] = self.outline.each_mut().map(|column| {
+            column.resize(self.pieces[0].len() + 1, 0);
+            &mut column[..]
+        });
+        // Row 0 is empty. Each piece is written after the last row, which avoids branches.
+        let (mut row, mut row_entries) = (0, (0, 0));
+        for [length, insertion, deletion, ..] in list_rows(&self.pieces) {
+            let entries = (insertion >> 1, deletion >> 2);
+            let is_listed = entries.0 != entries.1;
+            (insertions[row + 1], deletions[row + 1]) = entries;
+            row += usize::from(
+                is_listed & ((entries.0 != row_entries.0) | (entries.1 != row_entries.1)),
+            );
+            row_entries = select_unpredictable(is_listed, entries, row_entries);
+            lengths[row] += u32::from(is_listed) * length;
+        }
+        self.outline
+            .iter_mut()
+            .for_each(|column| column.truncate(row + 1));
+    }
+}
+
+fn write_text(output: &mut Vec<u8>, text: &[u8], buffer: &mut Vec<u8>) {
+    let max_length = lz4::block::compress_bound(text.len()).expect("a block is smaller than 2 GB");
+    buffer.resize(max_length.max(buffer.len()), 0);
+    let length = lz4::block::compress_to_buffer(text, None, false, buffer)
+        .expect("compression into a buffer of the LZ4 bound succeeds");
+    write_varint(output, text.len() as u64);
+    write_bytes(output, &buffer[..length]);
 }

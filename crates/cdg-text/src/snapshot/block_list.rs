@@ -8,7 +8,7 @@ use std::ops::Range;
 use cdg_delta::DecodeError;
 use cdg_graph::Clock;
 
-use super::block::{BlockEncoder, CHARACTERS_PER_WEIGHT};
+use super::block::{BlockEncoder, CHARACTERS_PER_WEIGHT, Part};
 use super::block_reader::{
     BlockReader, StoredBlocks, copy_visible_characters, count_visible_characters,
 };
@@ -180,12 +180,14 @@ impl BlockList {
     pub(super) fn encode_blocks(&self, encoder: &mut BlockEncoder) -> Result<(), DecodeError> {
         for (index, pieces) in self.resident.iter().enumerate() {
             if pieces.is_empty() {
-                let mut bytes = Vec::new();
-                self.stored.read_bytes(index, &mut bytes)?;
+                let [mut outline, mut details] = Default::default();
+                self.stored.read_part(index, Part::Outline, &mut outline)?;
+                self.stored.read_part(index, Part::Details, &mut details)?;
                 encoder.end_block();
-                encoder
-                    .blocks
-                    .push((self.stored.headers[index].clone(), bytes.into()));
+                encoder.blocks.push((
+                    self.stored.headers[index].clone(),
+                    [outline.into(), details.into()],
+                ));
             }
             for piece in pieces {
                 encoder.add_piece(piece, &self.content, &self.deletions);

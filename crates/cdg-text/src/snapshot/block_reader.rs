@@ -1,11 +1,12 @@
 //! Reads and validates piece blocks. [`super::block`] has the layout.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
 
-use super::block::BlockHeader;
+use super::block::{BlockHeader, Part};
 use super::column::{list_rows, read_table};
 use super::source::{BlockSource, read_verified_block};
 use super::summary::SummaryReader;
@@ -27,9 +28,19 @@ pub struct StoredBlocks {
 }
 
 impl StoredBlocks {
-    pub fn read_bytes(&self, index: usize, buffer: &mut Vec<u8>) -> Result<(), DecodeError> {
-        let checksum = self.headers[index].checksum;
-        read_verified_block(&*self.source, self.first_index + index, checksum, buffer)
+    pub fn read_part(
+        &self,
+        index: usize,
+        part: Part,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        let checksum = self.headers[index].checksums[part as usize];
+        read_verified_block(
+            &*self.source,
+            self.first_index + 2 * index + part as usize,
+            checksum,
+            buffer,
+        )
     }
 }
 
@@ -37,13 +48,12 @@ impl StoredBlocks {
 #[derive(Default)]
 pub struct BlockReader {
     bytes: Vec<u8>,
-    /// The compressed text in `bytes`, and its size after decompression.
-    text_range: Range<usize>,
-    text_byte_count: usize,
+    /// The offset in `bytes` after the text.
+    table_offset: usize,
     summary: SummaryReader,
     stretches: Vec<u32>,
-    shapes: [Vec<u32>; 3],
-    details: [Vec<u32>; 4],
+    outline: [Vec<u32>; 3],
+    details: [Vec<u32>; 7],
     lists: [Vec<u32>; 2],
     later_deletions: [Vec<u32>; 3],
     pieces: Vec<Piece>,
@@ -57,61 +67,44 @@ fn decode_step(code: u32) -> i8 {
 }
 
 impl BlockReader {
-    /// Reads the block `index` as far as its text.
-    fn load_block(&mut self, stored: &StoredBlocks, index: usize) -> Result<(), DecodeError> {
-        stored.read_bytes(index, &mut self.bytes)?;
-        let header = &stored.headers[index];
+    /// Reads one part of the block `index`. Appends its text to `content`, and returns the range.
+    fn load_part(
+        &mut self,
+        stored: &StoredBlocks,
+        index: usize,
+        part: Part,
+        content: Option<&mut Content>,
+    ) -> Result<Range<u32>, DecodeError> {
+        stored.read_part(index, part, &mut self.bytes)?;
         let mut reader = Reader::new(&self.bytes);
-        let piece_count = read_table(&mut reader, &mut self.shapes)?;
-        let (mut character_count, mut is_valid) =
-            (0u32, piece_count == header.piece_count as usize);
-        for &length in &self.shapes[0] {
-            character_count = character_count.wrapping_add(length);
-            is_valid &= (1..=MAX_PIECE_LENGTH).contains(&length);
-        }
-        if !is_valid || character_count != header.character_count {
-            return Err(INVALID_PIECE);
-        }
-        self.text_byte_count = reader.read_u32()? as usize;
-        if self.text_byte_count > character_count as usize * size_of::<char>() {
+        let (byte_count, compressed) = (reader.read_u32()? as usize, reader.read_bytes()?);
+        self.table_offset = self.bytes.len() - reader.get_remaining().len();
+        let Some(content) = content else {
+            return Ok(0..0);
+        };
+        if byte_count > stored.headers[index].character_count as usize * size_of::<char>() {
             return Err(INVALID_TEXT);
         }
-        let compressed_length = reader.read_bytes()?.len();
-        let end = self.bytes.len() - reader.get_remaining().len();
-        self.text_range = end - compressed_length..end;
-        Ok(())
-    }
-
-    /// Appends the text of the loaded block to `content`, and returns its start.
-    fn decode_text(
-        &mut self,
-        header: &BlockHeader,
-        content: &mut Content,
-    ) -> Result<u32, DecodeError> {
-        let compressed = &self.bytes[self.text_range.clone()];
         let decompress = |buffer: &mut [u8]| {
             let result =
-                lz4::block::decompress_to_buffer(compressed, Some(buffer.len() as i32), buffer);
-            result.is_ok_and(|byte_count| byte_count == buffer.len())
+                lz4::block::decompress_to_buffer(compressed, Some(byte_count as i32), buffer);
+            result.is_ok_and(|length| length == byte_count)
         };
-        let range = content
-            .append_utf8(self.text_byte_count, decompress)
-            .ok_or(INVALID_TEXT)?;
-        if range.end - range.start != header.character_count {
-            return Err(INVALID_TEXT);
-        }
-        Ok(range.start)
+        content
+            .append_utf8(byte_count, decompress)
+            .ok_or(INVALID_TEXT)
     }
 
-    /// Fills `self.pieces` from the loaded block `index`.
+    /// Fills `self.pieces` from the loaded details of the block `index`, whose parts have their
+    /// text at `content_starts`. Returns the end of each text.
     fn assemble_pieces(
         &mut self,
         stored: &StoredBlocks,
         index: usize,
-        mut content_start: u32,
+        content_starts: [u32; 2],
         deletions: &mut DeletionLists,
-    ) -> Result<(), DecodeError> {
-        let mut reader = Reader::new(&self.bytes[self.text_range.end..]);
+    ) -> Result<[u32; 2], DecodeError> {
+        let mut reader = Reader::new(&self.bytes[self.table_offset..]);
         let piece_count = read_table(&mut reader, &mut self.details)?;
         read_table(&mut reader, &mut self.lists)?;
         read_table(&mut reader, &mut self.later_deletions)?;
@@ -124,11 +117,12 @@ impl BlockReader {
                 .iter()
                 .fold(true, |is_within, value| is_within & range.contains(value))
         };
-        let is_valid = piece_count == self.shapes[0].len()
+        let is_valid = piece_count == stored.headers[index].piece_count as usize
+            && is_within(&self.details[0], 1..MAX_PIECE_LENGTH + 1)
             && is_within(stretches, stored.stretch_range.clone())
-            && is_within(&self.shapes[1], 2..entry_count << 1)
-            && is_within(&self.shapes[2], 0..entry_count << 2)
-            && is_within(&self.details[2], 1..MAX_CONTENT_LENGTH + 1);
+            && is_within(&self.details[1], 2..entry_count << 1)
+            && is_within(&self.details[2], 0..entry_count << 2)
+            && is_within(&self.details[5], 1..MAX_CONTENT_LENGTH + 1);
         if !is_valid {
             return Err(INVALID_PIECE);
         }
@@ -137,16 +131,28 @@ impl BlockReader {
         self.stretches.extend(stretches);
 
         let stretches = &self.stretches[..];
-        let assemble_piece = |(shape, details): ([u32; 3], [u32; 4])| {
-            let [length, insertion, deletion] = shape;
-            let [insertion_index, deletion_index, right_depth, left_depth] = details;
+        let [mut outline_start, mut transient_start] = content_starts;
+        let assemble_piece = |row: [u32; 7]| {
+            let [
+                length,
+                insertion,
+                deletion,
+                insertion_index,
+                deletion_index,
+                right_depth,
+                left_depth,
+            ] = row;
+            let is_transient = insertion >> 1 == deletion >> 2;
+            let content_start = select_unpredictable(is_transient, transient_start, outline_start);
+            let transient_length = select_unpredictable(is_transient, length, 0);
+            transient_start += transient_length;
+            outline_start += length - transient_length;
             let insertion = Stamp {
                 stretch: stretches[insertion as usize >> 1],
                 index: insertion_index as u16,
                 step: (insertion & 1) as i8,
             };
             let mut piece = Piece::new(insertion, content_start, length as u16);
-            content_start += length;
             (piece.right_depth, piece.left_depth) = (right_depth, left_depth);
             piece.set_first_deletion(Stamp {
                 stretch: stretches[deletion as usize >> 2],
@@ -156,12 +162,10 @@ impl BlockReader {
             piece
         };
         self.pieces.clear();
-        self.pieces.extend(
-            list_rows(&self.shapes)
-                .zip(list_rows(&self.details))
-                .map(assemble_piece),
-        );
-        self.link_later_deletions(deletions).ok_or(INVALID_PIECE)
+        self.pieces
+            .extend(list_rows(&self.details).map(assemble_piece));
+        self.link_later_deletions(deletions).ok_or(INVALID_PIECE)?;
+        Ok([outline_start, transient_start])
     }
 
     fn link_later_deletions(&mut self, deletions: &mut DeletionLists) -> Option<()> {
@@ -198,15 +202,22 @@ impl BlockReader {
         &mut self,
         stored: &StoredBlocks,
         index: usize,
-        content: Option<&mut Content>,
+        mut content: Option<&mut Content>,
         deletions: &mut DeletionLists,
     ) -> Result<&[Piece], DecodeError> {
-        self.load_block(stored, index)?;
-        let content_start = match content {
-            Some(content) => self.decode_text(&stored.headers[index], content)?,
-            None => 0,
+        let outline = match content.as_deref_mut() {
+            Some(content) => self.load_part(stored, index, Part::Outline, Some(content))?,
+            None => 0..0,
         };
-        self.assemble_pieces(stored, index, content_start, deletions)?;
+        let transient = self.load_part(stored, index, Part::Details, content.as_deref_mut())?;
+        let ends =
+            self.assemble_pieces(stored, index, [outline.start, transient.start], deletions)?;
+        let character_count = (ends[0] - outline.start) + (ends[1] - transient.start);
+        if character_count != stored.headers[index].character_count
+            || (content.is_some() && ends != [outline.end, transient.end])
+        {
+            return Err(INVALID_TEXT);
+        }
         Ok(&self.pieces)
     }
 
@@ -243,8 +254,11 @@ impl BlockReader {
         let mut content = std::mem::take(&mut self.content);
         content.clear();
         let length = if summary_length.is_some() {
-            self.load_block(stored, index)?;
-            self.decode_text(header, &mut content)?;
+            self.load_part(stored, index, Part::Outline, Some(&mut content))?;
+            read_table(
+                &mut Reader::new(&self.bytes[self.table_offset..]),
+                &mut self.outline,
+            )?;
             self.copy_whole_pieces(&content, output)
                 .ok_or(INVALID_PIECE)?
         } else {
@@ -261,15 +275,18 @@ impl BlockReader {
     fn copy_whole_pieces(&mut self, content: &Content, output: &mut Vec<u8>) -> Option<u32> {
         let inclusions = &self.summary.inclusions[..];
         // The offsets at which visibility changes. Adjacent visible pieces are then one copy.
-        self.boundaries.resize(self.shapes[0].len() + 1, 0);
+        self.boundaries.resize(self.outline[0].len() + 1, 0);
         let boundaries = &mut self.boundaries[..];
-        let (mut boundary_count, mut offset) = (0, 0);
-        for [length, insertion, deletion] in list_rows(&self.shapes) {
-            let is_visible = inclusions.get(insertion as usize >> 1)?
-                & !inclusions.get(deletion as usize >> 2)?;
+        let (mut boundary_count, mut offset) = (0, 0u32);
+        for [length, insertion, deletion] in list_rows(&self.outline) {
+            let is_visible =
+                inclusions.get(insertion as usize)? & !inclusions.get(deletion as usize)?;
             boundaries[boundary_count] = offset;
             boundary_count += (boundary_count ^ usize::from(is_visible)) & 1;
-            offset += length;
+            offset = offset.checked_add(length)?;
+        }
+        if offset != content.get_length() {
+            return None;
         }
         boundaries[boundary_count] = offset;
         let mut length = 0;

@@ -1,11 +1,11 @@
 //! The stored form of a weave: a list of blocks.
 //!
 //! ```text
-//! blocks        = root stretch_block* piece_block*
+//! blocks        = root stretch_block* (outline details)*
 //! root          = version run_count
-//!                 count (actor sequence)*                            the invalid deltas
-//!                 count crc32*                                       the stretch blocks
-//!                 count (crc32 piece_count character_count summary)* the piece blocks
+//!                 count (actor sequence)*                                  the invalid deltas
+//!                 count crc32*                                             the stretch blocks
+//!                 count (crc32 crc32 piece_count character_count summary)* the piece blocks
 //!                 crc32
 //! stretch_block = (actor gap length)*
 //! ```
@@ -29,7 +29,7 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_bytes, write_varint};
 use cdg_graph::{ActorId, DeltaId};
 
-use self::block::{BlockEncoder, BlockHeader, MAX_BLOCK_CHARACTER_COUNT};
+use self::block::{BlockEncoder, BlockHeader, MAX_BLOCK_CHARACTER_COUNT, MAX_BLOCK_WEIGHT};
 pub use self::block_list::BlockList;
 use self::block_reader::StoredBlocks;
 pub use self::edit::try_merge_into_blocks;
@@ -96,7 +96,7 @@ fn decode_stretches(block: &[u8], stretches: &mut Stretches) -> Result<(), Decod
     Ok(())
 }
 
-fn encode_pieces(weave: &Weave) -> Result<Vec<(BlockHeader, Bytes)>, DecodeError> {
+fn encode_pieces(weave: &Weave) -> Result<Vec<(BlockHeader, [Bytes; 2])>, DecodeError> {
     let Weave { tree, content, .. } = weave;
     let mut encoder = BlockEncoder::new(tree.stretches.counts.len());
     match &weave.deferred {
@@ -132,7 +132,7 @@ pub fn encode_weave(weave: &Weave) -> Result<Vec<Bytes>, DecodeError> {
     }
     write_varint(&mut root, headers.len() as u64);
     for header in headers {
-        root.extend(header.checksum.to_le_bytes());
+        root.extend(header.checksums.map(u32::to_le_bytes).as_flattened());
         write_varint(&mut root, header.piece_count.into());
         write_varint(&mut root, header.character_count.into());
         write_bytes(&mut root, &header.summary);
@@ -141,26 +141,23 @@ pub fn encode_weave(weave: &Weave) -> Result<Vec<Bytes>, DecodeError> {
     Ok([root.into()]
         .into_iter()
         .chain(stretch_blocks)
-        .chain(piece_blocks)
+        .chain(piece_blocks.into_iter().flatten())
         .collect())
 }
 
 fn decode_headers(root: &Bytes, reader: &mut Reader<'_>) -> Result<Vec<BlockHeader>, DecodeError> {
     let mut available_count = MAX_CONTENT_LENGTH;
     reader.read_list("piece block count", usize::MAX, |reader| {
-        let (checksum, piece_count, character_count) = (
-            read_checksum(reader)?,
-            reader.read_u32()?,
-            reader.read_u32()?,
-        );
-        if !(1..=character_count).contains(&piece_count)
+        let checksums = [read_checksum(reader)?, read_checksum(reader)?];
+        let (piece_count, character_count) = (reader.read_u32()?, reader.read_u32()?);
+        if !(1..=MAX_BLOCK_WEIGHT).contains(&piece_count)
             || character_count > MAX_BLOCK_CHARACTER_COUNT.min(available_count)
         {
             return Err(DecodeError::Invalid("snapshot block size is out of range"));
         }
         available_count -= character_count;
         Ok(BlockHeader {
-            checksum,
+            checksums,
             piece_count,
             character_count,
             summary: root.slice_ref(reader.read_bytes()?),

@@ -91,7 +91,8 @@ fn a_read_skips_the_blocks_of_other_rewrites() {
             weave.read_text(&history.graph, clock),
             format!("{index:020}")
         );
-        assert!(read_count.load(Ordering::Relaxed) <= 3);
+        // At most 3 of about 130 blocks, each read once for its length and twice for its text.
+        assert!(read_count.load(Ordering::Relaxed) <= 9);
     }
 }
 
