@@ -1,7 +1,7 @@
 //! The self-contained values that frames, client stores, shards and backups hold.
 
 use bytes::Bytes;
-use cdg_delta::{Chunk, RunSeries, decode_manifest_part, decode_summary, encode_summary};
+use cdg_delta::{Chunk, SeriesTable, decode_manifest_part, decode_summary, encode_summary};
 use cdg_protocol::client::SyncState;
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::EncodedBlob;
@@ -14,7 +14,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut batch = WriteBatch::default();
     batch.put("key", "value");
     batch.delete_range("a", "b");
-    let series = RunSeries::group_headers(sample.runs.iter().map(|run| &run.header));
+    let series = SeriesTable::group_headers(sample.runs.iter().map(|run| &run.header));
     let mut seeds = vec![
         encode_summary(&series),
         batch.encode().into(),

@@ -93,7 +93,7 @@ impl Replica {
             .clone()
             .read_series(start, |positions, series| {
                 self.document.ingest_series(positions.start, &series)?;
-                self.checkpointer.new_series_count += series.len();
+                self.checkpointer.new_series_count += series.iter().len();
                 self.end_position = positions.end;
                 Ok::<_, Error>(())
             })?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cdg_delta::{FileId, Run, RunHeader, RunSeries};
+use cdg_delta::{FileId, Run, SeriesTable};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashSet;
 
@@ -82,34 +82,18 @@ impl<S: Source> Document<S> {
         &mut self.loader.source
     }
 
-    /// Adds the runs that the source holds from `position` on, and returns the number of new deltas.
-    /// A known run is ignored. An error changes nothing.
-    pub fn ingest_headers(&mut self, position: u64, headers: &[RunHeader]) -> Result<u64> {
-        self.ingest(position, headers.iter().map(RunSeries::from))
-    }
-
-    /// Does what [`Self::ingest_headers`] does, for summarized headers. Each series must be wholly
-    /// new or wholly known.
-    pub fn ingest_series(&mut self, position: u64, series: &[RunSeries]) -> Result<u64> {
-        self.ingest(position, series.iter().map(RunSeries::as_ref))
-    }
-
-    /// Does what [`Self::ingest_headers`] does, and caches the bodies.
+    /// Does what [`Self::ingest_series`] does for valid `runs`, and caches their bodies.
     pub fn ingest_runs(&mut self, position: u64, runs: &[Run]) -> Result<u64> {
-        let delta_count = self.ingest(
-            position,
-            runs.iter().map(|run| RunSeries::from(&run.header)),
-        )?;
+        let headers = runs.iter().map(|run| run.header.clone());
+        let delta_count = self.ingest_series(position, &headers.collect())?;
         self.loader
             .cache_bodies(position, runs.iter().map(|run| run.body.clone()).collect());
         Ok(delta_count)
     }
 
-    fn ingest<'a>(
-        &mut self,
-        position: u64,
-        series: impl Iterator<Item = RunSeries<&'a RunHeader>> + Clone,
-    ) -> Result<u64> {
+    /// Adds the runs that the source holds from `position` on, and returns the number of new deltas.
+    /// Each series must be wholly new, or wholly known and then is ignored. An error changes nothing.
+    pub fn ingest_series(&mut self, position: u64, series: &SeriesTable) -> Result<u64> {
         let delta_count = self.index.graph.get_delta_count();
         let redaction_count = self.get_redaction_count();
         self.index.add_series(position, series)?;

@@ -83,10 +83,10 @@ impl Document<MemorySource> {
         let chunks = source.chunks.clone();
         let mut document = Self::new(source, options);
         for (position, chunk) in chunks {
-            let headers = chunk
-                .decode_headers()
+            let series = chunk
+                .decode_series()
                 .map_err(|cause| Error::CorruptChunk { position, cause })?;
-            document.ingest_headers(position, &headers)?;
+            document.ingest_series(position, &series)?;
         }
         Ok(document)
     }
@@ -94,11 +94,11 @@ impl Document<MemorySource> {
     /// Stores and ingests `chunk`. Returns the number of new deltas.
     pub fn add_chunk(&mut self, chunk: Chunk) -> Result<u64> {
         let position = self.get_source().end_position;
-        let headers = chunk
-            .decode_headers()
+        let series = chunk
+            .decode_series()
             .map_err(|cause| Error::CorruptChunk { position, cause })?;
-        let delta_count = self.ingest_headers(position, &headers)?;
-        self.get_source_mut().add_chunk(chunk, headers.len());
+        let delta_count = self.ingest_series(position, &series)?;
+        self.get_source_mut().add_chunk(chunk, series.iter().len());
         Ok(delta_count)
     }
 

@@ -151,29 +151,40 @@ impl<'a> Reader<'a> {
         self.take_varint().map(decode_zigzag)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        if let [byte @ ..0x80, ref remaining @ ..] = *self.0 {
+            self.0 = remaining;
+            return Ok(byte.into());
+        }
+        let value;
+        (value, *self) = self.read_long_varint()?;
+        Ok(value)
+    }
+
+    /// Takes and returns the reader by value, so that the caller's can stay in registers.
+    fn read_long_varint(mut self) -> Result<(u64, Self), DecodeError> {
         let available_bytes = self.0.len();
         match self.take_varint() {
-            Some(value) => Ok(value),
+            Some(value) => Ok((value, self)),
             None if available_bytes < 10 => Err(DecodeError::Truncated),
             None => Err(DecodeError::Invalid("varint exceeds 64 bits")),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_signed(&mut self) -> Result<i64, DecodeError> {
         self.read_varint().map(decode_zigzag)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
         u32::try_from(self.read_varint()?)
             .map_err(|_| DecodeError::Invalid("varint exceeds 32 bits"))
     }
 
     /// Reads the number of items that follow, each of which takes at least one byte.
-    #[inline]
+    #[inline(always)]
     pub fn read_count(&mut self) -> Result<usize, DecodeError> {
         match self.read_varint()? {
             count if count <= self.0.len() as u64 => Ok(count as usize),

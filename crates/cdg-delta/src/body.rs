@@ -36,12 +36,17 @@ pub struct Splice<'a> {
 
 /// Splits `text` after `scalar_count` Unicode scalar values, if it has that many.
 pub fn split_at_scalar(text: &str, scalar_count: usize) -> Option<(&str, &str)> {
-    if text.as_bytes().get(..scalar_count)?.is_ascii() {
-        return Some(text.split_at(scalar_count));
+    let (mut end, mut remaining_count) = (0, scalar_count);
+    // A scalar has at least one byte, and counting those of a slice is vectorized.
+    while remaining_count > 0 {
+        if text.as_bytes()[end..].get(..remaining_count)?.is_ascii() {
+            return Some(text.split_at(end + remaining_count));
+        }
+        let part = &text[end..text.ceil_char_boundary(end + remaining_count)];
+        remaining_count -= part.chars().count();
+        end += part.len();
     }
-    let mut characters = text.chars();
-    characters.nth(scalar_count - 1)?;
-    Some(text.split_at(text.len() - characters.as_str().len()))
+    Some(text.split_at(end))
 }
 
 impl RunBody {

@@ -9,6 +9,7 @@
 //! `tags`, `operands` and `text` are compressed columns. Text is last and its lengths count
 //! scalars, so a redaction leaves every byte before it unchanged.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use crate::header_codec::{HeaderDecoder, HeaderEncoder};
 use crate::limits::{
     MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, MAX_HEADER_SECTION_BYTES, TARGET_CHUNK_BYTES, check_limit,
 };
-use crate::{DecodeError, Run, RunBody, RunHeader, TextRange, split_at_scalar};
+use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange, split_at_scalar};
 
 const FORMAT_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 3;
@@ -149,6 +150,11 @@ impl Chunk {
         decode_header_section(self.get_header_section())
     }
 
+    /// Decodes the headers as one series for each run.
+    pub fn decode_series(&self) -> Result<SeriesTable, DecodeError> {
+        SeriesTable::decode(&read_header_column(self.get_header_section())?, false)
+    }
+
     /// Decompresses the bodies without comparing them with the headers.
     pub fn decode_bodies(&self) -> Result<ChunkBodies, DecodeError> {
         const SIZE_MISMATCH: DecodeError =
@@ -162,16 +168,24 @@ impl Chunk {
 
         let mut sizes = Reader::new(&sizes);
         let mut end = [0u32; 3];
-        let mut boundaries = vec![end];
+        let mut boundaries = Vec::with_capacity(sizes.get_remaining().len() / 3 + 1);
+        boundaries.push(end);
+        // The text from `end[2]` to here is known to be ASCII.
+        let mut ascii_end = 0;
         while !sizes.is_empty() {
             end[0] = end[0].saturating_add(sizes.read_u32()?);
             end[1] = end[1].saturating_add(sizes.read_u32()?);
-            let Some((run_text, _)) =
-                split_at_scalar(&text[end[2] as usize..], sizes.read_u32()? as usize)
-            else {
-                return Err(SIZE_MISMATCH);
-            };
-            end[2] += run_text.len() as u32;
+            let (start, scalar_count) = (end[2] as usize, sizes.read_u32()? as usize);
+            if start + scalar_count <= ascii_end {
+                end[2] += scalar_count as u32;
+            } else {
+                let (run_text, remaining) =
+                    split_at_scalar(&text[start..], scalar_count).ok_or(SIZE_MISMATCH)?;
+                end[2] += run_text.len() as u32;
+                let blocks = remaining.as_bytes().as_chunks::<64>().0.iter().take(16);
+                ascii_end =
+                    end[2] as usize + 64 * blocks.take_while(|block| block.is_ascii()).count();
+            }
             boundaries.push(end);
         }
         if end.map(|end| end as usize) != [tags.len(), operands.len(), text.len()] {
@@ -277,12 +291,16 @@ impl ChunkBodies {
     }
 }
 
-/// Decodes the result of [`Chunk::get_header_section`].
-pub fn decode_header_section(section: &[u8]) -> Result<Vec<RunHeader>, DecodeError> {
+fn read_header_column(section: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
     let mut reader = Reader::new(verify_checksum(section)?);
     reader.expect_version(FORMAT_VERSION)?;
     let column = reader.read_compressed(MAX_HEADER_SECTION_BYTES)?;
-    reader.expect_end()?;
+    reader.expect_end().map(|()| column)
+}
+
+/// Decodes the result of [`Chunk::get_header_section`].
+pub fn decode_header_section(section: &[u8]) -> Result<Vec<RunHeader>, DecodeError> {
+    let column = read_header_column(section)?;
     let mut reader = Reader::new(&column);
     let mut decoder = HeaderDecoder::default();
     let run_count = reader.read_count()?;

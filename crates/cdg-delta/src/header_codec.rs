@@ -12,10 +12,12 @@ use std::sync::Arc;
 
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::binary::{Reader, write_bytes, write_signed, write_varint};
-use crate::limits::{MAX_PARENT_COUNT, MAX_REFERENCE_COUNT};
-use crate::{BlobId, DecodeError, FileId, Operation, RunHeader, TextRange};
+use crate::limits::{MAX_PARENT_COUNT, MAX_REFERENCE_COUNT, check_limit};
+use crate::run::validate_delta_count;
+use crate::{BlobId, DecodeError, FileId, Operation, RunHeader, SeriesTable, TextRange};
 
 /// Without it, the ID follows the last delta of the previous run.
 const HAS_ID: u8 = 1;
@@ -30,6 +32,9 @@ const IS_CAUSE_INFERRED: u8 = 32;
 /// of a connection.
 const MAX_CONTEXT_ACTOR_COUNT: usize = 4096;
 
+const OMITTED_FIELD: DecodeError =
+    DecodeError::Invalid("run header omits a field that has no previous value");
+
 /// The fields that a run may repeat from an earlier one.
 #[derive(Clone, Default)]
 struct Defaults {
@@ -43,6 +48,9 @@ struct ActorContext {
     /// The most recently mentioned delta.
     last_id: DeltaId,
     defaults: Defaults,
+    /// While decoding a table whose last row of this actor has splices: the index and the sequence
+    /// number of that row's template.
+    template: Option<(u32, u32)>,
 }
 
 #[derive(Clone, Default)]
@@ -58,6 +66,7 @@ impl Context {
         self.actors.push(ActorContext {
             last_id: DeltaId::new(actor, 0),
             defaults: Defaults::default(),
+            template: None,
         });
     }
 
@@ -78,6 +87,7 @@ impl Context {
         self.actors[actor_number] = ActorContext {
             last_id: header.get_last_id(),
             defaults,
+            template: None,
         };
         self.previous = Some((actor_number, header.get_last_id().advance_by(1)));
         self.time_ms = header.time_ms;
@@ -251,15 +261,73 @@ fn read_blobs(reader: &mut Reader<'_>, limit: usize) -> Result<Box<[BlobId]>, De
     })
 }
 
+/// The fields of a header up to its parents.
+#[derive(Clone, Copy)]
+struct HeaderStart {
+    flags: u8,
+    actor_number: usize,
+    id: DeltaId,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct HeaderDecoder {
     context: Context,
 }
 
 impl HeaderDecoder {
+    /// Appends one run to `table`. No header is built for one that repeats its actor's last splices.
+    #[inline(always)]
+    pub fn read_row(
+        &mut self,
+        reader: &mut Reader<'_>,
+        table: &mut SeriesTable,
+    ) -> Result<(), DecodeError> {
+        let parents_start = table.parents.len();
+        let start = self.read_start(reader, |parent| table.parents.push(parent))?;
+        let HeaderStart {
+            flags,
+            actor_number,
+            id,
+        } = start;
+        let context = &mut self.context;
+        let actor = &mut context.actors[actor_number];
+        if let Some((template_index, first_sequence)) = actor.template
+            && flags & (HAS_NAMES | HAS_CAUSE | HAS_OPERATION) == 0
+            && first_sequence < id.sequence
+        {
+            context.time_ms = context.time_ms.wrapping_add_signed(reader.read_signed()?);
+            let count = reader.read_u32()?;
+            validate_delta_count(id, count)?;
+            actor.last_id = id.advance_by(count - 1);
+            context.previous = Some((actor_number, id.advance_by(count)));
+            table.push_row(template_index as usize, id.sequence, count, parents_start);
+            return Ok(());
+        }
+        let parents = table.parents.drain(parents_start..).collect();
+        // The copy keeps `reader` in registers on the path above.
+        let mut remaining = *reader;
+        let header = self.read_rest(&mut remaining, start, parents)?;
+        *reader = remaining;
+        if let Operation::Splices { .. } = header.operation {
+            self.context.actors[actor_number].template =
+                Some((table.get_template_count() as u32, id.sequence));
+        }
+        table.push_template(header);
+        Ok(())
+    }
+
     pub fn read_header(&mut self, reader: &mut Reader<'_>) -> Result<RunHeader, DecodeError> {
-        const OMITTED_FIELD: DecodeError =
-            DecodeError::Invalid("run header omits a field that has no previous value");
+        let mut parents = SmallVec::<[DeltaId; 4]>::new();
+        let start = self.read_start(reader, |parent| parents.push(parent))?;
+        self.read_rest(reader, start, parents.into_iter().collect())
+    }
+
+    #[inline(always)]
+    fn read_start(
+        &mut self,
+        reader: &mut Reader<'_>,
+        mut add_parent: impl FnMut(DeltaId),
+    ) -> Result<HeaderStart, DecodeError> {
         if self.context.actors.len() > MAX_CONTEXT_ACTOR_COUNT {
             *self = Self::default();
         }
@@ -267,19 +335,38 @@ impl HeaderDecoder {
         if flags >= IS_CAUSE_INFERRED << 1 {
             return Err(DecodeError::Invalid("unknown run header flag"));
         }
+        let (actor_number, id) = match self.context.previous {
+            _ if flags & HAS_ID != 0 => self.read_numbered_id(reader)?,
+            Some(previous) => previous,
+            None => return Err(OMITTED_FIELD),
+        };
+        if flags & HAS_PARENTS != 0 {
+            let parent_count = reader.read_count()?;
+            check_limit("parent count", parent_count, MAX_PARENT_COUNT)?;
+            for _ in 0..parent_count {
+                add_parent(self.read_numbered_id(reader)?.1);
+            }
+        } else if let Some(sequence) = id.sequence.checked_sub(1) {
+            add_parent(DeltaId::new(id.actor, sequence));
+        }
+        Ok(HeaderStart {
+            flags,
+            actor_number,
+            id,
+        })
+    }
+
+    fn read_rest(
+        &mut self,
+        reader: &mut Reader<'_>,
+        HeaderStart {
+            flags,
+            actor_number,
+            id,
+        }: HeaderStart,
+        parents: Frontier,
+    ) -> Result<RunHeader, DecodeError> {
         let has_flag = |flag| flags & flag != 0;
-        let (actor_number, id) = if has_flag(HAS_ID) {
-            self.read_numbered_id(reader)?
-        } else {
-            self.context.previous.ok_or(OMITTED_FIELD)?
-        };
-        let parents = if has_flag(HAS_PARENTS) {
-            reader.read_list("parent count", MAX_PARENT_COUNT, |reader| {
-                self.read_id(reader)
-            })?
-        } else {
-            get_default_parents(id)
-        };
         let mut defaults = self.context.take_defaults(actor_number);
         if has_flag(HAS_NAMES) {
             defaults.names = Some((reader.read_str()?.into(), reader.read_str()?.into()));
@@ -318,6 +405,7 @@ impl HeaderDecoder {
         Ok(header)
     }
 
+    #[inline(always)]
     fn read_numbered_id(
         &mut self,
         reader: &mut Reader<'_>,

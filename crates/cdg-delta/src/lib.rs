@@ -26,5 +26,5 @@ pub use ids::{BlobId, FileId};
 pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use path::{PathError, validate_path};
 pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader, TextRange};
-pub use series::{RunSeries, decode_summary, encode_summary};
+pub use series::{RunSeries, SeriesTable, decode_summary, encode_summary};
 pub use stream::{StreamDecoder, StreamEncoder};

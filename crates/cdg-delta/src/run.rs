@@ -183,7 +183,6 @@ impl Operation {
 
     fn validate(&self) -> Result<(), DecodeError> {
         match self {
-            Self::Splices { count: 0, .. } => Err(DecodeError::Invalid("run has no splices")),
             Self::CreateFile { path, .. } | Self::RenameFile { path, .. } => {
                 Ok(validate_path(path)?)
             }
@@ -292,13 +291,22 @@ impl RunHeader {
         check_limit("parent count", self.parents.len(), MAX_PARENT_COUNT)?;
         check_limit("branch name length", self.branch.len(), MAX_NAME_BYTES)?;
         check_limit("author length", self.author.len(), MAX_NAME_BYTES)?;
-        let end_sequence = self.id.sequence as usize + self.get_delta_count() as usize;
-        check_limit("delta count of one actor", end_sequence, i32::MAX as usize)?;
+        validate_delta_count(self.id, self.get_delta_count())?;
         if self.is_redaction() && self.list_dependencies().next().is_some() {
             return Err(DecodeError::Invalid("a redaction depends on another delta"));
         }
         self.operation.validate()
     }
+}
+
+/// Checks that a run may have `count` deltas from `id`.
+#[inline]
+pub(crate) fn validate_delta_count(id: DeltaId, count: u32) -> Result<(), DecodeError> {
+    if count == 0 {
+        return Err(DecodeError::Invalid("run has no splices"));
+    }
+    let end_sequence = id.sequence as usize + count as usize;
+    check_limit("delta count of one actor", end_sequence, i32::MAX as usize)
 }
 
 impl From<RunHeader> for Run {

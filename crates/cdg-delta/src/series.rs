@@ -7,7 +7,7 @@
 //! summary = version compressed(count (header run_count)*) crc32
 //! ```
 
-use std::borrow::Borrow;
+use std::borrow::Cow;
 
 use cdg_graph::DeltaId;
 
@@ -20,72 +20,70 @@ const FORMAT_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// Adjacent runs of one actor, each of which repeats the previous one and has it as its only parent.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct RunSeries<H = RunHeader> {
-    /// The header of the first run.
-    pub header: H,
+#[derive(Clone, Copy, Debug)]
+pub struct RunSeries<'a> {
+    /// The first delta and its parents.
+    pub id: DeltaId,
+    pub parents: &'a [DeltaId],
+    /// The number of deltas in each run.
+    pub run_length: u32,
     /// At least 1.
     pub run_count: u32,
+    /// The header of the first run, or of earlier splices with the same actor, names, cause and file.
+    pub template: &'a RunHeader,
+    /// Below [`SeriesTable::get_template_count`].
+    pub template_index: usize,
 }
 
-impl<H> From<H> for RunSeries<H> {
-    fn from(header: H) -> Self {
-        Self {
-            header,
-            run_count: 1,
-        }
-    }
-}
-
-impl<H: Borrow<RunHeader>> RunSeries<H> {
-    /// Groups `headers` into maximal series, in order.
-    pub fn group_headers(headers: impl IntoIterator<Item = H>) -> Vec<Self> {
-        let mut series: Vec<_> = headers.into_iter().map(Self::from).collect();
-        series.dedup_by(|next, series| {
-            let is_repeat = series.is_continued_by(next.header.borrow());
-            series.run_count += u32::from(is_repeat);
-            is_repeat
-        });
-        series
+impl<'a> RunSeries<'a> {
+    #[inline]
+    pub fn get_delta_count(self) -> u32 {
+        self.run_length * self.run_count
     }
 
-    pub fn get_delta_count(&self) -> u32 {
-        self.header
-            .borrow()
-            .get_delta_count()
-            .saturating_mul(self.run_count)
+    #[inline]
+    pub fn get_last_id(self) -> DeltaId {
+        self.id.advance_by(self.get_delta_count() - 1)
     }
 
-    pub fn get_last_id(&self) -> DeltaId {
-        self.header
-            .borrow()
-            .id
-            .advance_by(self.get_delta_count() - 1)
-    }
-
-    pub fn as_ref(&self) -> RunSeries<&RunHeader> {
-        RunSeries {
-            header: self.header.borrow(),
-            run_count: self.run_count,
+    /// Returns the first run's header, with the template's `time_ms` and `is_cause_inferred`.
+    #[inline]
+    pub fn get_header(self) -> Cow<'a, RunHeader> {
+        match self.template.operation {
+            Operation::Splices { file, .. } if self.id != self.template.id => {
+                Cow::Owned(RunHeader {
+                    id: self.id,
+                    parents: self.parents.iter().copied().collect(),
+                    operation: Operation::Splices {
+                        file,
+                        count: self.run_length,
+                    },
+                    ..self.template.clone()
+                })
+            }
+            _ => Cow::Borrowed(self.template),
         }
     }
 
-    /// Returns whether the series is not empty, may repeat its operation, and has IDs that fit.
-    pub fn is_valid(&self) -> bool {
-        let header = self.header.borrow();
-        let delta_count = header.get_delta_count().checked_mul(self.run_count);
-        (self.run_count == 1 || is_repeatable(&header.operation))
-            && delta_count
-                .is_some_and(|count| count > 0 && header.id.sequence.checked_add(count).is_some())
-    }
-
-    fn is_continued_by(&self, next: &RunHeader) -> bool {
-        let (first, last_id) = (self.header.borrow(), self.get_last_id());
+    fn is_continued_by(self, next: &RunHeader) -> bool {
+        let (first, last_id) = (self.template, self.get_last_id());
         is_repeatable(&next.operation)
             && next.id == last_id.advance_by(1)
             && next.parents[..] == [last_id]
             && (&next.operation, next.cause, &next.branch)
                 == (&first.operation, first.cause, &first.branch)
+    }
+}
+
+/// Ignores the fields that splices take from any template.
+impl PartialEq for RunSeries<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        let mut header = self.get_header().into_owned();
+        if let Operation::Splices { .. } = header.operation {
+            header.time_ms = other.template.time_ms;
+            header.is_cause_inferred = other.template.is_cause_inferred;
+        }
+        self.run_count == other.run_count && header == *other.get_header()
     }
 }
 
@@ -96,13 +94,151 @@ fn is_repeatable(operation: &Operation) -> bool {
     )
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Row {
+    template_index: u32,
+    sequence: u32,
+    run_length: u32,
+    run_count: u32,
+    /// The range in [`SeriesTable::parents`], unless the row is the first of its template.
+    parents_start: u32,
+    parents_end: u32,
+}
+
+/// A list of series. Live co-editing starts one every few keystrokes, and those that differ only in
+/// ID, parents and length share one header.
+#[derive(Clone, Debug, Default)]
+pub struct SeriesTable {
+    templates: Vec<RunHeader>,
+    rows: Vec<Row>,
+    pub(crate) parents: Vec<DeltaId>,
+}
+
+impl SeriesTable {
+    /// Groups valid `headers` into maximal series, in order.
+    pub fn group_headers<'a>(headers: impl IntoIterator<Item = &'a RunHeader>) -> Self {
+        let mut table = Self::default();
+        for header in headers {
+            match table.rows.len().checked_sub(1) {
+                Some(last) if table.get_series(&table.rows[last]).is_continued_by(header) => {
+                    table.rows[last].run_count += 1
+                }
+                _ => table.push_template(header.clone()),
+            }
+        }
+        table
+    }
+
+    /// Decodes `count (header [run_count])*`.
+    pub(crate) fn decode(column: &[u8], has_run_counts: bool) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(column);
+        let row_count = reader.read_count()?;
+        check_limit("run count", row_count, MAX_CHUNK_RUN_COUNT)?;
+        let (mut table, mut decoder) = (Self::default(), HeaderDecoder::default());
+        table.rows.reserve_exact(row_count);
+        table.parents.reserve_exact(2 * row_count);
+        for _ in 0..row_count {
+            decoder.read_row(&mut reader, &mut table)?;
+            let run_count = if has_run_counts {
+                reader.read_u32()?
+            } else {
+                1
+            };
+            if run_count != 1 {
+                table.set_last_run_count(run_count)?;
+            }
+        }
+        reader.expect_end().map(|()| table)
+    }
+
+    fn set_last_run_count(&mut self, run_count: u32) -> Result<(), DecodeError> {
+        let row = self.rows.last_mut().expect("a row was decoded");
+        row.run_count = run_count;
+        let end_sequence =
+            u64::from(row.sequence) + u64::from(row.run_length) * u64::from(run_count);
+        let operation = &self.templates[row.template_index as usize].operation;
+        if run_count == 0 || end_sequence > u32::MAX.into() || !is_repeatable(operation) {
+            return Err(DecodeError::Invalid("run count of a series"));
+        }
+        Ok(())
+    }
+
+    /// Appends a series of the one run `header`.
+    pub(crate) fn push_template(&mut self, header: RunHeader) {
+        let (sequence, run_length) = (header.id.sequence, header.get_delta_count());
+        self.push_row(
+            self.templates.len(),
+            sequence,
+            run_length,
+            self.parents.len(),
+        );
+        self.templates.push(header);
+    }
+
+    /// Appends a series of one run, whose parents are the table's from `parents_start` on.
+    #[inline]
+    pub(crate) fn push_row(
+        &mut self,
+        template_index: usize,
+        sequence: u32,
+        run_length: u32,
+        parents_start: usize,
+    ) {
+        self.rows.push(Row {
+            template_index: template_index as u32,
+            sequence,
+            run_length,
+            run_count: 1,
+            parents_start: parents_start as u32,
+            parents_end: self.parents.len() as u32,
+        });
+    }
+
+    pub fn get_template_count(&self) -> usize {
+        self.templates.len()
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = RunSeries<'_>> + DoubleEndedIterator {
+        self.rows.iter().map(|row| self.get_series(row))
+    }
+
+    #[inline]
+    fn get_series(&self, row: &Row) -> RunSeries<'_> {
+        let template = &self.templates[row.template_index as usize];
+        RunSeries {
+            id: DeltaId::new(template.id.actor, row.sequence),
+            parents: if row.sequence == template.id.sequence {
+                &template.parents
+            } else {
+                &self.parents[row.parents_start as usize..row.parents_end as usize]
+            },
+            run_length: row.run_length,
+            run_count: row.run_count,
+            template,
+            template_index: row.template_index as usize,
+        }
+    }
+}
+
+/// Makes one series of each valid header.
+impl FromIterator<RunHeader> for SeriesTable {
+    fn from_iter<I: IntoIterator<Item = RunHeader>>(headers: I) -> Self {
+        let mut table = Self::default();
+        headers
+            .into_iter()
+            .for_each(|header| table.push_template(header));
+        table
+    }
+}
+
 /// Encodes the series of one chunk.
-pub fn encode_summary(series: &[RunSeries<&RunHeader>]) -> Vec<u8> {
+pub fn encode_summary(table: &SeriesTable) -> Vec<u8> {
     let mut encoder = HeaderEncoder::default();
     let mut column = Vec::new();
-    write_varint(&mut column, series.len() as u64);
-    for series in series {
-        encoder.write_header(&mut column, series.header);
+    write_varint(&mut column, table.rows.len() as u64);
+    for series in table.iter() {
+        encoder.write_header(&mut column, &series.get_header());
         write_varint(&mut column, series.run_count.into());
     }
     let mut output = vec![FORMAT_VERSION];
@@ -111,27 +247,12 @@ pub fn encode_summary(series: &[RunSeries<&RunHeader>]) -> Vec<u8> {
     output
 }
 
-pub fn decode_summary(summary: &[u8]) -> Result<Vec<RunSeries>, DecodeError> {
+pub fn decode_summary(summary: &[u8]) -> Result<SeriesTable, DecodeError> {
     let mut reader = Reader::new(verify_checksum(summary)?);
     reader.expect_version(FORMAT_VERSION)?;
     let column = reader.read_compressed(MAX_CHUNK_BYTES)?;
     reader.expect_end()?;
-    let mut reader = Reader::new(&column);
-    let mut decoder = HeaderDecoder::default();
-    let series_count = reader.read_count()?;
-    check_limit("series count", series_count, MAX_CHUNK_RUN_COUNT)?;
-    let mut all_series = Vec::with_capacity(series_count);
-    for _ in 0..series_count {
-        let series = RunSeries {
-            header: decoder.read_header(&mut reader)?,
-            run_count: reader.read_u32()?,
-        };
-        if !series.is_valid() {
-            return Err(DecodeError::Invalid("run count of a series"));
-        }
-        all_series.push(series);
-    }
-    reader.expect_end().map(|()| all_series)
+    SeriesTable::decode(&column, true)
 }
 
 #[cfg(test)]
@@ -166,25 +287,48 @@ mod tests {
         let mut headers: Vec<_> = (10..20).map(create_keystroke).collect();
         headers[3].parents = DeltaId::new(ActorId(2), 0).into();
         headers[8].cause = create_id(2);
-        let series = RunSeries::group_headers(&headers);
+        let series = SeriesTable::group_headers(&headers);
         assert!(
             series
                 .iter()
                 .map(|series| series.run_count)
                 .eq([3, 5, 1, 1])
         );
-        assert_eq!(series[1].get_last_id(), create_id(17));
+        assert_eq!(series.iter().nth(1).unwrap().get_last_id(), create_id(17));
         let decoded = decode_summary(&encode_summary(&series)).unwrap();
-        assert!(decoded.iter().map(RunSeries::as_ref).eq(series));
+        assert!(decoded.iter().eq(series.iter()));
+    }
+
+    #[test]
+    fn interleaved_writers_share_one_template_each() {
+        let create_header = |index: u32| {
+            let [id, peer] = [index, index + 1]
+                .map(|actor| DeltaId::new(ActorId((actor % 2).into()), 10 + index / 2));
+            RunHeader {
+                id,
+                parents: [
+                    DeltaId::new(id.actor, 9),
+                    DeltaId::new(peer.actor, index % 7),
+                ]
+                .into_iter()
+                .collect(),
+                ..create_keystroke(10 + index)
+            }
+        };
+        let mut headers: Vec<_> = (0..20).map(create_header).collect();
+        headers[19].cause = create_id(2);
+        let table = SeriesTable::group_headers(&headers);
+        let decoded = decode_summary(&encode_summary(&table)).unwrap();
+        assert!(decoded.iter().eq(table.iter()));
+        assert_eq!(decoded.get_template_count(), 3);
     }
 
     #[test]
     fn an_empty_or_overflowing_series_is_refused() {
         for run_count in [0, u32::MAX] {
-            let summary = encode_summary(&[RunSeries {
-                header: &create_keystroke(10),
-                run_count,
-            }]);
+            let mut table = SeriesTable::from_iter([create_keystroke(10)]);
+            table.rows[0].run_count = run_count;
+            let summary = encode_summary(&table);
             assert!(decode_summary(&summary).is_err());
         }
     }

@@ -52,7 +52,7 @@ impl Store {
                 run_count.saturating_sub(1),
                 |positions, series| {
                     let ids = series.iter().flat_map(|series| {
-                        let (id, length) = (series.header.id, series.header.get_delta_count());
+                        let (id, length) = (series.id, series.run_length);
                         (0..series.run_count).map(move |index| id.advance_by(index * length))
                     });
                     let start_hash = read_boundary(connection, positions.start)?.history_hash;

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cdg_delta::{BlobId, RunSeries};
+use cdg_delta::{BlobId, RunSeries, SeriesTable};
 use cdg_graph::ActorId;
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
@@ -49,8 +49,7 @@ impl Store {
             let headers: Vec<_> = runs.into_iter().map(|run| run.header).collect();
             if !series
                 .iter()
-                .map(RunSeries::as_ref)
-                .eq(RunSeries::group_headers(&headers))
+                .eq(SeriesTable::group_headers(&headers).iter())
             {
                 return Err(report_corrupt_chunk(position, "differs from its summary"));
             }

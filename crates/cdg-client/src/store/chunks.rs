@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
-use cdg_delta::{Chunk, DecodeError, Run, RunHeader, RunSeries, decode_summary, encode_summary};
+use cdg_delta::{
+    Chunk, DecodeError, Run, RunHeader, RunSeries, SeriesTable, decode_summary, encode_summary,
+};
 use cdg_graph::{ActorId, DeltaId};
 use rusqlite::{Connection, Row};
 
@@ -71,7 +73,7 @@ impl DecodedChunk {
             actors.is_any_unacknowledged(self.headers.iter().rev().map(RunHeader::get_last_id))?,
             bytes.len(),
             self.pack_offset,
-            (!is_tiny).then(|| encode_summary(&RunSeries::group_headers(&self.headers))),
+            (!is_tiny).then(|| encode_summary(&SeriesTable::group_headers(&self.headers))),
             is_inline.then_some(bytes),
         );
         connection.execute_cached(
@@ -88,7 +90,7 @@ impl Store {
     pub fn read_series<E: From<StoreError>>(
         &self,
         from_position: u64,
-        mut visit: impl FnMut(Range<u64>, Vec<RunSeries>) -> Result<(), E>,
+        mut visit: impl FnMut(Range<u64>, SeriesTable) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut next_position = from_position;
         let failure = self.shared.database.use_connection(|connection| {
@@ -104,10 +106,8 @@ impl Store {
                     next_position = positions.end;
                     if position > positions.start {
                         let headers = read_headers(connection, &self.shared.pack, positions.start)?;
-                        series = RunSeries::group_headers(
-                            headers
-                                .into_iter()
-                                .skip((position - positions.start) as usize),
+                        series = SeriesTable::group_headers(
+                            headers.iter().skip((position - positions.start) as usize),
                         );
                     }
                     Ok(visit(position..positions.end, series)
@@ -168,7 +168,7 @@ pub(super) fn scan_chunks<B>(
     connection: &Connection,
     filter: ChunkFilter,
     from_position: u64,
-    mut visit: impl FnMut(Range<u64>, Vec<RunSeries>) -> Result<ControlFlow<B>>,
+    mut visit: impl FnMut(Range<u64>, SeriesTable) -> Result<ControlFlow<B>>,
 ) -> Result<Option<B>> {
     macro_rules! select_summaries {
         ($source:literal) => {
@@ -196,7 +196,7 @@ pub(super) fn scan_chunks<B>(
     Ok(None)
 }
 
-fn decode_row_series(row: &Row) -> Result<(Range<u64>, Vec<RunSeries>)> {
+fn decode_row_series(row: &Row) -> Result<(Range<u64>, SeriesTable)> {
     let (position, run_count, is_tiny): (u64, u64, bool) = (row.get(0)?, row.get(1)?, row.get(2)?);
     let bytes = row
         .get_ref(3)?
@@ -205,7 +205,7 @@ fn decode_row_series(row: &Row) -> Result<(Range<u64>, Vec<RunSeries>)> {
     let series = if is_tiny {
         Chunk::from_bytes(bytes.to_vec().into())
             .and_then(|chunk| chunk.decode_headers())
-            .map(RunSeries::group_headers)
+            .map(|headers| SeriesTable::group_headers(&headers))
     } else {
         decode_summary(bytes)
     };
@@ -295,9 +295,7 @@ pub(super) fn compare_pending_runs(
         return Ok(different);
     }
     scan_chunks(connection, ChunkFilter::Pending, 0, |positions, series| {
-        let mut id_ranges = series
-            .iter()
-            .map(|series| series.header.id..=series.get_last_id());
+        let mut id_ranges = series.iter().map(|series| series.id..=series.get_last_id());
         if id_ranges.any(|ids| duplicates.range(ids).next().is_some()) {
             let (position, chunk) = read_chunk(connection, pack, positions.start)?;
             let runs = chunk.decode_runs();

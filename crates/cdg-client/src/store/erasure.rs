@@ -69,9 +69,7 @@ impl Redactions {
             ChunkFilter::All,
             0,
             |chunk_positions, series| {
-                let mut id_ranges = series
-                    .iter()
-                    .map(|series| series.header.id..=series.get_last_id());
+                let mut id_ranges = series.iter().map(|series| series.id..=series.get_last_id());
                 if id_ranges.any(|ids| targets.range(ids).next().is_some()) {
                     positions.push(chunk_positions.start);
                 }

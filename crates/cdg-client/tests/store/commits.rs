@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use cdg_client::{Counts, Upload};
-use cdg_delta::{BlobId, RunSeries};
+use cdg_delta::{BlobId, SeriesTable};
 use rand::Rng;
 
 use super::*;
@@ -181,8 +181,11 @@ fn single_runs_are_repacked_without_changing_positions() {
             .unwrap();
     }
     let mut chunk_sizes = Vec::new();
-    let visit = |positions: std::ops::Range<u64>, series: Vec<RunSeries>| {
-        assert_eq!(u64::from(series[0].header.id.sequence), positions.start);
+    let visit = |positions: std::ops::Range<u64>, series: SeriesTable| {
+        assert_eq!(
+            u64::from(series.iter().next().unwrap().id.sequence),
+            positions.start
+        );
         chunk_sizes.push(positions.count());
         Ok::<_, StoreError>(())
     };

@@ -24,7 +24,7 @@ struct Branch {
     covered_tips: FxHashSet<DeltaId>,
     /// Whether one of those deltas has a parent from another branch, which may cover further tips.
     has_foreign_parent: bool,
-    /// The delta that was ingested last.
+    /// The delta that was reported last.
     last_id: Option<DeltaId>,
 }
 
@@ -101,7 +101,8 @@ impl Branches {
             branch.remove_parent(graph, DeltaId::new(id.actor, sequence));
         }
         let last_id = id.advance_by(count - 1);
-        branch.additions.insert(id.actor, last_id.sequence);
+        let sequence = branch.additions.entry(id.actor).or_default();
+        *sequence = last_id.sequence.max(*sequence);
         branch.last_id = Some(last_id);
     }
 

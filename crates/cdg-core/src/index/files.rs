@@ -69,14 +69,8 @@ impl FileTable {
         let record = &mut self.records[number.0.get() as usize - 1];
         let id = header.id;
         match &header.operation {
-            Operation::Splices { count, .. } => {
-                record.splice_runs.push(run);
-                record.splice_count += u64::from(*count);
-                let previous = record.last_splice.replace(header.get_last_id());
-                if !record.has_concurrent_splices {
-                    record.has_concurrent_splices =
-                        previous.is_some_and(|previous| !graph.is_ancestor(previous, id));
-                }
+            &Operation::Splices { count, .. } => {
+                self.add_splices(graph, number, (id, count), Some(run))
             }
             Operation::CreateFile { path, mode, blob } => {
                 record.register_runs.push(run);
@@ -105,11 +99,23 @@ impl FileTable {
         Some(number)
     }
 
-    /// Records `count` more splices at the end of the file's last series.
-    pub fn extend_last_splices(&mut self, file: FileNumber, count: u32) {
+    /// Records `count` splices from `id`. They start the series `run`, or else extend the last one.
+    #[inline]
+    pub fn add_splices(
+        &mut self,
+        graph: &Graph,
+        file: FileNumber,
+        (id, count): (DeltaId, u32),
+        run: Option<RunNumber>,
+    ) {
         let record = &mut self.records[file.0.get() as usize - 1];
+        record.splice_runs.extend(run);
         record.splice_count += u64::from(count);
-        record.last_splice = record.last_splice.map(|id| id.advance_by(count));
+        let previous = record.last_splice.replace(id.advance_by(count - 1));
+        if !record.has_concurrent_splices {
+            record.has_concurrent_splices =
+                previous.is_some_and(|previous| !graph.is_ancestor(previous, id));
+        }
     }
 
     fn intern_file(&mut self, id: FileId) -> FileNumber {

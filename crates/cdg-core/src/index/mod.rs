@@ -2,6 +2,7 @@
 
 mod branches;
 mod files;
+mod ingestion;
 mod messages;
 mod register;
 mod runs;
@@ -9,7 +10,7 @@ mod runs;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, FileId, Operation, Role, RunHeader, RunSeries, TextRange};
+use cdg_delta::{BlobId, FileId, Operation, Role, RunHeader, TextRange};
 use cdg_graph::{Clock, DeltaId, Graph, GraphError};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
@@ -65,135 +66,19 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// Adds the runs stored from `position` on. An error changes nothing.
-    pub fn add_series<'a>(
-        &mut self,
-        mut position: u64,
-        all_series: impl Iterator<Item = RunSeries<&'a RunHeader>> + Clone,
-    ) -> Result<()> {
-        self.validate_series(all_series.clone())?;
-        for RunSeries { header, run_count } in all_series {
-            if !self.graph.contains(header.id) {
-                let starts_series = !self.continues_last_series(position, header);
-                if starts_series {
-                    self.add_run(position, header);
-                }
-                self.extend_last_series(header, run_count - u32::from(starts_series));
-            }
-            position += u64::from(run_count);
-        }
-        Ok(())
-    }
-
-    fn validate_series<'a>(
-        &self,
-        all_series: impl Iterator<Item = RunSeries<&'a RunHeader>>,
-    ) -> Result<()> {
-        let mut pending_lengths = FxHashMap::default();
-        // Most dependencies are one of these two, which need no lookup.
-        let (mut previous_id, mut previous_cause) = (None, None);
-        for series in all_series {
-            let header = series.header;
-            let (id, count) = (header.id, series.get_delta_count());
-            if !series.is_valid() {
-                return Err(GraphError::InvalidCount { id, count }.into());
-            }
-            let is_pending = |id: DeltaId| {
-                pending_lengths
-                    .get(&id.actor)
-                    .is_some_and(|&length| id.sequence < length)
-            };
-            let is_missing = |&id: &DeltaId| !is_pending(id) && !self.graph.contains(id);
-            if !is_missing(&id) {
-                if is_missing(&series.get_last_id()) || self.has_different_run(header) {
-                    return Err(Error::ConflictingRun(id));
-                }
-            } else {
-                if let Some(dependency) = header
-                    .list_dependencies()
-                    .filter(|&dependency| {
-                        Some(dependency) != previous_id && Some(dependency) != previous_cause
-                    })
-                    .find(is_missing)
-                {
-                    return Err(Error::MissingDependency {
-                        run: id,
-                        dependency,
-                    });
-                }
-                pending_lengths.insert(id.actor, id.sequence + count);
-                (previous_id, previous_cause) = (Some(series.get_last_id()), Some(header.cause));
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether a known run differs from `header` in the fields that the index keeps.
-    fn has_different_run(&self, header: &RunHeader) -> bool {
-        self.runs.find_run(header.id).is_some_and(|run| {
-            run.get_id() != header.id
-                || run.delta_count != header.get_delta_count()
-                || run.file.map(|file| self.files[file].id) != FileTable::get_changed_file(header)
-        })
-    }
-
-    /// Returns whether the new run `header` repeats the last series and has it as its only parent.
-    fn continues_last_series(&self, position: u64, header: &RunHeader) -> bool {
-        let Some(number) = self.runs.get_last_number() else {
-            return false;
-        };
-        let last = &self.runs[number];
-        let last_id = last.get_last_id();
-        let is_adjacent = position == last.get_end_position()
-            && header.id == last_id.advance_by(1)
-            && header.parents[..] == [last_id];
-        let is_repeat = || match header.operation {
-            Operation::Splices { file, count } => last.file.is_some_and(|last_file| {
-                let record = &self.files[last_file];
-                record.id == file
-                    && record.splice_runs.last() == Some(&number)
-                    && count == last.get_run_length()
-            }),
-            Operation::ExtendMessage { message } => self
-                .get_message_number(message)
-                .is_ok_and(|message| self.messages[message].text_runs[1..].last() == Some(&number)),
-            _ => false,
-        };
-        is_adjacent && is_repeat() && self.get_cause(header) == last.message
-    }
-
-    /// Appends `run_count` repetitions of `header` to the last series.
-    fn extend_last_series(&mut self, header: &RunHeader, run_count: u32) {
-        if run_count == 0 {
-            return;
-        }
-        let delta_count = run_count * header.get_delta_count();
-        let series = self.runs.extend_last_series(run_count);
-        let id = series.get_id().advance_by(series.delta_count - delta_count);
-        self.graph
-            .add_run(id, delta_count, &[])
-            .expect("the series was validated");
-        self.branches
-            .add_deltas(&self.graph, &header.branch, (id, delta_count), Some(&[]));
-        if let Some(file) = series.file {
-            self.files.extend_last_splices(file, delta_count);
-        }
-    }
-
     fn add_run(&mut self, position: u64, header: &RunHeader) {
-        let run = self.runs.get_next_number();
+        let (run, deltas) = (
+            self.runs.get_next_number(),
+            (header.id, header.get_delta_count()),
+        );
         self.graph
             .add_run(header.id, header.get_delta_count(), &header.parents)
             .expect("the run was validated");
-        self.branches.add_deltas(
-            &self.graph,
-            &header.branch,
-            (header.id, header.get_delta_count()),
-            Some(&header.parents),
-        );
+        self.branches
+            .add_deltas(&self.graph, &header.branch, deltas, Some(&header.parents));
         let file = self.files.add_run(&self.graph, header, run);
         let message = self.link_message(header, run);
-        self.runs.add_run(header, position, message, file);
+        self.runs.add_series(deltas, 1, position, message, file);
         match &header.operation {
             Operation::Splices { .. } => {
                 let edited_files = &mut self.messages[message].edited_files;

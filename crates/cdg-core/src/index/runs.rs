@@ -6,7 +6,6 @@
 
 use std::ops::{Index, Range};
 
-use cdg_delta::RunHeader;
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -58,8 +57,12 @@ impl RunRecord {
         (0..self.run_count).map(move |run_index| self.get_run(run_index))
     }
 
-    /// Returns the longest suffix of the series whose run IDs all satisfy `is_selected`, unless it is empty.
+    /// Returns the runs whose IDs satisfy `is_selected`, which are a suffix, unless there are none.
+    #[inline]
     pub fn get_suffix(self, is_selected: impl Fn(DeltaId) -> bool) -> Option<Self> {
+        if is_selected(self.get_id()) {
+            return Some(self);
+        }
         let first = self
             .list_runs()
             .rev()
@@ -74,7 +77,11 @@ impl RunRecord {
     }
 
     pub fn get_run_length(&self) -> u32 {
-        self.delta_count / self.run_count
+        if self.run_count == 1 {
+            self.delta_count
+        } else {
+            self.delta_count / self.run_count
+        }
     }
 
     fn get_run(&self, run_index: u32) -> Self {
@@ -104,36 +111,38 @@ impl RunTable {
         self.get_next_number().0.checked_sub(1).map(RunNumber)
     }
 
-    /// Starts a series.
-    pub fn add_run(
+    /// Starts a series of `run_count` runs with `delta_count` deltas in all.
+    #[inline]
+    pub fn add_series(
         &mut self,
-        header: &RunHeader,
+        (DeltaId { actor, sequence }, delta_count): (DeltaId, u32),
+        run_count: u32,
         position: u64,
         message: MessageNumber,
         file: Option<FileNumber>,
-    ) {
-        let DeltaId { actor, sequence } = header.id;
+    ) -> RunNumber {
         let number = self.get_next_number();
         self.actors
             .entry(actor)
             .or_default()
             .push((sequence, number));
-        let delta_count = header.get_delta_count();
+
         self.records.push(RunRecord {
             actor,
             sequence,
             delta_count,
-            run_count: 1,
+            run_count,
             position,
             message,
             file,
         });
+        number
     }
 
-    /// Appends `run_count` runs to the last series, and returns it.
-    pub fn extend_last_series(&mut self, run_count: u32) -> RunRecord {
+    /// Appends `run_count` runs of its `run_length` to the last series, and returns it.
+    pub fn extend_last_series(&mut self, run_count: u32, run_length: u32) -> RunRecord {
         let record = self.records.last_mut().expect("a series was started");
-        record.delta_count += run_count * record.get_run_length();
+        record.delta_count += run_count * run_length;
         record.run_count += run_count;
         *record
     }
