@@ -163,3 +163,33 @@ fn id_strings_round_trip_and_sort_as_ids() {
     assert_eq!(strings.map(|text| text.parse::<DeltaId>().unwrap()), ids);
     assert!("9-ff".parse::<DeltaId>().is_err());
 }
+
+#[test]
+fn successive_actors_that_are_abandoned_or_resume_match_the_model() {
+    for seed in 0..8 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (mut graph, mut model, mut tips) = (Graph::default(), Model::default(), Vec::new());
+        for index in 0..400 {
+            let is_resumed = rng.random_bool(0.1);
+            let actor = ActorId(if is_resumed {
+                rng.random_range(0..=index)
+            } else {
+                index
+            });
+            let id = DeltaId::new(actor, graph.get_actor_length(actor));
+            let parents: Vec<_> = tips.iter().rev().skip(2).take(3).copied().collect();
+            graph.add_run(id, 1, &parents).unwrap();
+            model.add_delta(id, parents);
+            tips.extend(rng.random_bool(0.9).then_some(id));
+        }
+        for (&descendant, ancestors) in &model.ancestors {
+            for id in model.ids.iter().flat_map(|&id| [id, id.advance_by(1)]) {
+                assert_eq!(
+                    graph.is_ancestor(id, descendant),
+                    ancestors.contains(&id),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}

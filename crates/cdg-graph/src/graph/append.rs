@@ -49,9 +49,11 @@ impl Graph {
             (Some(&parent), None) => Some(self.create_pair_segment(number, id, parent)?),
             _ => Some(self.create_merge_segment(number, id, parents)?),
         };
-        if known_number.is_none() {
+        if let (None, Some(segment)) = (known_number, segment) {
             self.add_chain(id.actor);
+            self.add_bounds(segment.get_clock(number, 0), parents);
         }
+        self.extend_bounds(number, length);
         let chain = &mut self.chains[number as usize];
         if let Some(segment) = segment {
             chain.segments.push(segment);

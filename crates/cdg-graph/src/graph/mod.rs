@@ -6,11 +6,13 @@
 //! binary search and a few loads; nothing walks the graph.
 
 mod append;
+mod bounds;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::append::LastMerge;
+use self::bounds::ActorBounds;
 use crate::clock::{Clock, Prefix};
 use crate::labels::{Label, LabelArena};
 use crate::replay_order::GroupGraph;
@@ -126,6 +128,8 @@ impl Chain {
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct Graph {
     chains: Vec<Chain>,
+    /// One for each chain.
+    bounds: Vec<ActorBounds>,
     actor_numbers: FxHashMap<ActorId, u32>,
     labels: LabelArena,
     groups: GroupGraph,
@@ -208,8 +212,11 @@ impl Graph {
 
     /// Returns whether `ancestor` is `descendant` or precedes it. Unknown deltas give `false`.
     pub fn is_ancestor(&self, ancestor: DeltaId, descendant: DeltaId) -> bool {
-        self.get_delta_clock(descendant)
-            .is_some_and(|clock| self.includes(clock, ancestor))
+        self.compare_bounds(ancestor, descendant)
+            .unwrap_or_else(|| {
+                self.get_delta_clock(descendant)
+                    .is_some_and(|clock| self.includes(clock, ancestor))
+            })
     }
 
     /// Returns the clock of `version`, which may contain ancestors of its other IDs.
