@@ -19,6 +19,11 @@ use crate::cache::Loader;
 use crate::index::{FileRecord, ImportRecord, Index};
 use crate::{Error, Result, Source};
 
+/// Estimates how many runs lie between two versions.
+const TYPICAL_RUN_LENGTH: u32 = 64;
+/// Recomputing a file's state takes as long as finding the files of this many runs.
+const RUNS_PER_STATE_UPDATE: usize = 16;
+
 /// A visible file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FileEntry {
@@ -95,10 +100,23 @@ impl Tree {
                 *self = Self::build(clock, &imports, index, loader)?;
                 return Ok(());
             }
-            let changed_files = index.diff_files(self.clock, clock);
-            self.clock = clock;
-            for &file in changed_files[0].union(&changed_files[1]) {
-                self.update_state(index.files[file].id, index);
+            let previous_clock = std::mem::replace(&mut self.clock, clock);
+            let mut run_count = 0;
+            index
+                .graph
+                .diff_clocks(previous_clock, clock, |_, from_count, to_count| {
+                    run_count += 1 + (from_count.abs_diff(to_count) / TYPICAL_RUN_LENGTH) as usize;
+                });
+            let records = index.files.list_records();
+            if run_count > RUNS_PER_STATE_UPDATE * records.len() {
+                records
+                    .iter()
+                    .for_each(|record| self.update_state(record.id, index));
+            } else {
+                let changed_files = index.diff_files(previous_clock, clock);
+                for &file in changed_files[0].union(&changed_files[1]) {
+                    self.update_state(index.files[file].id, index);
+                }
             }
         }
         while let Some(file) = self.overridden_files.pop() {
