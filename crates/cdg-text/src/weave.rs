@@ -7,7 +7,7 @@ use cdg_graph::{Clock, DeltaId, Graph};
 use crate::content::Content;
 use crate::merge::{self, ResolvedForks};
 use crate::snapshot::{self, BlockList, BlockSource};
-use crate::stretches::Stretches;
+use crate::stretches::{RESERVED_STRETCH_COUNT, Stretch, Stretches};
 use crate::tree::{PieceTree, Requester, TreeBuilder};
 use crate::view::View;
 
@@ -39,7 +39,7 @@ pub struct Weave {
     /// Set only together with [`Deferred::Forks`].
     pub(crate) view: Option<View>,
     pub(crate) invalid_deltas: Vec<DeltaId>,
-    pub(crate) run_count: u64,
+    pub(crate) delta_count: u64,
     pub(crate) damage: Option<DecodeError>,
 }
 
@@ -54,7 +54,7 @@ impl Weave {
             deferred: None,
             view: None,
             invalid_deltas: Vec::new(),
-            run_count: 0,
+            delta_count: 0,
             damage: None,
         }
     }
@@ -64,9 +64,17 @@ impl Weave {
         id.sequence < self.tree.stretches.get_end_sequence(id.actor)
     }
 
-    /// Returns the number of merged runs.
-    pub fn get_run_count(&self) -> u64 {
-        self.run_count
+    /// Returns the number of merged deltas.
+    pub fn get_delta_count(&self) -> u64 {
+        self.delta_count
+    }
+
+    /// Returns whether `graph` has every merged run.
+    pub fn is_within_graph(&self, graph: &Graph) -> bool {
+        let stretches = &self.tree.stretches.list_stretches()[RESERVED_STRETCH_COUNT..];
+        stretches.iter().all(|&Stretch { start, length }| {
+            graph.contains(start.advance_by(u32::from(length) - 1))
+        })
     }
 
     /// Lists merged deltas that had no effect because they were out of range. Of a range of

@@ -22,7 +22,7 @@ impl Batch {
     }
 }
 
-pub(super) fn estimate_weave_bytes(index: &Index, state: &FileState) -> usize {
+fn estimate_weave_bytes(index: &Index, state: &FileState) -> usize {
     let splice_count = index
         .files
         .find_record(state.entry.file)

@@ -39,26 +39,22 @@ struct Step {
 }
 
 fn plan_step(index: &Index, position: u64) -> Step {
-    let records = index.runs.list_records();
-    let records = &records[records.partition_point(|record| record.position < position)..];
-    let mut step = Step::default();
-    for actor_records in records.chunk_by(|left, right| left.get_id().actor == right.get_id().actor)
-    {
-        if step.delta_count >= STEP_DELTA_COUNT {
+    let (mut step, mut previous_actor) = (Step::default(), None);
+    for record in index.runs.list_records(position) {
+        let actor = record.get_id().actor;
+        if previous_actor.replace(actor) != Some(actor) && step.delta_count >= STEP_DELTA_COUNT {
             break;
         }
-        for record in actor_records {
-            step.end_position = record.get_end_position();
-            // A rename or another change without splices is not part of a patch.
-            if let Some(file) = record.file.map(|file| &index.files[file])
-                && file
-                    .splice_runs
-                    .binary_search_by_key(&record.position, |&run| index.runs[run].position)
-                    .is_ok()
-            {
-                step.series.entry(file.id).or_default().push(*record);
-                step.delta_count = step.delta_count.saturating_add(record.delta_count);
-            }
+        step.end_position = record.get_end_position();
+        // A rename or another change without splices is not part of a patch.
+        if let Some(file) = record.file.map(|file| &index.files[file])
+            && file
+                .splice_runs
+                .binary_search_by_key(&record.position, |&run| index.runs[run].position)
+                .is_ok()
+        {
+            step.series.entry(file.id).or_default().push(*record);
+            step.delta_count = step.delta_count.saturating_add(record.delta_count);
         }
     }
     step

@@ -9,15 +9,21 @@ use cdg_delta::{DecodeError, FileId};
 use cdg_text::Weave;
 use rustc_hash::FxHashSet;
 
-use super::batches::estimate_weave_bytes;
+use super::batches::plan_batches;
 use super::map_items;
 use super::weaves::{CachedWeave, Overflow};
-use crate::index::Index;
+use crate::index::{FileRecord, Index, RunNumber};
 use crate::tree::BaseText;
 use crate::{Document, Options, Result, Source};
 
 /// Storing a snapshot takes about as long as encoding a weave of this size.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
+/// Files share chunks, so each step of a pass over all files may decompress every chunk.
+const STEP_BYTES_PER_THREAD: usize = 12 << 20;
+/// Runs that are this many positions apart are probably in different chunks.
+const CHUNK_RUN_COUNT: u64 = 512;
+/// What a file is charged, in replayed deltas, for each chunk that it needs.
+const CHUNK_REPLAY_COST: u64 = 256;
 
 pub(super) type EncodedSnapshot = (FileId, Result<Vec<Bytes>, DecodeError>);
 
@@ -35,6 +41,14 @@ fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> B
         hasher.update(redaction.to_string().as_bytes());
     }
     Bytes::copy_from_slice(hasher.finalize().as_bytes())
+}
+
+fn estimate_replay_cost(index: &Index, record: &FileRecord) -> u64 {
+    let get_chunk = |&series: &RunNumber| index.runs[series].position / CHUNK_RUN_COUNT;
+    let chunks = record
+        .splice_runs
+        .chunk_by(|left, right| get_chunk(left) == get_chunk(right));
+    record.splice_count + chunks.count() as u64 * CHUNK_REPLAY_COST
 }
 
 impl<S: Source> Document<S> {
@@ -110,24 +124,32 @@ impl<S: Source> Document<S> {
         Ok(files.len())
     }
 
-    /// Merges every file that has at least [`Options::snapshot_interval`] deltas, on any branch, and
-    /// writes the snapshots that are due. The merged files are not cached.
+    /// Merges every file whose replay costs at least [`Options::snapshot_interval`] deltas, on any
+    /// branch, and brings its snapshot up to date. The merged files are not cached.
     ///
-    /// It proceeds in steps of one file for each thread, smallest files first.
-    /// It stops and returns false as soon as `should_continue` does.
+    /// It proceeds in steps, smallest files first, and returns false as soon as `should_continue` does.
     pub fn update_snapshots(&mut self, should_continue: impl Fn() -> bool) -> Result<bool> {
-        let (clock, mut states) = self.list_edited_files(self.options.snapshot_interval)?;
-        states.sort_by_cached_key(|state| estimate_weave_bytes(&self.index, state));
-        let step_file_count = if self.options.is_parallel {
+        let interval = self.options.snapshot_interval;
+        let (clock, states) = self.list_edited_files(|index, record| {
+            record.splice_count >= interval || estimate_replay_cost(index, record) >= interval
+        })?;
+        let thread_count = if self.options.is_parallel {
             rayon::current_num_threads()
         } else {
             1
         };
-        for step in states.rchunks(step_file_count).rev() {
+        let step_bytes = (thread_count * STEP_BYTES_PER_THREAD).min(self.options.weave_cache_bytes);
+        for batch in plan_batches(&self.index, &states, step_bytes) {
             if !should_continue() {
                 return Ok(false);
             }
-            self.map_weaves(step, clock, Overflow::SaveAll, |_, _, _, _| ())?;
+            let step = Vec::from_iter(
+                batch
+                    .file_indexes
+                    .iter()
+                    .map(|&index| states[index].clone()),
+            );
+            self.map_weaves(&step, clock, Overflow::SaveAll, |_, _, _, _| ())?;
         }
         self.save_snapshots()?;
         Ok(true)

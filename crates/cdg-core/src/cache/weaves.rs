@@ -14,7 +14,7 @@ use super::batches::plan_batches;
 use super::lru::LruMap;
 use super::map_items;
 use super::snapshots::EncodedSnapshot;
-use crate::index::{Index, RunNumber, RunRecord};
+use crate::index::{FileRecord, Index, RunNumber, RunRecord};
 use crate::tree::{BaseText, FileState};
 use crate::unit::OffsetCache;
 use crate::{Document, Result, Source};
@@ -31,9 +31,9 @@ pub(crate) struct CachedWeave {
     pub base: Option<BaseText>,
     pub weave: Weave,
     offsets: OffsetCache,
-    /// The number of the file's splice series when the weave last had all of them.
+    /// The weave has this many of the file's first series, though the last may have grown.
     merged_series_count: usize,
-    /// The number of reads since then.
+    /// The number of reads since the weave last had all series.
     deferral_count: u32,
     /// The last version read. The weave has all of its runs.
     last_clock: Clock,
@@ -48,7 +48,7 @@ pub(crate) enum Overflow {
     Save,
     /// Drops them. This read ends sooner, and [`Document::update_snapshots`] merges them again.
     Discard,
-    /// As [`Self::Save`] with a budget of zero, for files that are not read again.
+    /// Writes the snapshot of every changed weave and keeps none, for files that are not read again.
     SaveAll,
 }
 
@@ -117,8 +117,11 @@ impl<S: Source> Document<S> {
                     && overflow != Overflow::SaveAll
                     && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
                         <= options.weave_cache_bytes;
-                let is_saved =
-                    !is_kept && overflow != Overflow::Discard && cached.needs_snapshot(options);
+                let is_saved = match overflow {
+                    Overflow::Save => !is_kept && cached.needs_snapshot(options),
+                    Overflow::Discard => false,
+                    Overflow::SaveAll => !cached.matches_snapshot(),
+                };
                 (
                     cached.weave.check_intact().ok().map(|()| result),
                     is_saved.then(|| cached.encode_snapshot(index)),
@@ -130,7 +133,7 @@ impl<S: Source> Document<S> {
                 results[file_index] = result;
                 snapshots.extend(snapshot);
                 // Unedited files are cheap to reload, and a large tree of them would evict the rest.
-                if let Some(cached) = cached.filter(|cached| cached.weave.get_run_count() > 0) {
+                if let Some(cached) = cached.filter(|cached| cached.weave.get_delta_count() > 0) {
                     self.cache_weave(cached);
                 }
             }
@@ -171,7 +174,7 @@ impl<S: Source> Document<S> {
         {
             return Ok(cached);
         }
-        Ok(Box::new(CachedWeave {
+        let mut cached = Box::new(CachedWeave {
             file,
             base,
             weave: self.load_weave(file, base)?,
@@ -180,7 +183,9 @@ impl<S: Source> Document<S> {
             deferral_count: 0,
             last_clock: Clock::default(),
             replay_cost: 0,
-        }))
+        });
+        cached.merged_series_count = cached.count_merged_series(&self.index);
+        Ok(cached)
     }
 
     /// Takes a file's weave, and lists the series to merge into it for the versions `clocks`.
@@ -256,7 +261,7 @@ impl<S: Source> Document<S> {
 
     /// Lists the splices that replay treats as no-ops because they are out of range.
     pub fn list_invalid_deltas(&mut self) -> Result<Vec<DeltaId>> {
-        let (clock, states) = self.list_edited_files(1)?;
+        let (clock, states) = self.list_edited_files(|_, _| true)?;
         let mut ids = self
             .map_weaves(&states, clock, Overflow::Save, |_, _, weave, _| {
                 weave.list_invalid_deltas().to_vec()
@@ -267,15 +272,16 @@ impl<S: Source> Document<S> {
         Ok(ids)
     }
 
-    /// Returns the version of all deltas, and each file with at least `min_splice_count` splices.
+    /// Returns the version of all deltas, and each file with splices that `is_selected`.
     /// That includes removed files and those of all branches.
     pub(super) fn list_edited_files(
         &mut self,
-        min_splice_count: u64,
+        is_selected: impl Fn(&Index, &FileRecord) -> bool,
     ) -> Result<(Clock, Vec<FileState>)> {
         let clock = self.check_out(&self.index.graph.get_frontier())?;
         let records = self.index.files.list_records().iter();
-        let records = records.filter(|record| record.splice_count >= min_splice_count.max(1));
+        let records =
+            records.filter(|record| record.splice_count > 0 && is_selected(&self.index, record));
         let states: Vec<_> = records
             .filter_map(|record| self.tree.compute_state(record.id, &self.index))
             .collect();
@@ -287,6 +293,27 @@ impl CachedWeave {
     fn list_series<'a>(&self, index: &'a Index) -> &'a [RunNumber] {
         let record = index.files.find_record(self.file);
         record.map_or(&[], |record| &record.splice_runs)
+    }
+
+    /// Returns a number of first series that the weave has, and visits only the later ones.
+    fn count_merged_series(&self, index: &Index) -> usize {
+        let delta_count = self.weave.get_delta_count();
+        let record = index.files.find_record(self.file);
+        let Some(record) =
+            record.filter(|_| delta_count > 0 && self.weave.is_within_graph(&index.graph))
+        else {
+            return 0;
+        };
+        let mut missing_count = record.splice_count.wrapping_sub(delta_count);
+        let mut series = &record.splice_runs[..];
+        while missing_count != 0
+            && let Some(&last) = series.split_off_last()
+        {
+            let missing = index.runs[last].get_suffix(|id| !self.weave.contains_run(id));
+            missing_count =
+                missing_count.wrapping_sub(missing.map_or(0, |runs| runs.delta_count.into()));
+        }
+        series.len()
     }
 
     /// Lists the file's unmerged series, on all branches, ancestors first.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Index, IndexMut};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cdg_delta::Role;
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Graph};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::paged_vec::PagedVec;
 use super::{FileNumber, OrderKey, RunNumber};
 
 /// The replica-local number of a message.
@@ -23,6 +24,7 @@ pub(crate) struct MessageRecord {
     pub time_ms: u64,
     pub parent: Option<MessageNumber>,
     pub external_id: Option<Arc<str>>,
+    pub is_in_transcript: bool,
     /// The run that created the message, then the runs that extend it.
     pub text_runs: SmallVec<[RunNumber; 4]>,
     /// The files in which the message caused splices. A file may repeat.
@@ -31,29 +33,26 @@ pub(crate) struct MessageRecord {
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct MessageTable {
-    records: Vec<MessageRecord>,
+    records: PagedVec<MessageRecord>,
+    /// The messages that were added after the checkpoint. The run table finds the others.
+    #[serde(skip)]
     numbers: FxHashMap<DeltaId, MessageNumber>,
-    #[serde(deserialize_with = "deserialize_transcript")]
-    transcript: BTreeMap<OrderKey, MessageNumber>,
+    /// Built on first use.
+    #[serde(skip)]
+    transcript: OnceLock<BTreeMap<OrderKey, MessageNumber>>,
     /// The messages with each external ID, sorted by delta ID. They are aliases of each other.
     aliases: FxHashMap<Arc<str>, SmallVec<[MessageNumber; 4]>>,
 }
 
-/// Builds the tree in one pass, where the derived code would search it for each entry.
-fn deserialize_transcript<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<BTreeMap<OrderKey, MessageNumber>, D::Error> {
-    // In `postcard`, a map and a list of pairs have the same encoding.
-    <Vec<_> as serde::Deserialize>::deserialize(deserializer).map(BTreeMap::from_iter)
+impl MessageRecord {
+    fn get_transcript_key(&self, graph: &Graph) -> Option<OrderKey> {
+        let depth = graph.get_depth(self.id).expect("the message was ingested");
+        self.is_in_transcript.then_some((depth, self.id))
+    }
 }
 
 impl MessageTable {
-    /// Without `order_key`, the message is not part of the transcript.
-    pub fn add_message(
-        &mut self,
-        order_key: Option<OrderKey>,
-        record: MessageRecord,
-    ) -> MessageNumber {
+    pub fn add_message(&mut self, graph: &Graph, record: MessageRecord) -> MessageNumber {
         let number = MessageNumber(self.records.len() as u32);
         if let Some(external_id) = &record.external_id {
             let aliases = self.aliases.entry(external_id.clone()).or_default();
@@ -61,12 +60,15 @@ impl MessageTable {
                 aliases.partition_point(|alias| self.records[alias.0 as usize].id < record.id);
             aliases.insert(index, number);
         }
-        self.transcript.extend(order_key.map(|key| (key, number)));
+        if let Some(transcript) = self.transcript.get_mut() {
+            transcript.extend(record.get_transcript_key(graph).map(|key| (key, number)));
+        }
         self.numbers.insert(record.id, number);
         self.records.push(record);
         number
     }
 
+    /// Finds only the messages that were added after the checkpoint.
     pub fn find_number(&self, id: DeltaId) -> Option<MessageNumber> {
         self.numbers.get(&id).copied()
     }
@@ -78,9 +80,20 @@ impl MessageTable {
     }
 
     /// Lists the messages after `after` in transcript order, aliases included.
-    pub fn list_messages(&self, after: Option<OrderKey>) -> impl Iterator<Item = MessageNumber> {
+    pub fn list_messages(
+        &self,
+        graph: &Graph,
+        after: Option<OrderKey>,
+    ) -> impl Iterator<Item = MessageNumber> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let build_transcript = || {
+            let records = self.records.iter_from(0).zip((0..).map(MessageNumber));
+            records
+                .filter_map(|(record, number)| Some((record.get_transcript_key(graph)?, number)))
+                .collect()
+        };
         self.transcript
+            .get_or_init(build_transcript)
             .range((start, Bound::Unbounded))
             .map(|(_, &number)| number)
     }

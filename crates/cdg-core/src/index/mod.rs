@@ -4,6 +4,7 @@ mod branches;
 mod files;
 mod ingestion;
 mod messages;
+mod paged_vec;
 mod register;
 mod runs;
 
@@ -134,11 +135,11 @@ impl Index {
             time_ms: header.time_ms,
             parent: (header.cause != header.id).then(|| self.get_cause(header)),
             external_id,
+            is_in_transcript: !header.is_redaction(),
             text_runs: smallvec![run],
             edited_files: SmallVec::new(),
         };
-        let order_key = (!header.is_redaction()).then(|| self.get_order_key(header.id));
-        self.messages.add_message(order_key, record)
+        self.messages.add_message(&self.graph, record)
     }
 
     fn add_redaction(&mut self, id: DeltaId, ranges: &[TextRange], blobs: &[BlobId]) {
@@ -175,6 +176,10 @@ impl Index {
     pub fn get_message_number(&self, id: DeltaId) -> Result<MessageNumber> {
         self.messages
             .find_number(id)
+            .or_else(|| {
+                Some(self.runs.find_run(id)?.message)
+                    .filter(|&message| self.messages[message].id == id)
+            })
             .ok_or(Error::MessageNotFound(id))
     }
 

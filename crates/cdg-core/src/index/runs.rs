@@ -10,6 +10,7 @@ use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::paged_vec::PagedVec;
 use super::{FileNumber, MessageNumber};
 
 /// The replica-local number of a series of runs. Ancestors have lower numbers.
@@ -97,7 +98,7 @@ impl RunRecord {
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RunTable {
-    records: Vec<RunRecord>,
+    records: PagedVec<RunRecord>,
     /// For each actor, the first sequence number of each series.
     actors: FxHashMap<ActorId, SmallVec<[(u32, RunNumber); 6]>>,
 }
@@ -160,8 +161,12 @@ impl RunTable {
         Some(series.get_run((id.sequence - series.sequence) / series.get_run_length()))
     }
 
-    pub fn list_records(&self) -> &[RunRecord] {
-        &self.records
+    /// Lists the series that start at or after `position`.
+    pub fn list_records(&self, position: u64) -> impl Iterator<Item = &RunRecord> {
+        self.records.iter_from(
+            self.records
+                .partition_point(|record| record.position < position),
+        )
     }
 
     /// Lists the single runs of each of `series`.

@@ -41,7 +41,7 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<DeltaId>> {
         let clock = self.get_clock(version)?;
         let index = &self.index;
-        let all_runs = index.runs.list_records().iter();
+        let all_runs = index.runs.list_records(0);
         let runs: Vec<&RunRecord> = match filter {
             HistoryFilter::All => all_runs.collect(),
             HistoryFilter::File(file) => all_runs

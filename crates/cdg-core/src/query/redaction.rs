@@ -203,7 +203,7 @@ impl<S: Source> Document<S> {
         let index = &self.index;
         let mut streams: Vec<_> = index
             .messages
-            .list_messages(None)
+            .list_messages(&index.graph, None)
             .map(|message| index.list_text_runs(message, None))
             .collect();
         streams.extend(

@@ -40,10 +40,12 @@ impl Index {
         scope: Scope,
         after: Option<OrderKey>,
     ) -> impl Iterator<Item = MessageNumber> {
-        self.messages.list_messages(after).filter(move |&message| {
-            let id = self.messages[message].id;
-            self.is_in_scope(id, scope) && self.resolve_scoped_message(message, scope) == id
-        })
+        self.messages
+            .list_messages(&self.graph, after)
+            .filter(move |&message| {
+                let id = self.messages[message].id;
+                self.is_in_scope(id, scope) && self.resolve_scoped_message(message, scope) == id
+            })
     }
 
     /// Lists the runs that hold the text of `message`: its own, then the chunks of all its aliases.

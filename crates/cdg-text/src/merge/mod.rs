@@ -126,7 +126,10 @@ impl<'a> Scheduler<'a> {
     fn add_segment(&mut self, runs: &[OrderedRun<'a>]) {
         let ((first, clock), (last, _)) = (runs[0], runs[runs.len() - 1]);
         let edit_count = count_edits(runs);
-        self.weave.run_count += runs.len() as u64;
+        self.weave.delta_count += runs
+            .iter()
+            .map(|(run, _)| u64::from(run.count))
+            .sum::<u64>();
         if self.waiting.is_empty() && edit_count < MIN_FORK_EDIT_COUNT {
             return self.apply_in_place(runs);
         }

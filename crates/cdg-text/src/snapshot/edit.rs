@@ -297,7 +297,7 @@ pub fn try_merge_into_blocks(
     };
     apply_run(&mut writer, run, content, &mut invalid_deltas);
     weave.invalid_deltas = invalid_deltas;
-    weave.run_count += 1;
+    weave.delta_count += u64::from(run.count);
     let clock = parent_clock.advance_by(run.count);
     weave.tree.stretches.set_clock(clock);
     if let Some(Deferred::Snapshot(blocks)) = &mut weave.deferred {

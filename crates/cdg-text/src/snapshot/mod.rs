@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! blocks        = root stretch_block* (outline details)*
-//! root          = version run_count
+//! root          = version delta_count
 //!                 count (actor sequence)*                                  the invalid deltas
 //!                 count crc32*                                             the stretch blocks
 //!                 count (crc32 crc32 piece_count character_count summary)* the piece blocks
@@ -120,7 +120,7 @@ pub fn encode_weave(weave: &Weave) -> Result<Vec<Bytes>, DecodeError> {
     let (headers, piece_blocks): (Vec<_>, Vec<_>) = encode_pieces(weave)?.into_iter().unzip();
     let stretch_blocks = encode_stretches(&weave.tree.stretches);
     let mut root = vec![FORMAT_VERSION];
-    write_varint(&mut root, weave.run_count);
+    write_varint(&mut root, weave.delta_count);
     write_varint(&mut root, weave.invalid_deltas.len() as u64);
     for id in &weave.invalid_deltas {
         root.extend(id.actor.0.to_le_bytes());
@@ -177,7 +177,7 @@ pub fn decode_weave(
     let mut reader = Reader::new(verify_checksum(&root)?);
     reader.expect_version(FORMAT_VERSION)?;
     let mut weave = Weave::new("");
-    weave.run_count = reader.read_u32()?.into();
+    weave.delta_count = reader.read_varint()?.min(i64::MAX as u64);
     weave.invalid_deltas = reader.read_list("invalid delta count", usize::MAX, |reader| {
         Ok(DeltaId::new(read_actor(reader)?, reader.read_u32()?))
     })?;

@@ -259,7 +259,7 @@ fn random_histories_match_the_model() {
                 &history.runs[run_count.saturating_sub(2)..end],
             );
             run_count = end;
-            assert_eq!(weave.get_run_count(), run_count as u64);
+            assert_eq!(weave.get_delta_count(), delta_count as u64);
             history.reload_randomly(&mut weave);
             for _ in 0..4 {
                 let [first, second] =
