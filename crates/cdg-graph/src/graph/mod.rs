@@ -334,6 +334,16 @@ impl Graph {
         })
     }
 
+    /// Returns, for each of the non-empty `clock`'s pair of actors, the first ID that it lacks.
+    pub fn get_pair_ends(&self, clock: Clock) -> [DeltaId; 2] {
+        [clock.own.actor, clock.peer.actor].map(|actor| {
+            DeltaId::new(
+                self.chains[actor as usize].actor,
+                clock.get_count(&self.labels, actor),
+            )
+        })
+    }
+
     /// Returns whether `clock` includes the delta whose parent clock is `parent_clock`.
     #[inline]
     pub fn includes_successor(&self, clock: Clock, parent_clock: Clock) -> bool {

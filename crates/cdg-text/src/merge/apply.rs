@@ -10,6 +10,8 @@ use crate::tree::{OrderKey, PieceTree, Position};
 /// A run continues its actor's stretch if that has touched at most this many leaves. Live
 /// co-editing selects a version at almost every run boundary, so these stretches must stay small.
 const MAX_LEAF_COUNT_BETWEEN_RUNS: usize = 1;
+/// The same for transformed runs, whose versions are rarely selected.
+const MAX_LEAF_COUNT_BETWEEN_TRANSFORMED_RUNS: usize = if cfg!(test) { 2 } else { 16 };
 /// Bounds the cost of selecting a version in the middle of a run.
 const MAX_LEAF_COUNT_WITHIN_RUN: usize = if cfg!(test) { 3 } else { 4096 };
 
@@ -18,6 +20,7 @@ pub struct TreeWriter<'a> {
     actor: ActorId,
     /// The actor's latest stretch.
     stretch: u32,
+    max_leaf_count_between_runs: usize,
 }
 
 impl<'a> TreeWriter<'a> {
@@ -29,6 +32,14 @@ impl<'a> TreeWriter<'a> {
                 .unwrap_or(NO_STRETCH),
             tree,
             actor,
+            max_leaf_count_between_runs: MAX_LEAF_COUNT_BETWEEN_RUNS,
+        }
+    }
+
+    pub fn with_long_stretches(self) -> Self {
+        Self {
+            max_leaf_count_between_runs: MAX_LEAF_COUNT_BETWEEN_TRANSFORMED_RUNS,
+            ..self
         }
     }
 }
@@ -42,7 +53,7 @@ impl EditTarget for TreeWriter<'_> {
     #[inline(always)]
     fn append_deltas(&mut self, id: DeltaId, count: u32, is_run_start: bool) -> (u32, u16) {
         let max_leaf_count = if is_run_start {
-            MAX_LEAF_COUNT_BETWEEN_RUNS
+            self.max_leaf_count_between_runs
         } else {
             MAX_LEAF_COUNT_WITHIN_RUN
         };

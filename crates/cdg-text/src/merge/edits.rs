@@ -24,6 +24,18 @@ pub trait EditTarget {
 pub fn apply_run(
     target: &mut impl EditTarget,
     run: &SpliceRun,
+    content: Range<u32>,
+    invalid_deltas: &mut Vec<DeltaId>,
+) {
+    apply_edits(target, run, run.body.list_edits(), content, invalid_deltas);
+}
+
+/// As [`apply_run`], with `edits` in place of the run's own.
+#[inline(always)]
+pub fn apply_edits(
+    target: &mut impl EditTarget,
+    run: &SpliceRun,
+    edits: impl Iterator<Item = Edit>,
     mut content: Range<u32>,
     invalid_deltas: &mut Vec<DeltaId>,
 ) {
@@ -33,7 +45,7 @@ pub fn apply_run(
         invalid_deltas,
     };
     let mut applied_count = 0;
-    for edit in run.body.list_edits() {
+    for edit in edits {
         let delta_count = edit.get_delta_count();
         if delta_count > run.count - applied_count
             || edit.insert_count > content.end - content.start
@@ -44,7 +56,9 @@ pub fn apply_run(
         applied_count += delta_count;
         content.start += edit.insert_count;
     }
-    writer.report_invalid(run.id.advance_by(applied_count), run.count - applied_count);
+    if applied_count < run.count {
+        writer.report_invalid(run.id.advance_by(applied_count), run.count - applied_count);
+    }
     if writer.is_run_start {
         // Every delta was invalid, and the run must still be recorded as merged.
         writer.target.append_deltas(run.id, 1, true);
@@ -59,12 +73,13 @@ struct RunWriter<'a, T> {
 
 impl<T: EditTarget> RunWriter<'_, T> {
     /// A few bytes can encode 2^31 invalid deltas, so only the start of each range is listed.
+    #[cold]
     fn report_invalid(&mut self, id: DeltaId, count: u32) {
         self.invalid_deltas
             .extend((0..count.min(64)).map(|index| id.advance_by(index)));
     }
 
-    #[inline]
+    #[inline(always)]
     fn apply_edit(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
         let end = u64::from(edit.offset) + u64::from(edit.delete_count);
         let text_length = self.target.probe_text_length(end);

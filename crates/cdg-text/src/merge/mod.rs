@@ -12,6 +12,7 @@ mod deletion_sweep;
 mod edits;
 mod packed;
 mod resolved;
+mod transform;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
@@ -22,6 +23,7 @@ use self::compose::Composer;
 use self::composed::ComposedFork;
 pub use self::edits::{EditTarget, apply_run};
 pub use self::resolved::ResolvedForks;
+use self::transform::Transformer;
 use crate::snapshot::try_merge_into_blocks;
 use crate::weave::Deferred;
 use crate::{SpliceRun, Weave};
@@ -59,6 +61,7 @@ struct Scheduler<'a> {
     waiting: FxHashMap<ActorId, (usize, std::ops::Range<u32>)>,
     /// A version that includes no waiting run.
     checked_clock: Clock,
+    transformer: Transformer,
 }
 
 /// Returns whether the actor of `previous` created `next` without merging anything in between.
@@ -99,6 +102,7 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
         forks: Vec::new(),
         waiting: FxHashMap::default(),
         checked_clock: Clock::default(),
+        transformer: Transformer::default(),
     };
     let mut segment = Vec::new();
     for run in order {
@@ -130,7 +134,9 @@ impl<'a> Scheduler<'a> {
             .iter()
             .map(|(run, _)| u64::from(run.count))
             .sum::<u64>();
-        if self.waiting.is_empty() && edit_count < MIN_FORK_EDIT_COUNT {
+        if self.waiting.is_empty()
+            && (edit_count < MIN_FORK_EDIT_COUNT || self.transformer.is_tracking(clock))
+        {
             return self.apply_in_place(runs);
         }
         let required = self.list_included_forks(clock, edit_count);
@@ -239,6 +245,7 @@ impl<'a> Scheduler<'a> {
     fn merge_in_bulk(&mut self, forks: &mut Vec<Fork<'_>>, edit_count: usize) {
         let mut resolver = Resolver::new(&self.weave.tree, edit_count);
         let mut composer = Composer::default();
+        self.transformer.reset();
         forks.retain(|Fork { runs, .. }| {
             self.weave.tree.select_version(self.graph, runs[0].1);
             let file_length = self.weave.tree.get_text_length();
@@ -251,23 +258,43 @@ impl<'a> Scheduler<'a> {
 
     fn apply_in_place(&mut self, runs: &[OrderedRun<'_>]) {
         self.weave.complete_tree();
+        let Weave {
+            tree,
+            content,
+            invalid_deltas,
+            ..
+        } = self.weave;
         for &(run, parent_clock) in runs {
-            self.weave
-                .tree
-                .select_parents(self.graph, parent_clock, run.id.actor);
-            let Weave {
-                tree,
-                content,
-                invalid_deltas,
-                ..
-            } = self.weave;
-            edits::apply_run(
-                &mut TreeWriter::new(tree, run.id.actor),
-                run,
-                content.append_text(run.body.get_text()),
-                invalid_deltas,
-            );
-            tree.stretches.set_clock(parent_clock.advance_by(run.count));
+            let content = content.append_text(run.body.get_text());
+            let scalar_count = content.end - content.start;
+            match self
+                .transformer
+                .transform_run(run, parent_clock, scalar_count)
+            {
+                Some((edits, clock)) => {
+                    tree.exclude_from_alternate(self.graph, parent_clock);
+                    let mut writer = TreeWriter::new(tree, run.id.actor).with_long_stretches();
+                    edits::apply_edits(
+                        &mut writer,
+                        run,
+                        edits.iter().copied(),
+                        content,
+                        invalid_deltas,
+                    );
+                    tree.stretches.set_clock(clock);
+                }
+                None => {
+                    tree.select_parents(self.graph, parent_clock, run.id.actor);
+                    apply_run(
+                        &mut TreeWriter::new(tree, run.id.actor),
+                        run,
+                        content,
+                        invalid_deltas,
+                    );
+                    tree.stretches.set_clock(parent_clock.advance_by(run.count));
+                    self.transformer.restart(self.graph, tree);
+                }
+            }
         }
     }
 }

@@ -63,6 +63,26 @@ impl History {
         self.add_actor_run(actor, parents, true);
     }
 
+    /// Adds `run_count` runs by two actors, each of which sees the other's edits after a delay.
+    fn add_live_pair(&mut self, run_count: usize) {
+        let mut parents = self.graph.get_frontier().to_vec();
+        let mut run_ends = [Vec::new(), Vec::new()];
+        for _ in 0..run_count {
+            let side = self.rng.random_range(0..2);
+            let delay = self.rng.random_range(0..4);
+            parents.retain(|_| run_ends[side].is_empty() && run_ends[1 - side].is_empty());
+            parents.extend(run_ends[1 - side].iter().nth_back(delay));
+            let has_invalid_edits = self.rng.random_bool(0.1);
+            self.add_actor_run(
+                ActorId(1001 + side as u64),
+                parents.clone(),
+                has_invalid_edits,
+            );
+            let cut_count = usize::from(self.rng.random_bool(0.1));
+            run_ends[side].extend(self.ids.iter().copied().nth_back(cut_count));
+        }
+    }
+
     /// Adds `run_count` runs by new actors, which fork from the present history and never merge.
     fn add_forks(&mut self, run_count: usize, has_invalid_edits: bool) {
         let (end, fork_count) = (self.ids.len(), self.rng.random_range(1..10));
@@ -238,6 +258,27 @@ impl History {
             .collect();
         self.reload_randomly(weave);
         assert_eq!(weave.map_anchors(&self.graph, &anchors, to), expected);
+    }
+}
+
+#[test]
+fn two_live_writers_match_the_model() {
+    for seed in 0..600 {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 10);
+        history.add_live_pair(60);
+        let mut weave = Weave::new(history.base_text);
+        for runs in history.runs.chunks(history.rng.random_range(5..80)) {
+            weave.merge_runs(&history.graph, runs);
+        }
+        history.check_version(&mut weave, &history.graph.get_frontier());
+        let tips = history.choose_tips(history.ids.len(), usize::MAX);
+        history.check_version(&mut weave, &tips);
+        let invalid_deltas = weave.list_invalid_deltas().iter().copied();
+        assert_eq!(
+            BTreeSet::from_iter(invalid_deltas),
+            history.model.invalid_deltas
+        );
     }
 }
 

@@ -70,10 +70,16 @@ impl PieceTree {
     }
 
     /// Selects `parent_clock` in order to apply a run of `actor` there.
-    #[inline]
+    #[inline(never)]
     pub fn select_parents(&mut self, graph: &Graph, parent_clock: Clock, actor: ActorId) {
         self.select_version_for(graph, parent_clock, Requester::Writer(actor));
-        // Edits count only in the current selection, so the other one must not contain them.
+        self.exclude_from_alternate(graph, parent_clock);
+    }
+
+    /// Precedes the edits after `parent_clock`. They count only in the current selection, so the
+    /// other one must not contain them.
+    #[inline]
+    pub fn exclude_from_alternate(&mut self, graph: &Graph, parent_clock: Clock) {
         if self.alternate.exists
             && graph.includes_successor(self.stretches.get_alternate_clock(), parent_clock)
         {
