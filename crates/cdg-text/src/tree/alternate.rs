@@ -94,7 +94,6 @@ impl PieceTree {
         let (source, target) = (self.selection.get_index(), self.selection.get_other_index());
         for leaf in &mut self.leaves {
             leaf.data.visible_lengths[target] = leaf.data.visible_lengths[source];
-            leaf.pending_masks[target] = leaf.pending_masks[source];
         }
         for branch in &mut self.branches {
             branch.visible_lengths[target] = branch.visible_lengths[source];

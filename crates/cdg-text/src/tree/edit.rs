@@ -86,9 +86,6 @@ impl PieceTree {
             lengths.copy_within(index..index + LEAF_CAPACITY, index + 1);
         }
         leaf.data.visible_lengths[self.selection.get_index()][index] = visible_length;
-        for mask in &mut leaf.pending_masks {
-            *mask = mask.wrapping_add(*mask & u32::MAX << index) | 1 << index;
-        }
         leaf.piece_count += 1;
         leaf.is_edited = true;
     }
@@ -150,12 +147,9 @@ impl PieceTree {
         }
     }
 
-    /// Records that `stretch` changed the piece at the cursor.
+    /// Records that `stretch` changed the cursor's leaf.
     #[inline(always)]
     fn record_edit(&mut self, stretch: u32, length_change: i32) {
-        for mask in &mut self.leaves[self.cursor.leaf as usize].pending_masks {
-            *mask |= 1 << self.cursor.index;
-        }
         self.cursor.leaf_length = self.cursor.leaf_length.wrapping_add_signed(length_change);
         self.visible_length = self.visible_length.wrapping_add_signed(length_change);
         if std::mem::replace(&mut self.cursor.stretch, stretch) != stretch {

@@ -62,8 +62,6 @@ struct Leaf {
     is_edited: bool,
     /// The pieces whose visible lengths are outdated.
     recount_mask: u32,
-    /// For each selection, at least the pieces whose visible lengths can change at a later version.
-    pending_masks: [u32; 2],
 }
 
 struct Branch {
@@ -143,7 +141,6 @@ impl Leaf {
             piece_count: 0,
             is_edited: false,
             recount_mask: 0,
-            pending_masks: [u32::MAX; 2],
         }
     }
 

@@ -42,9 +42,6 @@ impl PieceTree {
             right.data.visible_lengths[selection_index][..moved.len()]
                 .swap_with_slice(&mut left.data.visible_lengths[selection_index][moved.clone()]);
         }
-        right.pending_masks = left
-            .pending_masks
-            .map(|mask| !(!mask).unbounded_shr(index as u32));
         if self.alternate.cursor.leaf == leaf {
             self.alternate.cursor = Cursor::default();
         }

@@ -39,18 +39,14 @@ impl PieceTree {
             }
             for touch in change.touches {
                 let leaf = &mut self.leaves[touch.leaf as usize];
-                let mut mask = if leaf.is_edited {
+                if leaf.recount_mask == 0 {
+                    self.recount_queue.push(touch.leaf);
+                }
+                leaf.recount_mask |= if leaf.is_edited {
                     u32::MAX
                 } else {
                     touch.piece_mask
                 };
-                if !change.is_retreat {
-                    mask &= leaf.pending_masks[selection_index];
-                }
-                if leaf.recount_mask == 0 && mask != 0 {
-                    self.recount_queue.push(touch.leaf);
-                }
-                leaf.recount_mask |= mask;
             }
         });
         if self.recount_queue.len() > MAX_CURSOR_UPDATE_COUNT
@@ -172,7 +168,6 @@ impl PieceTree {
             pieces,
         } = &mut *leaf.data;
         let (selection_index, counts) = (self.selection.get_index(), &self.stretches.counts[..]);
-        let mut pending_mask = leaf.pending_masks[selection_index] & all_pieces & !piece_mask;
         let mut change = 0u32;
         for index in list_set_bits(piece_mask) {
             let piece = &pieces[index % LEAF_CAPACITY];
@@ -193,11 +188,7 @@ impl PieceTree {
             change = change
                 .wrapping_add(length.into())
                 .wrapping_sub(previous_length.into());
-            let is_pending = (piece.get_inserted_length(counts) < piece.length)
-                | (piece.has_deletion() & (length > 0));
-            pending_mask |= u32::from(is_pending) << index;
         }
-        leaf.pending_masks[selection_index] = pending_mask;
         let link = leaf.parent;
         self.add_to_ancestors(link, change);
         self.visible_length = self.visible_length.wrapping_add(change);
