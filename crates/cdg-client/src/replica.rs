@@ -40,6 +40,7 @@ pub fn get_default_author() -> String {
         .flat_map(std::env::var);
     values
         .find(|name| !name.is_empty())
+        .or_else(|| whoami::fallible::username().ok())
         .unwrap_or_else(|| "unknown".into())
 }
 
