@@ -22,6 +22,21 @@ the remote edit, so the engine merges the two, and no three-way text merge is ne
 The undo stays although displaced files are now recorded. Without it, an editor's second save from the same buffer would be diffed
 against the remote version, which repeats the first save's insertions.
 
+## Without an atomic exchange
+
+NFS has no rename flags. The first fallback linked the old file to a second name and renamed the new one over it, so a save by rename
+between those two calls was overwritten. Creating a file overwrote a racing one in the same way.
+
+| Option | Result |
+| --- | --- |
+| Compare inode numbers before the rename | Not built: it only shortens the interval |
+| Write the new content into the old inode | Not built: a crash leaves a truncated file, which is recorded as an edit |
+| Rename the file away, then `link` the new one to the free name | Chosen. The rename takes whichever file is there, and `link` never replaces one. |
+
+The cost is that the name is absent between two requests, as during `git checkout`. A crash there leaves a spare name, by which recovery
+rolls back, and a scan knows not to record a removal. Unit tests put a save and a crash between all steps. The command tests also passed
+once with this path forced on a local disk; no NFS server was used.
+
 ## Recovery
 
 The first design saved only the target version, and recognized a file after a crash by its being equal to the target. A file that was

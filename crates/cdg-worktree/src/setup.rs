@@ -65,7 +65,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         worktree
             .open_recorder()?
             .write_at_base(get_time_ms(), |transaction, _| {
-                append_import_message(transaction, commit)?.apply_to(transaction)?;
+                append_import_message(transaction, commit, &[])?.apply_to(transaction)?;
                 Ok(transaction.import_tree(commit, manifest)?)
             })?;
     }

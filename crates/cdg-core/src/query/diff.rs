@@ -68,6 +68,19 @@ impl<S: Source> Document<S> {
         Ok(diffs)
     }
 
+    /// Lists the splices, in scalars, that turn the text file at `path` in `from` into that in `to`.
+    pub fn diff_file(
+        &mut self,
+        from: &[DeltaId],
+        to: &[DeltaId],
+        path: &str,
+    ) -> Result<Vec<(u64, u64, String)>> {
+        let (to_clock, new) = self.open_text_file(to, path)?;
+        let from_clock = self.check_out(from)?;
+        let pair = (self.tree.find_state(new.entry.file), Some(new));
+        self.compute_splices(&pair, (from_clock, to_clock), Unit::Scalar)
+    }
+
     fn compare_trees(&mut self, from: &[DeltaId], to: &[DeltaId]) -> Result<Vec<StatePair>> {
         let to_clock = self.get_clock(to)?;
         let from_clock = self.check_out(from)?;

@@ -51,6 +51,8 @@ pub enum Observation {
     /// Git wrote files from this commit.
     Import {
         commit: String,
+        /// See `Repository::list_earlier_commits`.
+        earlier_commits: Vec<String>,
     },
     Hook(HookEvent),
 }

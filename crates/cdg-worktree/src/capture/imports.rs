@@ -19,6 +19,7 @@ pub struct GitState {
 
 pub struct Import {
     pub commit: String,
+    pub earlier_commits: Vec<String>,
     pub changes: Vec<FileChange>,
 }
 
@@ -52,7 +53,10 @@ pub fn extract_imports(
     } else {
         for (from, to) in repository.list_checkouts(old_head, new_head)? {
             let entries = select_entries(repository.diff_commits(from.as_deref(), &to)?, changes);
-            let import = read_import(repository, to, &entries)?;
+            let mut import = read_import(repository, to, &entries)?;
+            if let Some(from) = &from {
+                import.earlier_commits = repository.list_earlier_commits(from, &import.commit)?;
+            }
             update_entries(repository, &entries, &import, changes, index)?;
             imports.push(import);
         }
@@ -87,7 +91,11 @@ fn read_import(repository: &Repository, commit: String, entries: &[TreeEntry]) -
             content,
         })
         .collect();
-    Ok(Import { commit, changes })
+    Ok(Import {
+        commit,
+        earlier_commits: Vec::new(),
+        changes,
+    })
 }
 
 /// Applies git's line ending conversion to the imported files that the scan read from disk.

@@ -223,6 +223,7 @@ impl Capture {
             for import in imports {
                 let observation = Observation::Import {
                     commit: import.commit,
+                    earlier_commits: import.earlier_commits,
                 };
                 database.append_entry(time_ms, &observation, "", &import.changes)?;
             }

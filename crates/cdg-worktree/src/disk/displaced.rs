@@ -95,6 +95,14 @@ impl DisplacedFiles {
         matches!(result, None | Some(Ok(()) | Err(Errno::NOENT)))
     }
 
+    /// Completes or rolls back `swap` if a checkout was interrupted between its steps.
+    pub fn recover_swap(&self, swap: &FileSwap) -> io::Result<()> {
+        if let Some(parent) = self.open_parent(swap) {
+            parent.recover_rename(&swap.format_temporary_name(), split_path(&swap.path).1)?;
+        }
+        Ok(())
+    }
+
     /// Returns whether an interrupted checkout applied `swap`. The temporary file decides, because
     /// the file at the path may have been edited since.
     pub fn was_applied(&self, swap: &FileSwap) -> bool {

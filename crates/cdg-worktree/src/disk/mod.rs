@@ -8,6 +8,7 @@ pub mod displaced;
 pub mod handle;
 pub mod ignore_rules;
 pub mod index;
+mod rename;
 pub mod scan;
 pub mod write;
 

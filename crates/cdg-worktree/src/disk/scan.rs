@@ -135,12 +135,15 @@ impl Scanner<'_> {
             handle,
             rules: &rules,
             is_modified: should_list || has_new_rules,
+            has_unfinished_exchange: None,
         };
         record.files.retain(|name, entry| {
             let is_in_scope = should_list || self.scope.contains(path, name);
             !is_in_scope || directory.check_known_file(name, entry)
         });
-        if should_list || has_new_rules {
+        if directory.has_unfinished_exchange == Some(true) {
+            record.fingerprint = Fingerprint::default();
+        } else if should_list || has_new_rules {
             record.fingerprint = metadata.get_stable_fingerprint(self.time_ms);
             directory.check_names(&mut record)?;
         }
@@ -211,6 +214,8 @@ struct DirectoryScanner<'a> {
     handle: &'a DirectoryHandle,
     rules: &'a IgnoreRules,
     is_modified: bool,
+    /// Computed when the first file is missing.
+    has_unfinished_exchange: Option<bool>,
 }
 
 impl DirectoryScanner<'_> {
@@ -220,6 +225,14 @@ impl DirectoryScanner<'_> {
             Ok(Some(metadata)) if metadata.get_fingerprint() == entry.fingerprint => Ok(()),
             Ok(Some(metadata)) if !metadata.is_directory() => {
                 self.read_known_file(name, &metadata, entry)
+            }
+            // Until an interrupted checkout is recovered, its file may be under a temporary name.
+            Ok(None)
+                if *self
+                    .has_unfinished_exchange
+                    .get_or_insert_with(|| self.handle.has_unfinished_exchange()) =>
+            {
+                Ok(())
             }
             Ok(_) => {
                 self.is_modified = true;

@@ -10,7 +10,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 
 use cdg_delta::FileMode;
-use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
+use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::content::FileContent;
@@ -146,23 +146,14 @@ impl<'a> StagedFile<'a> {
 
     fn apply_swap(&self, directory: &DirectoryHandle, name: &str) -> Result<(), WriteError> {
         let temporary_name = self.swap.format_temporary_name();
-        let rename = |from: &str, to: &str| rustix::fs::renameat(directory, from, directory, to);
-        let flags = match (self.expected, self.entry) {
-            (_, None) => return Ok(rename(name, &temporary_name)?),
-            (Some(_), _) => RenameFlags::EXCHANGE,
-            (None, _) => RenameFlags::NOREPLACE,
+        let result = match (self.expected, self.entry) {
+            (_, None) => directory.rename_child(name, &temporary_name),
+            (Some(_), _) => directory.exchange_children(&temporary_name, name),
+            (None, _) => directory.rename_to_free_name(&temporary_name, name),
         };
-        match rustix::fs::renameat_with(directory, &temporary_name, directory, name, flags) {
-            Err(Errno::EXIST) => Err(WriteError::Occupied),
-            // NFS and some FUSE file systems have no rename flags. A hard link keeps the old file.
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-                let link_name = format!("{temporary_name}-link");
-                let link =
-                    rustix::fs::linkat(directory, name, directory, &link_name, AtFlags::empty());
-                rename(&temporary_name, name)?;
-                link.and_then(|()| rename(&link_name, &temporary_name)).ok();
-                Ok(())
-            }
+        match result {
+            Err(Errno::EXIST) if self.expected.is_none() => Err(WriteError::Occupied),
+            Err(Errno::EXIST) => Err(WriteError::Modified),
             result => Ok(result?),
         }
     }
@@ -176,12 +167,10 @@ impl<'a> StagedFile<'a> {
             return Ok(());
         }
         let temporary_name = self.swap.format_temporary_name();
-        let flags = match self.entry {
-            Some(_) => RenameFlags::EXCHANGE,
-            None => RenameFlags::NOREPLACE,
+        let undo_swap = || match self.entry {
+            Some(_) => directory.exchange_children(&temporary_name, name),
+            None => directory.rename_to_free_name(&temporary_name, name),
         };
-        let undo_swap =
-            || rustix::fs::renameat_with(directory, &temporary_name, directory, name, flags);
         match read_expected(directory, &temporary_name, self.expected.as_ref()) {
             Err(error) if undo_swap().is_ok() => Err(error),
             // If the undo failed, the change stands, and the save is recorded from the displaced file.

@@ -12,6 +12,14 @@ const ACTIVITY_FILES: [&str; 4] = ["HEAD", "index", "logs/HEAD", "reftable/table
 /// A checkout writes the files, then the index, and moves `HEAD` within about this time.
 const HEAD_UPDATE_DELAY: Duration = Duration::from_millis(500);
 
+/// Bounds the length of an import's message.
+const MAX_EARLIER_COMMIT_COUNT: usize = 10_000;
+const ABBREVIATED_COMMIT_LENGTH: usize = 12;
+
+pub fn abbreviate_commit(commit: &str) -> &str {
+    commit.get(..ABBREVIATED_COMMIT_LENGTH).unwrap_or(commit)
+}
+
 impl Repository {
     /// Returns a value that changes when git moves `HEAD` or writes files. Starts no process.
     pub(crate) fn get_activity_fingerprint(&self) -> Result<u64> {
@@ -70,6 +78,29 @@ impl Repository {
             old_head,
             new_head,
         ))
+    }
+
+    /// Lists the commits that a checkout from `from` to `to` passes over, newest first, and then
+    /// `from`. They are abbreviated.
+    pub(crate) fn list_earlier_commits(&self, from: &str, to: &str) -> Result<Vec<String>> {
+        let (limit, excluded) = (format!("-n{MAX_EARLIER_COMMIT_COUNT}"), format!("^{from}"));
+        let arguments = [
+            "rev-list",
+            "--ignore-missing",
+            "--topo-order",
+            "--skip=1",
+            &limit,
+            to,
+            &excluded,
+            "--",
+        ];
+        let output = self.run(&arguments, b"")?;
+        let text = String::from_utf8_lossy(&output);
+        Ok(text
+            .lines()
+            .chain([from])
+            .map(|commit| abbreviate_commit(commit).to_owned())
+            .collect())
     }
 
     /// Lists the entries of `to` that differ from `from`, removals included.

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 pub(crate) use export::CommitBuilder;
+pub(crate) use history::abbreviate_commit;
 pub(crate) use objects::TreeEntry;
 
 use crate::error::{Error, IoContext, Result};

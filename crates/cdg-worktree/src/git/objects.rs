@@ -75,6 +75,20 @@ impl Repository {
         entries.iter().map(read_entry).collect()
     }
 
+    /// Returns `None` unless this repository has `commit`, with a file at `path`.
+    pub(crate) fn read_file(&self, commit: &str, path: &str) -> Result<Option<FileContent>> {
+        // Another replica supplies `commit`, so it must not be taken for a revision expression.
+        if !commit.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return Ok(None);
+        }
+        let Some(commit) = self.resolve_commit(commit)? else {
+            return Ok(None);
+        };
+        let mut entries = self.list_tree(&commit, &[path])?;
+        entries.retain(|entry| entry.path == path);
+        Ok(self.read_files(&entries)?.pop().flatten())
+    }
+
     /// Lists the paths that a sparse checkout leaves off the disk.
     pub(crate) fn list_sparse_paths(&self) -> Result<HashSet<String>> {
         let output = self.run(&["ls-files", "-t", "-z"], b"")?;

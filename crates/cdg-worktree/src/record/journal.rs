@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{BaseKind, Origin, Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
-use crate::disk::content::FileChange;
+use crate::disk::content::{FileChange, FileContent};
 use crate::disk::displaced::{DisplacedFiles, DisplacedState, FileSwap};
 use crate::disk::split_path;
 use crate::disk::write::{create_entry, remove_temporary_files};
@@ -73,6 +73,9 @@ impl Recorder<'_> {
             .iter()
             .filter(|batch| batch.checkout_nonce == checkout.nonce);
         for swap in batches.flat_map(|batch| &batch.swaps) {
+            displaced_files
+                .recover_swap(swap)
+                .add_context("recover", &swap.path)?;
             displaced_files.retain_file(swap);
             if displaced_files.was_applied(swap) {
                 path_bases.insert(swap.path.clone(), checkout.target.clone());
@@ -109,6 +112,37 @@ impl Recorder<'_> {
         Ok(self.replica.get_store().flush()?)
     }
 
+    /// `base` is the version that the file showed when `swap` displaced it.
+    fn record_displaced_file(
+        &mut self,
+        swap: &FileSwap,
+        base: &Frontier,
+        mut content: FileContent,
+    ) -> Result<()> {
+        let entry = IndexEditor::new(self.capture.get_database()).get_entry(&swap.path)?;
+        if entry.is_some_and(|entry| entry.converts_crlf) {
+            content.convert_to_lf();
+        }
+        let base = self
+            .state
+            .displaced_bases
+            .get(&swap.id)
+            .unwrap_or(base)
+            .clone();
+        let change = FileChange {
+            path: swap.path.clone(),
+            content: Some(content),
+        };
+        let origin = Origin::Disk(&Default::default());
+        self.record_group(
+            BaseKind::Displaced(swap.id),
+            base,
+            &[change],
+            &origin,
+            get_time_ms(),
+        )
+    }
+
     /// Records the writes that have reached displaced files, and deletes the expired files.
     pub fn collect_displaced_files(&mut self, filter: BatchFilter) -> Result<()> {
         let mut journal = self.load_journal()?;
@@ -128,24 +162,7 @@ impl Recorder<'_> {
                     DisplacedState::Modified(content)
                         if !self.capture.is_ignored(&swap.path)? =>
                     {
-                        let base = self
-                            .state
-                            .displaced_bases
-                            .get(&swap.id)
-                            .unwrap_or(base)
-                            .clone();
-                        let change = FileChange {
-                            path: swap.path.clone(),
-                            content: Some(content),
-                        };
-                        let origin = Origin::Disk(&Default::default());
-                        self.record_group(
-                            BaseKind::Displaced(swap.id),
-                            base,
-                            &[change],
-                            &origin,
-                            time_ms,
-                        )?;
+                        self.record_displaced_file(&swap, base, content)?;
                         true
                     }
                     DisplacedState::Modified(_) | DisplacedState::Unavailable => false,

@@ -22,6 +22,7 @@ use cdg_client::{Replica, Transaction};
 use cdg_graph::Frontier;
 
 pub use checkout::{BlockedFile, CheckoutReport};
+pub use duplicates::append_import_message;
 pub use files::{Cause, FileUpdate, list_displaced_paths, read_content, write_updates};
 pub use journal::BatchFilter;
 
@@ -67,7 +68,10 @@ impl Timeouts {
 
 /// What explains the files of one spool entry.
 enum Origin<'a> {
-    Import { commit: &'a str },
+    Import {
+        commit: &'a str,
+        earlier_commits: &'a [String],
+    },
     Disk(&'a Attribution),
 }
 
@@ -150,9 +154,16 @@ impl<'a> Recorder<'a> {
                 }
                 self.record_event(entry, event, later)?;
             }
-            Observation::Import { commit } => {
-                self.record_files(entry, &Origin::Import { commit })?
-            }
+            Observation::Import {
+                commit,
+                earlier_commits,
+            } => self.record_files(
+                entry,
+                &Origin::Import {
+                    commit,
+                    earlier_commits,
+                },
+            )?,
             Observation::Changes { precedes_hook } => {
                 let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 if age_ms < timeouts.open_call_ms {
@@ -187,15 +198,13 @@ impl<'a> Recorder<'a> {
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
-    /// Records changes to files that all showed `base`.
-    fn record_group(
+    /// Lists how `changes` differ from `base`, apart from those that may hold redacted text.
+    fn plan_group(
         &mut self,
         kind: BaseKind,
-        base: Frontier,
+        base: &Frontier,
         changes: &[FileChange],
-        origin: &Origin<'_>,
-        time_ms: u64,
-    ) -> Result<()> {
+    ) -> Result<Vec<FileUpdate>> {
         let document = self.replica.get_document();
         // A file that a checkout has not updated can be older than any redaction.
         let applied_count = match kind {
@@ -205,18 +214,35 @@ impl<'a> Recorder<'a> {
         let has_new_redactions = document.get_redaction_count() != applied_count;
         let (mut accepted, mut refusals) = (Vec::new(), Vec::new());
         for change in changes {
-            if has_new_redactions && files::hides_redacted_text(document, &base, change)? {
+            if has_new_redactions && files::hides_redacted_text(document, base, change)? {
                 refusals.push((change.path.clone(), REDACTED_TEXT_REASON));
             } else {
                 accepted.push(change.clone());
             }
         }
         self.report_refusals(&refusals)?;
-        let (changes, document) = (&accepted, self.replica.get_document());
-        let mut updates = files::plan_updates(document, &base, changes, has_new_redactions)?;
+        files::plan_updates(
+            self.replica.get_document(),
+            base,
+            &accepted,
+            has_new_redactions,
+        )
+    }
+
+    /// Records changes to files that all showed `base`.
+    fn record_group(
+        &mut self,
+        kind: BaseKind,
+        base: Frontier,
+        changes: &[FileChange],
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<()> {
+        let mut updates = self.plan_group(kind, &base, changes)?;
         if updates.is_empty() {
             return Ok(());
         }
+        let document = self.replica.get_document();
         if let Origin::Disk(attribution) = origin {
             attribution.assign_causes(document, &mut updates)?;
         }
@@ -229,9 +255,10 @@ impl<'a> Recorder<'a> {
                     if updates.iter().any(|update| update.cause.is_none()) {
                         let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
                         let cause = match origin {
-                            Origin::Import { commit } => {
-                                append_import_message(transaction, commit)?
-                            }
+                            Origin::Import {
+                                commit,
+                                earlier_commits,
+                            } => append_import_message(transaction, commit, earlier_commits)?,
                             Origin::Disk(_) => append_disk_message(
                                 transaction,
                                 author,
@@ -243,7 +270,7 @@ impl<'a> Recorder<'a> {
                         }
                     }
                     let refusals = write_updates(transaction, &updates, &displaced_paths)?;
-                    if let Origin::Import { commit } = origin {
+                    if let Origin::Import { commit, .. } = origin {
                         transaction.import_tree(commit, Vec::new())?;
                     }
                     let version = transaction.get_version();
@@ -308,15 +335,6 @@ impl<'a> Recorder<'a> {
         update(&mut self.state);
         self.write_at_base(0, |_, _| Ok(()))
     }
-}
-
-pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) -> Result<Cause> {
-    Cause::append_system_message(
-        transaction,
-        IMPORT_AUTHOR,
-        &format!("Imported from git commit {commit}."),
-        None,
-    )
 }
 
 fn append_disk_message(

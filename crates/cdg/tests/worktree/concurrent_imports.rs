@@ -1,6 +1,7 @@
 //! One change that reaches a thread through git in several checkouts.
 
 use cdg_testkit::Cluster;
+use rand::prelude::*;
 use serde_json::json;
 
 use crate::fixture::{BINARY, Checkout, THREAD};
@@ -59,7 +60,8 @@ fn sync_all(checkouts: &[Checkout]) {
     }
     for checkout in checkouts {
         assert_eq!(checkout.run_json("status")["unacknowledged_count"], 0);
-        assert_eq!(checkout.run_json("conflicts")["conflicts"], json!([]));
+        let conflicts = checkout.run_cdg("conflicts");
+        assert!(conflicts.is_empty(), "{conflicts}");
     }
 }
 
@@ -114,7 +116,7 @@ fn edits_after_concurrent_pulls_are_kept() {
 
 #[test]
 fn an_edit_inside_either_copy_is_kept_with_its_line() {
-    for (editor_index, is_repaired_first) in [(0, false), (1, false), (0, true), (0, true)] {
+    for (editor_index, is_repaired_first) in [(0, false), (1, false), (0, true), (1, true)] {
         let (_cluster, upstream, checkouts) = create_checkouts::<2>();
         commit_changes(&upstream);
         for checkout in &checkouts {
@@ -172,32 +174,146 @@ fn pulling_a_commit_of_unsynced_edits_keeps_only_the_edits() {
     assert_eq!(checkouts[1].list_causes("tax.py:1:8"), ["tool: Edit"]);
 }
 
-#[test]
-fn pulls_through_random_intermediate_commits_give_the_last_commit() {
-    use rand::prelude::*;
+/// The first checkout pulls a commit that adds a block, and the second also one that revises it.
+fn pull_different_commits(upstream: &Checkout, checkouts: &[Checkout]) {
+    upstream.replace_text("tax.py", "\n", "\nLIMIT = 1\nSTEP = 5\n");
+    upstream.write_file("new.py", "pass\n");
+    upstream.commit_all();
+    checkouts[0].run_git("pull -q --rebase");
+    upstream.replace_text("tax.py", "LIMIT = 1", "LIMIT = 2");
+    upstream.write_file("new.py", "return\n");
+    upstream.commit_all();
+    checkouts[1].run_git("pull -q");
+}
 
+fn assert_files_equal(checkouts: &[Checkout], expected: &Checkout) {
+    for checkout in checkouts {
+        for path in ["tax.py", "new.py"] {
+            assert_eq!(checkout.read_file(path), expected.read_file(path));
+        }
+    }
+}
+
+#[test]
+fn pulls_that_end_at_different_commits_give_the_later_commit() {
+    for last_index in [0, 1] {
+        let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+        pull_different_commits(&upstream, &checkouts);
+        checkouts[1 - last_index].run_cdg("sync");
+        checkouts[last_index].run_cdg("sync");
+        assert_files_equal(&checkouts[last_index..=last_index], &upstream);
+        sync_all(&checkouts);
+        assert_files_equal(&checkouts, &upstream);
+    }
+}
+
+#[test]
+fn edits_after_pulls_of_different_commits_are_kept() {
+    let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+    pull_different_commits(&upstream, &checkouts);
+    let agent = checkouts[0].start_agent("claude");
+    agent.run_edit("t1", "tax.py", "= 5\n", "= 6\nLAST = 0\n");
+    upstream.replace_text("tax.py", "= 5\n", "= 6\nLAST = 0\n");
+    for checkout in [&checkouts[1], &upstream] {
+        checkout.replace_text("tax.py", "STEP", "STRIDE");
+    }
+    repair_concurrently(&checkouts);
+    sync_all(&checkouts);
+    assert_files_equal(&checkouts, &upstream);
+    assert_eq!(checkouts[1].list_causes("tax.py:3:10"), ["tool: Edit"]);
+}
+
+#[test]
+fn an_edit_that_two_directories_move_appears_once() {
+    let (_cluster, upstream, [first, second]) = create_checkouts::<2>();
+    pull_different_commits(&upstream, &[first.clone(), second.clone()]);
+    for checkout in [&first, &upstream] {
+        checkout.replace_text("tax.py", "= 5", "= 6");
+    }
+    first.run_cdg("sync");
+    let checkouts = [first.clone_thread("reader"), first, second];
+    repair_concurrently(&checkouts);
+    sync_all(&checkouts);
+    assert_files_equal(&checkouts, &upstream);
+}
+
+#[test]
+fn an_edit_of_text_that_the_later_commit_revises_is_a_conflict() {
+    let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+    pull_different_commits(&upstream, &checkouts);
+    checkouts[0].replace_text("tax.py", "LIMIT = 1", "LIMIT = 333");
+    for checkout in checkouts.iter().cycle().take(4) {
+        checkout.run_cdg("sync");
+    }
+    for checkout in &checkouts {
+        assert!(checkout.read_file("tax.py").contains("333"));
+        assert_eq!(
+            checkout.run_json("conflicts")["conflicts"][0]["kind"],
+            "overlap"
+        );
+    }
+}
+
+#[test]
+fn pulls_that_end_at_diverged_commits_give_their_merge() {
+    let (_cluster, upstream, checkouts) = create_checkouts::<2>();
+    checkouts[0]
+        .start_agent("claude")
+        .run_shell("t1", "echo local >> tax.py && git commit -qam local");
+    pull_different_commits(&upstream, &checkouts);
+    upstream.write_file("tax.py", upstream.read_file("tax.py") + "local\n");
+    repair_concurrently(&checkouts);
+    sync_all(&checkouts);
+    assert_files_equal(&checkouts, &upstream);
+    assert_eq!(checkouts[1].list_causes("tax.py:7:1"), ["tool: Bash"]);
+}
+
+/// Replaces the same pulled value in both directories, if they have one in common.
+fn edit_common_line(checkout: &Checkout, upstream: &Checkout, replacement: &str) {
+    let (text, upstream_text) = (checkout.read_file("tax.py"), upstream.read_file("tax.py"));
+    let mut values = text
+        .lines()
+        .filter_map(|line| line.strip_prefix("value = "));
+    if let Some(value) = values.find(|value| upstream_text.contains(value)) {
+        checkout.replace_text("tax.py", value, replacement);
+        upstream.replace_text("tax.py", value, replacement);
+    }
+}
+
+#[test]
+fn pulls_of_random_commits_give_the_last_commit() {
     for seed in 0..6 {
+        println!("seed {seed}");
         let mut random = StdRng::seed_from_u64(seed);
         let (_cluster, upstream, checkouts) = create_checkouts::<3>();
-        for step in 0..5 {
+        for _ in 0..5 {
             let text = upstream.read_file("tax.py");
             let mut lines = Vec::from_iter(text.split_inclusive('\n').map(str::to_owned));
             for _ in 0..3 {
                 let start = random.random_range(0..lines.len());
                 let end = start + random.random_range(0..2);
-                lines.splice(start..end, [format!("value = {step} + {start}\n")]);
+                lines.splice(
+                    start..end,
+                    [format!("value = {}\n", random.random::<u32>())],
+                );
             }
             upstream.write_file("tax.py", lines.concat());
             upstream.commit_all();
-            for checkout in checkouts.iter().filter(|_| step == 4 || random.random()) {
+            let puller_count = random.random_range(1..=checkouts.len());
+            for checkout in checkouts.choose_multiple(&mut random, puller_count) {
                 checkout.run_git("pull -q");
                 checkout.run_cdg("status");
             }
+        }
+        for (index, checkout) in checkouts.iter().enumerate().filter(|_| seed % 2 == 1) {
+            edit_common_line(checkout, &upstream, &format!("edit{index}"));
         }
         for _ in 0..seed % 3 {
             repair_concurrently(&checkouts);
         }
         sync_all(&checkouts);
-        assert_clean(&checkouts);
+        for checkout in &checkouts {
+            assert_eq!(checkout.read_file("tax.py"), upstream.read_file("tax.py"));
+        }
     }
 }

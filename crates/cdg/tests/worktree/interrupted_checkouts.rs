@@ -36,6 +36,24 @@ fn a_write_that_reaches_a_displaced_file_is_merged() {
 }
 
 #[test]
+fn a_write_to_a_displaced_crlf_file_is_stored_with_lf() {
+    let checkout =
+        Checkout::create_repository().clone_repository("windows", "-c core.autocrlf=true");
+    checkout.init_thread();
+    checkout
+        .create_fork("subagent")
+        .replace_text("tax.py", "7", "9");
+    let link = checkout.root.with_file_name("link");
+    fs::hard_link(checkout.root.join("tax.py"), &link).unwrap();
+    checkout.run_cdg("merge subagent");
+    fs::write(&link, fs::read_to_string(&link).unwrap() + "last\r\n").unwrap();
+    assert_eq!(
+        checkout.run_cdg("show HEAD:tax.py"),
+        TAX_SOURCE.replace('7', "9") + "last\n"
+    );
+}
+
+#[test]
 fn edits_after_a_killed_checkout_neither_duplicate_nor_revert_remote_edits() {
     let checkout = Checkout::create_thread();
     let paths = Vec::from_iter((0..300).map(|index| format!("files/{index:03}")));

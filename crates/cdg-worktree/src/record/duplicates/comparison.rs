@@ -3,17 +3,19 @@
 use std::collections::{HashMap, HashSet};
 
 use cdg_client::Document;
-use cdg_core::{BlameSpan, FileDiff, FileEntry, Unit};
+use cdg_core::{BlameSpan, FileEntry, Unit};
 use cdg_delta::{FileId, Operation};
 use cdg_graph::{DeltaId, Frontier};
 
 use super::alignment::{Alignment, SideText};
+use super::imports::is_in_version;
+use super::later_edits::list_hunks;
+use super::{Splice, has_text_file};
 use crate::error::Result;
 use crate::record::{IMPORT_AUTHOR, read_content};
 
 /// Imported text of which the other side has a copy that ranks higher.
 pub struct Duplicate {
-    pub text: String,
     /// The text's position in the union of both sides.
     pub spans: Vec<BlameSpan>,
     /// Whether the head still has any of it.
@@ -21,8 +23,6 @@ pub struct Duplicate {
     /// The deltas that inserted the other copy.
     pub kept_deltas: Vec<DeltaId>,
 }
-
-pub type Splice = (u64, u64, String);
 
 /// An import, and a version that is concurrent with it.
 pub struct Comparison<'a> {
@@ -78,15 +78,22 @@ impl<'document> Comparison<'document> {
     }
 
     /// Lists the duplicates on the import's side, and the splices at `version` that remove those
-    /// that still exist. `diff` leads from `other` to `version`, where the file is `entry`.
+    /// that still exist. `entry` is the file at `version`.
+    /// The other side's text in the version `corrected` counts as imported.
     pub fn list_duplicates(
         &mut self,
         entry: &FileEntry,
-        diff: &FileDiff,
+        corrected: &[DeltaId],
     ) -> Result<(Vec<Duplicate>, Vec<Splice>)> {
         let visible_deltas = self.list_visible_deltas(entry)?;
         let content = self.document.read_file(&self.version, &entry.path)?;
-        let gaps = self.list_gaps(&entry.path, &content)?;
+        let mut gaps = self.list_gaps(&entry.path, &content)?;
+        let graph = self.document.get_graph();
+        for gap in &mut gaps {
+            for insertion in &mut gap.other {
+                insertion.is_imported |= is_in_version(graph, insertion.span.delta, corrected);
+            }
+        }
         let mut duplicates = Vec::from_iter(
             gaps.iter()
                 .flat_map(|gap| self.select_duplicates(gap, &visible_deltas)),
@@ -95,12 +102,11 @@ impl<'document> Comparison<'document> {
         if let Some(alignment) = self.align_sides(entry, &gaps, &visible_deltas)? {
             let spans = duplicates.iter().flat_map(|duplicate| &duplicate.spans);
             let found_deltas: HashSet<_> = spans.map(|span| span.delta).collect();
-            for Insertion { span, text, .. } in gaps.iter().flat_map(|gap| &gap.own) {
+            for Insertion { span, .. } in gaps.iter().flat_map(|gap| &gap.own) {
                 let kept_deltas = alignment.list_equal_insertions(span.delta);
                 if !found_deltas.contains(&span.delta) && !kept_deltas.is_empty() {
                     let is_visible = visible_deltas.contains(&span.delta);
                     duplicates.push(Duplicate {
-                        text: (*text).to_owned(),
                         spans: vec![*span],
                         is_visible,
                         kept_deltas,
@@ -108,7 +114,10 @@ impl<'document> Comparison<'document> {
                 }
             }
             if duplicates.iter().any(|duplicate| duplicate.is_visible) {
-                splices = list_restorations(&alignment, diff);
+                let changes = self
+                    .document
+                    .diff_file(&self.other, &self.version, &entry.path)?;
+                splices = list_restorations(&alignment, &changes);
             }
         }
         for duplicate in duplicates.iter().filter(|duplicate| duplicate.is_visible) {
@@ -148,10 +157,8 @@ impl<'document> Comparison<'document> {
             return Ok(None);
         }
         let mut read_side = |version: &[DeltaId]| -> Result<_> {
-            let found = self.document.find_file(version, &entry.path)?;
-            let found = found.filter(|found| found.file == entry.file && found.blob.is_none());
-            found
-                .map(|found| SideText::read(self.document, version, &found.path))
+            has_text_file(self.document, version, entry)?
+                .then(|| SideText::read(self.document, version, &entry.path))
                 .transpose()
         };
         let sides = read_side(&[self.import])?.zip(read_side(&self.other)?);
@@ -208,7 +215,6 @@ impl<'document> Comparison<'document> {
             None => !insertion.is_imported,
         });
         let create_duplicate = |insertions: &[Insertion<'_>]| Duplicate {
-            text: join_text(insertions),
             spans: insertions.iter().map(|insertion| insertion.span).collect(),
             is_visible: insertions
                 .iter()
@@ -245,18 +251,20 @@ impl<'document> Comparison<'document> {
         own.chunks(1).map(create_duplicate).collect()
     }
 
-    /// Returns whether the import's side created `entry`, and the other side an equal file that outranks it.
-    pub fn is_duplicate_file(&mut self, entry: &FileEntry) -> Result<bool> {
+    /// Returns whether the import's side created `entry`, and the other side a file that outranks it:
+    /// an equal one or, if `is_superseded`, that of a later commit.
+    pub fn is_duplicate_file(&mut self, entry: &FileEntry, is_superseded: bool) -> Result<bool> {
         let path = get_claimed_path(entry);
         let document = &mut *self.document;
         let Some(rival) = document.find_file(&self.other, path)? else {
             return Ok(false);
         };
         let is_rival_imported = is_created_by_import(document, rival.file)?;
+        let is_equal = read_content(document, &self.other, path)?
+            == read_content(document, &self.version, &entry.path)?;
         if !is_created_by_import(document, entry.file)?
             || is_rival_imported != self.other_message.is_some()
-            || read_content(document, &self.other, path)?
-                != read_content(document, &self.version, &entry.path)?
+            || !(is_equal || is_superseded)
         {
             return Ok(false);
         }
@@ -264,7 +272,7 @@ impl<'document> Comparison<'document> {
         // An edited file outranks an unedited one. If another replica removes it, the edit keeps it.
         Ok(!changes.contains_key(&entry.file)
             && changes.get(&rival.file).map_or(
-                !is_rival_imported || rival.file < entry.file,
+                !is_rival_imported || !is_equal || rival.file < entry.file,
                 Option::is_some,
             ))
     }
@@ -300,23 +308,16 @@ impl<'document> Comparison<'document> {
     }
 }
 
-/// Lists the insertions, by offset after `diff`, that undo its deletions within equally rewritten lines.
-fn list_restorations(alignment: &Alignment, diff: &FileDiff) -> Vec<Splice> {
+/// Lists the insertions, by offset after `changes`, that undo their deletions within equally rewritten lines.
+fn list_restorations(alignment: &Alignment, changes: &[Splice]) -> Vec<Splice> {
     let characters = Vec::from_iter(alignment.other.text.chars());
-    let (mut inserted_count, mut deleted_count, mut splices) = (0, 0, Vec::new());
-    for (offset, delete_count, text) in &diff.splices {
-        let start = offset + deleted_count - inserted_count;
-        if *delete_count > 0 && alignment.is_rewritten_equally(&(start..start + delete_count)) {
-            splices.push((
-                *offset,
-                0,
-                String::from_iter(&characters[start as usize..][..*delete_count as usize]),
-            ));
-        }
-        inserted_count += text.chars().count() as u64;
-        deleted_count += delete_count;
-    }
-    splices
+    list_hunks(changes)
+        .filter(|hunk| !hunk.old.is_empty() && alignment.is_rewritten_equally(&hunk.old))
+        .map(|hunk| {
+            let deleted = &characters[hunk.old.start as usize..hunk.old.end as usize];
+            (hunk.new.start, 0, String::from_iter(deleted))
+        })
+        .collect()
 }
 
 /// Returns whether `part` is all of `text`, or whole lines of it.

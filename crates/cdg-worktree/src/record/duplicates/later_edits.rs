@@ -1,162 +1,226 @@
 //! Moves the edits that were made inside a duplicate to the copy that remains.
 
-use cdg_core::{BlameSpan, FileDiff, Unit};
+use std::ops::Range;
+
+use cdg_core::{BlameSpan, FileEntry, Unit};
 use cdg_graph::{DeltaId, Frontier};
 
-use super::REPAIR_MESSAGE;
-use super::comparison::Duplicate;
-use crate::clock::get_time_ms;
+use super::has_text_file;
+use super::imports::{Import, ImportKind, MOVE_MESSAGE};
+use crate::diff::compute_splices;
 use crate::error::Result;
 use crate::hooks::compute_digest;
-use crate::record::{Cause, IMPORT_AUTHOR, Recorder};
+use crate::record::{Cause, Recorder};
 
-/// A splice, and its cause unless that is the repair.
-struct Edit {
-    splice: (u64, u64, String),
-    cause: Option<Cause>,
+/// One splice, with its scalar ranges in the texts before and after all splices.
+pub struct Hunk<'a> {
+    pub old: Range<u64>,
+    pub new: Range<u64>,
+    text: &'a str,
+}
+
+/// `splices` must have ascending offsets.
+pub fn list_hunks(splices: &[(u64, u64, impl AsRef<str>)]) -> impl Iterator<Item = Hunk<'_>> {
+    let (mut old_end, mut new_end) = (0, 0);
+    splices.iter().map(move |(offset, delete_count, text)| {
+        let (old_start, text) = (old_end + (offset - new_end), text.as_ref());
+        (old_end, new_end) = (
+            old_start + delete_count,
+            offset + text.chars().count() as u64,
+        );
+        Hunk {
+            old: old_start..old_end,
+            new: *offset..new_end,
+            text,
+        }
+    })
+}
+
+/// Returns the position of `range` after `hunks`, or `None` if they change it.
+fn map_range(hunks: &[Hunk<'_>], range: &Range<u64>) -> Option<Range<u64>> {
+    let count = hunks.partition_point(|hunk| hunk.old.start < range.end);
+    let start = match hunks[..count].last() {
+        Some(last) if last.old.end > range.start => return None,
+        Some(last) => range.start - last.old.end + last.new.end,
+        None => range.start,
+    };
+    Some(start..start + (range.end - range.start))
 }
 
 impl Recorder<'_> {
-    /// Only a directory whose base has `import` but not the remaining copy does this, so it happens
-    /// where the edits were made. `diff` leads from `import` to that base.
+    /// Repeats in the version `target` each edit since the version `source` that touches
+    /// `duplicate_ranges`, which are offsets at `source`. Only a directory whose base has the
+    /// duplicates and lacks their repair calls this, so it happens where the edits were made.
+    ///
+    /// Returns the union of the base, `target` and the moves, or `None` if an edit stays where it is
+    /// because `target` lacks the text around it.
     pub(super) fn move_later_edits(
         &mut self,
-        (import, commit): (DeltaId, &str),
-        other: &Frontier,
-        duplicate: &Duplicate,
-        diff: &FileDiff,
-    ) -> Result<()> {
-        let (Some(old), Some(new)) = (&diff.old, &diff.new) else {
-            return Ok(());
-        };
-        let (base, document) = (&self.state.base, self.replica.get_document());
-        let deltas = Vec::from_iter(duplicate.spans.iter().map(|span| span.delta));
-        let spans = document.blame_file(&[import], &old.path, 0, None, Unit::Scalar)?;
-        let text = document.read_file(&[import], &old.path)?;
-        let version = document
-            .get_graph()
-            .reduce_frontier(&[&base[..], &other[..]].concat());
-        let entry = document.find_file(&version, &new.path)?;
-        let is_text_file =
-            entry.is_some_and(|entry| entry.file == new.file && entry.blob.is_none());
-        let (Some(start), true) = (
-            find_copy(&text, &spans, &deltas, &duplicate.text),
-            is_text_file,
-        ) else {
-            return Ok(());
-        };
-        let merged_spans = document.blame_file(&version, &new.path, 0, None, Unit::Scalar)?;
-        let merged_text = document.read_file(&version, &new.path)?;
-        let Some(target) = find_copy(
-            &merged_text,
-            &merged_spans,
-            &duplicate.kept_deltas,
-            &duplicate.text,
-        ) else {
-            return Ok(());
-        };
-        let end = start + duplicate.text.chars().count() as u64;
-        let (mut inserted_count, mut deleted_count, mut repairs) = (0, 0, Vec::new());
-        for (offset, delete_count, text) in &diff.splices {
-            let (old_start, insert_count) = (
-                offset + deleted_count - inserted_count,
-                text.chars().count() as u64,
-            );
-            let old_end = old_start + delete_count;
-            inserted_count += insert_count;
-            deleted_count += delete_count;
-            let external_id = format!(
-                "moved:{}:{old_start}:{old_end}:{}",
-                deltas[0],
-                compute_digest(text)
-            );
-            if old_end <= start
-                || end <= old_start
-                || document.find_external_message(&external_id).is_some()
-            {
+        entry: &FileEntry,
+        source: &[DeltaId],
+        duplicate_ranges: &[Range<u64>],
+        target: &Frontier,
+        commit: &str,
+    ) -> Result<Option<Frontier>> {
+        let (base, document) = (self.state.base.clone(), self.replica.get_document());
+        for version in [source, &base, target] {
+            if !has_text_file(document, version, entry)? {
+                return Ok(None);
+            }
+        }
+        let path = &*entry.path;
+        let edits = document.diff_file(source, &base, path)?;
+        let source_spans = document.blame_file(source, path, 0, None, Unit::Scalar)?;
+        let conflicts = document.list_conflicts(&base, Some(path), None, Unit::Scalar)?;
+        let target_text = document.read_file(target, path)?;
+        let differences = compute_splices(&document.read_file(source, path)?, &target_text);
+        let differences = Vec::from_iter(list_hunks(&differences));
+
+        let (mut tips, mut is_complete) = ([&base[..], target].concat(), true);
+        for edit in list_hunks(&edits) {
+            // An insertion at either end of a duplicate could end up on the wrong side of the other copy.
+            let margin = u64::from(edit.old.is_empty());
+            let touches_edit = |range: &&Range<u64>| {
+                range.start < edit.old.end + margin && edit.old.start < range.end + margin
+            };
+            let Some(duplicate) = duplicate_ranges.iter().find(touches_edit) else {
+                continue;
+            };
+            let document = self.replica.get_document();
+            let length = Some(edit.new.end - edit.new.start);
+            let spans = document.blame_file(&base, path, edit.new.start, length, Unit::Scalar)?;
+            // Another directory's edit whose surrounding text `source` has deleted. That directory moves it.
+            let is_detached = |span: &BlameSpan| {
+                conflicts
+                    .iter()
+                    .any(|conflict| conflict.messages.contains(&span.message))
+                    && !source
+                        .iter()
+                        .all(|import| document.get_graph().is_ancestor(*import, span.delta))
+            };
+            let detached_count = spans.iter().filter(|span| is_detached(span)).count();
+            if detached_count > 0 && detached_count == spans.len() && edit.old.is_empty() {
                 continue;
             }
-            let (first, last) = (
-                target + old_start.max(start) - start,
-                target + old_end.min(end) - start,
-            );
-            let create_deletion = |offset, length| Edit {
-                splice: (offset, length, String::new()),
-                cause: None,
+            let Some(range) = map_range(&differences, &edit.old).filter(|_| detached_count == 0)
+            else {
+                is_complete = false;
+                continue;
             };
-            let mut edits =
-                Vec::from_iter((first < last).then(|| create_deletion(first, last - first)));
-            // Text that also replaces characters outside the duplicate stays where it is.
-            if start <= old_start && old_end <= end && insert_count > 0 {
-                let inserted_spans = document.blame_file(
-                    base,
-                    &new.path,
-                    *offset,
-                    Some(insert_count),
-                    Unit::Scalar,
-                )?;
-                let is_moved = |span: &&BlameSpan| {
-                    inserted_spans
-                        .iter()
-                        .any(|inserted| inserted.delta == span.delta)
-                };
-                edits.extend(
-                    merged_spans
-                        .iter()
-                        .filter(is_moved)
-                        .map(|span| create_deletion(span.offset, span.length)),
-                );
-                let mut characters = text.chars();
-                for span in &inserted_spans {
-                    let header = document.get_run_header(span.delta)?;
-                    let cause = Cause {
-                        message: span.message,
-                        is_inferred: header.is_cause_inferred,
-                        author: header.author,
-                    };
-                    edits.push(Edit {
-                        splice: (
-                            last,
-                            0,
-                            characters.by_ref().take(span.length as usize).collect(),
-                        ),
-                        cause: Some(cause).filter(|cause| &*cause.author != IMPORT_AUTHOR),
-                    });
+            let span_count = source_spans.partition_point(|span| span.offset <= duplicate.start);
+            let key = match spans.first() {
+                Some(span) => format!("{}:{}", span.delta, compute_digest(edit.text)),
+                None => format!("{}:{:?}", source_spans[span_count - 1].delta, edit.old),
+            };
+            tips.extend(&*self.repeat_edit(
+                path,
+                (edit.text, &spans),
+                (target, range),
+                &key,
+                commit,
+            )?);
+            tips.extend(&*self.delete_moved_text(path, &base, edit.new, &key)?);
+        }
+        Ok(is_complete.then(|| {
+            self.replica
+                .get_document()
+                .get_graph()
+                .reduce_frontier(&tips)
+        }))
+    }
+
+    /// Replaces `range` in `target` by `text`, with the causes of `spans`, once for each `key`.
+    fn repeat_edit(
+        &mut self,
+        path: &str,
+        (text, spans): (&str, &[BlameSpan]),
+        (target, range): (&Frontier, Range<u64>),
+        key: &str,
+        commit: &str,
+    ) -> Result<Frontier> {
+        let document = self.replica.get_document();
+        let (mut insertions, mut characters) = (Vec::new(), text.chars());
+        for span in spans {
+            let header = document.get_run_header(span.delta)?;
+            let cause = Cause {
+                message: span.message,
+                is_inferred: header.is_cause_inferred,
+                author: header.author,
+            };
+            let text = String::from_iter(characters.by_ref().take(span.length as usize));
+            insertions.push((
+                cause,
+                (range.start + (span.offset - spans[0].offset), 0, text),
+            ));
+        }
+        self.write_repair(
+            target,
+            MOVE_MESSAGE,
+            Some(&format!("move:{key}")),
+            |transaction, repair| {
+                if !range.is_empty() {
+                    transaction.edit_file(
+                        path,
+                        &[(range.start, range.end - range.start, "")],
+                        Unit::Scalar,
+                    )?;
+                }
+                for (cause, splice) in insertions {
+                    cause.apply_to(transaction)?;
+                    transaction.edit_file(path, &[splice], Unit::Scalar)?;
+                }
+                repair.apply_to(transaction)?;
+                transaction.import_tree(commit, Vec::new())
+            },
+        )
+    }
+
+    /// Deletes `range` in `version`, once for each `key`.
+    fn delete_moved_text(
+        &mut self,
+        path: &str,
+        version: &Frontier,
+        range: Range<u64>,
+        key: &str,
+    ) -> Result<Frontier> {
+        if range.is_empty() {
+            return Ok(version.clone());
+        }
+        self.write_repair(
+            version,
+            MOVE_MESSAGE,
+            Some(&format!("delete:{key}")),
+            |transaction, _| {
+                let splice = (range.start, range.end - range.start, "");
+                transaction
+                    .edit_file(path, &[splice], Unit::Scalar)
+                    .map(drop)
+            },
+        )
+    }
+
+    /// Directories that share an edit can move it concurrently. Keeps the move with the lowest ID.
+    pub(super) fn remove_repeated_moves(&mut self, imports: &[Import]) -> Result<()> {
+        for import in imports
+            .iter()
+            .filter(|import| import.kind == ImportKind::Move)
+        {
+            let document = self.replica.get_document();
+            if document.get_message(import.message)?.message == import.message {
+                continue;
+            }
+            for diff in document.diff_versions(&[import.message], &[import.id], Unit::Scalar)? {
+                let insertion = list_hunks(&diff.splices).find(|hunk| !hunk.new.is_empty());
+                if let Some((entry, hunk)) = diff.new.as_ref().zip(insertion) {
+                    self.delete_moved_text(
+                        &entry.path,
+                        &import.id.into(),
+                        hunk.new,
+                        &import.id.to_string(),
+                    )?;
                 }
             }
-            edits.sort_by_key(|edit| (edit.splice.0, edit.splice.1));
-            repairs.push((external_id, edits));
-        }
-        for (external_id, edits) in repairs {
-            self.replica
-                .write_batch_at(Some(&version), get_time_ms(), |transaction, _| {
-                    let repair = Cause::append_system_message(
-                        transaction,
-                        IMPORT_AUTHOR,
-                        REPAIR_MESSAGE,
-                        Some(&external_id),
-                    )?;
-                    // From the last offset to the first, so that no splice shifts another.
-                    for Edit { splice, cause } in edits.into_iter().rev() {
-                        cause.as_ref().unwrap_or(&repair).apply_to(transaction)?;
-                        transaction.edit_file(&new.path, &[splice], Unit::Scalar)?;
-                    }
-                    repair.apply_to(transaction)?;
-                    Ok::<_, crate::Error>(transaction.import_tree(commit, Vec::new())?)
-                })?;
         }
         Ok(())
     }
-}
-
-/// Returns the offset of `copy` within the part of `text` that `deltas` inserted.
-fn find_copy(text: &str, spans: &[BlameSpan], deltas: &[DeltaId], copy: &str) -> Option<u64> {
-    let is_selected = |span: &&BlameSpan| deltas.contains(&span.delta);
-    let (first, last) = (
-        spans.iter().find(is_selected)?,
-        spans.iter().rfind(is_selected)?,
-    );
-    let characters = text.chars().take((last.offset + last.length) as usize);
-    let part: String = characters.skip(first.offset as usize).collect();
-    Some(first.offset + part[..part.find(copy)?].chars().count() as u64)
 }

@@ -1,9 +1,10 @@
 //! Removes the second copy of text that reached a thread twice: through a git import, and through
 //! a concurrent import or the edits from which the commit was made.
 //!
-//! Every working directory does this before a checkout, without coordination. They all choose the
-//! same copy, and concurrent deletions of one character are idempotent. Only imported text is ever
-//! deleted, and only in favor of a copy that ranks higher, so one copy always remains:
+//! Every working directory does this before a checkout, without coordination. Where git's history
+//! gives a file's content, `known_content` restores it. Otherwise equal insertions are compared.
+//! All directories choose the same copy, and concurrent deletions of one character are idempotent.
+//! That comparison deletes only imported text, in favor of a copy that ranks higher:
 //!
 //! 1. Text that was not imported, which keeps its link to a message.
 //! 2. The longer imported insertion, and then the one with the lower ID.
@@ -12,181 +13,291 @@
 
 mod alignment;
 mod comparison;
+mod conflicts;
+mod imports;
 mod known_content;
 mod later_edits;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use cdg_client::Document;
-use cdg_core::{Conflict, ConflictKind, Unit};
-use cdg_delta::Operation;
+use cdg_client::{Document, Transaction};
+use cdg_core::{FileEntry, Unit};
+use cdg_delta::FileId;
 use cdg_graph::{DeltaId, Frontier, Graph};
 
-use super::{Cause, IMPORT_AUTHOR, Recorder};
+use super::{Cause, IMPORT_AUTHOR, Recorder, read_content};
 use crate::clock::get_time_ms;
 use crate::error::Result;
-use comparison::{Comparison, get_claimed_path};
+use crate::git::{Repository, abbreviate_commit};
+use comparison::{Comparison, Duplicate, get_claimed_path};
+pub use imports::append_import_message;
+use imports::{
+    Import, ImportKind, REPAIR_MESSAGE, find_common_commit, list_diff_imports, list_passed_commits,
+};
 
-const REPAIR_MESSAGE: &str = "Removed the duplicate changes of a concurrent git import.";
+/// An offset, a delete count and a text.
+type Splice = (u64, u64, String);
 
-/// What the comparisons found, for telling real conflicts from those between duplicates.
-#[derive(Default)]
-struct SharedChanges {
-    /// The paths that both sides of a comparison changed.
-    paths: BTreeSet<String>,
-    /// The deltas whose text was kept instead of a duplicate.
-    kept_deltas: HashSet<DeltaId>,
+/// An import, and a version that is concurrent with it.
+struct ConcurrentPair<'a> {
+    import: &'a Import,
+    other: Frontier,
+    /// Set if `other` is one import. Otherwise it has all deltas that are concurrent with `import`.
+    other_import: Option<&'a Import>,
+    /// The files that both sides changed, in their union, and whether `other` lacks each one.
+    shared_files: Vec<(FileEntry, bool)>,
 }
 
 impl Recorder<'_> {
     /// Repairs the imports that have gained concurrent deltas since the directory's base.
     pub(super) fn remove_duplicate_imports(&mut self) -> Result<()> {
         let head = self.replica.get_head()?;
-        let imports = self.replica.get_document().list_imports(&head)?;
-        if imports.len() < 2 || head == self.state.base {
+        if head == self.state.base {
             return Ok(());
         }
-        let new_ranges = self
-            .replica
-            .get_document()
-            .list_new_ranges(&self.state.base, &head)?;
-        let mut shared = SharedChanges::default();
-        for (import, commit) in &imports {
-            let document = self.replica.get_document();
-            let graph = document.get_graph();
-            if new_ranges
+        let document = self.replica.get_document();
+        let new_ranges = document.list_new_ranges(&self.state.base, &head)?;
+        let mut affected_imports = HashSet::new();
+        for (id, _) in document.list_imports(&head)? {
+            if !new_ranges
                 .iter()
-                .all(|(first, _)| graph.is_ancestor(*import, *first))
-                || !is_diff_import(document, *import)?
+                .all(|(first, _)| document.get_graph().is_ancestor(id, *first))
             {
-                continue;
-            }
-            let ranges = document.list_new_ranges(&[*import], &head)?;
-            let graph = document.get_graph();
-            let edits = find_concurrent_version(graph, *import, &ranges);
-            let rivals = imports
-                .iter()
-                .filter(|(other, _)| are_concurrent(graph, *import, *other));
-            let mut others =
-                Vec::from_iter(rivals.map(|(other, _)| (Frontier::from(*other), true)));
-            others.extend((!edits.is_empty()).then_some((edits, false)));
-            for (other, is_import) in others {
-                self.repair_import((*import, commit), &other, is_import, &mut shared)?;
+                affected_imports.insert(id);
             }
         }
-        self.resolve_repeated_changes(shared)
+        if affected_imports.is_empty() {
+            return Ok(());
+        }
+        let imports = list_diff_imports(document, &head)?;
+        let mut pairs = Vec::new();
+        for import in imports
+            .iter()
+            .filter(|import| affected_imports.contains(&import.id))
+        {
+            pairs.extend(list_concurrent_pairs(document, &imports, import, &head)?);
+        }
+        let shared_files = pairs.iter().flat_map(|pair| &pair.shared_files);
+        let paths =
+            BTreeSet::from_iter(shared_files.map(|(entry, _)| get_claimed_path(entry).to_owned()));
+
+        self.remove_repeated_moves(&imports)?;
+        let corrected_versions = self.restore_known_content(&imports, &paths)?;
+        let mut kept_deltas = HashSet::new();
+        for pair in &pairs {
+            kept_deltas.extend(self.repair_import(&imports, pair, &corrected_versions)?);
+        }
+        self.resolve_repeated_changes(paths, &kept_deltas)
     }
 
-    /// Deletes what `import` duplicates of `other`.
+    /// Deletes what the pair's import duplicates. Returns the deltas whose text is kept instead.
     fn repair_import(
         &mut self,
-        (import, commit): (DeltaId, &str),
-        other: &Frontier,
-        is_other_import: bool,
-        shared: &mut SharedChanges,
-    ) -> Result<()> {
+        imports: &[Import],
+        pair: &ConcurrentPair<'_>,
+        corrected_versions: &HashMap<FileId, Frontier>,
+    ) -> Result<Vec<DeltaId>> {
+        let ConcurrentPair {
+            import,
+            other,
+            other_import,
+            shared_files,
+        } = pair;
         let head = self.replica.get_head()?;
         let document = self.replica.get_document();
-        let union = [&[import], &other[..]].concat();
-        let own_diffs = document.diff_versions(other, &union, Unit::Scalar)?;
-        let other_diffs = document.list_changed_files(&[import], &union)?;
+        let repository = Repository::open(self.capture.get_layout().get_root());
+        let superseded_files =
+            pair.list_superseded_files(document, repository.as_ref(), imports)?;
+        // Equal repairs that follow later edits are outside any correction.
+        let is_correctable = other_import.is_some_and(|other| {
+            (import.kind, other.kind) != (ImportKind::Repair, ImportKind::Repair)
+        });
+        let mut comparison =
+            Comparison::new(document, import.id, other, other_import.is_some(), head)?;
+        let (mut duplicates, mut edits, mut removals) = (Vec::new(), Vec::new(), Vec::new());
+        for (entry, is_created) in shared_files {
+            let is_superseded = superseded_files.contains(&entry.file);
+            let corrected = corrected_versions
+                .get(&entry.file)
+                .cloned()
+                .unwrap_or_default();
+            if *is_created && comparison.is_duplicate_file(entry, is_superseded)? {
+                removals.push(&entry.path);
+            } else if !is_created
+                && entry.blob.is_none()
+                && (corrected.is_empty() || !is_correctable)
+            {
+                let (found, splices) = comparison.list_duplicates(entry, &corrected)?;
+                edits.extend((!splices.is_empty()).then_some((&entry.path, splices)));
+                duplicates.push((entry, found));
+            }
+        }
+        let version = comparison.version;
+        for (entry, found) in &duplicates {
+            self.move_edits_from_duplicates(pair, entry, found)?;
+        }
+        if !edits.is_empty() || !removals.is_empty() {
+            self.write_repair(&version, REPAIR_MESSAGE, None, |transaction, _| {
+                for (path, splices) in &edits {
+                    transaction.edit_file(path, splices, Unit::Scalar)?;
+                }
+                removals
+                    .iter()
+                    .try_for_each(|path| transaction.remove_file(path))?;
+                transaction.import_tree(&import.commits[0], Vec::new())
+            })?;
+        }
+        let duplicates = duplicates.into_iter().flat_map(|(_, found)| found);
+        Ok(duplicates
+            .flat_map(|duplicate| duplicate.kept_deltas)
+            .collect())
+    }
+
+    fn move_edits_from_duplicates(
+        &mut self,
+        pair: &ConcurrentPair<'_>,
+        entry: &FileEntry,
+        duplicates: &[Duplicate],
+    ) -> Result<()> {
+        let (source, document) = ([pair.import.id], self.replica.get_document());
+        let mut deltas = HashSet::new();
+        for duplicate in duplicates {
+            if !document.contains_version(&self.state.base, &duplicate.kept_deltas)? {
+                deltas.extend(duplicate.spans.iter().map(|span| span.delta));
+            }
+        }
+        if !deltas.is_empty()
+            && document.contains_version(&self.state.base, &source)?
+            && has_text_file(document, &source, entry)?
+        {
+            let mut spans = document.blame_file(&source, &entry.path, 0, None, Unit::Scalar)?;
+            spans.retain(|span| deltas.contains(&span.delta));
+            let ranges = Vec::from_iter(
+                spans
+                    .iter()
+                    .map(|span| span.offset..span.offset + span.length),
+            );
+            self.move_later_edits(
+                entry,
+                &source,
+                &ranges,
+                &pair.other,
+                &pair.import.commits[0],
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Saves the message `text` at `parents`, and then the writes of `write`, which it causes.
+    /// Returns the new version, or `parents` if a message has `external_id` already.
+    fn write_repair(
+        &mut self,
+        parents: &Frontier,
+        text: &str,
+        external_id: Option<&str>,
+        write: impl FnOnce(&mut Transaction<'_>, &Cause) -> cdg_core::Result<()>,
+    ) -> Result<Frontier> {
+        let document = self.replica.get_document();
+        if external_id.is_some_and(|id| document.find_external_message(id).is_some()) {
+            return Ok(parents.clone());
+        }
+        let ((), version) =
+            self.replica
+                .write_batch_at(Some(parents), get_time_ms(), |transaction, _| {
+                    let cause = Cause::append_system_message(
+                        transaction,
+                        IMPORT_AUTHOR,
+                        text,
+                        external_id,
+                    )?;
+                    cause.apply_to(transaction)?;
+                    Ok::<_, crate::Error>(write(transaction, &cause)?)
+                })?;
+        Ok(version)
+    }
+}
+
+impl ConcurrentPair<'_> {
+    /// Lists the files that the import's side created as they are in a commit that the other side has passed.
+    fn list_superseded_files(
+        &self,
+        document: &mut Document,
+        repository: Option<&Repository>,
+        imports: &[Import],
+    ) -> Result<HashSet<FileId>> {
+        let own = [self.import.id];
+        let own_commits = list_passed_commits(document.get_graph(), imports, &own, &self.other);
+        let other_commits = list_passed_commits(document.get_graph(), imports, &self.other, &own);
+        let mut files = HashSet::new();
+        let Some(commit) = find_common_commit(&other_commits, &own_commits) else {
+            return Ok(files);
+        };
+        if self
+            .other_import
+            .is_none_or(|other| abbreviate_commit(&other.commits[0]) == commit)
+        {
+            return Ok(files);
+        }
+        for (entry, _) in self
+            .shared_files
+            .iter()
+            .filter(|(_, is_created)| *is_created)
+        {
+            let path = get_claimed_path(entry);
+            let mut is_unchanged = abbreviate_commit(&self.import.commits[0]) == commit;
+            if let (false, Some(repository)) = (is_unchanged, repository) {
+                let content = repository.read_file(commit, path)?;
+                is_unchanged = content.is_some() && content == read_content(document, &own, path)?;
+            }
+            files.extend(is_unchanged.then_some(entry.file));
+        }
+        Ok(files)
+    }
+}
+
+/// Pairs `import` with each concurrent import, and with all concurrent deltas in `head`.
+fn list_concurrent_pairs<'a>(
+    document: &mut Document,
+    imports: &'a [Import],
+    import: &'a Import,
+    head: &Frontier,
+) -> Result<Vec<ConcurrentPair<'a>>> {
+    let ranges = document.list_new_ranges(&[import.id], head)?;
+    let graph = document.get_graph();
+    let concurrent_version = find_concurrent_version(graph, import.id, &ranges);
+    let rivals = imports
+        .iter()
+        .filter(|other| are_concurrent(graph, import.id, other.id));
+    let mut others = Vec::from_iter(rivals.map(|other| (Frontier::from(other.id), Some(other))));
+    others.extend((!concurrent_version.is_empty()).then_some((concurrent_version, None)));
+
+    let mut pairs = Vec::new();
+    for (other, other_import) in others {
+        let union = [&[import.id], &other[..]].concat();
+        let other_diffs = document.list_changed_files(&[import.id], &union)?;
         let other_paths: HashSet<_> = other_diffs
             .iter()
             .filter_map(|diff| diff.new.as_ref().map(get_claimed_path))
             .collect();
-        let mut comparison = Comparison::new(document, import, other, is_other_import, head)?;
-        let (mut duplicates, mut edits, mut removals) = (Vec::new(), Vec::new(), Vec::new());
-        for diff in own_diffs {
-            let Some(entry) = diff
-                .new
-                .clone()
-                .filter(|entry| other_paths.contains(get_claimed_path(entry)))
-            else {
-                continue;
-            };
-            shared.paths.insert(get_claimed_path(&entry).to_owned());
-            if diff.old.is_none() && comparison.is_duplicate_file(&entry)? {
-                removals.push(entry.path);
-            } else if diff.old.is_some() && entry.blob.is_none() {
-                let (found, splices) = comparison.list_duplicates(&entry, &diff)?;
-                edits.extend((!splices.is_empty()).then_some((entry.path, splices)));
-                shared
-                    .kept_deltas
-                    .extend(found.iter().flat_map(|duplicate| &duplicate.kept_deltas));
-                duplicates.extend(found.into_iter().map(|duplicate| (entry.file, duplicate)));
-            }
-        }
-        let (version, base) = (comparison.version, &self.state.base);
-        if !duplicates.is_empty() && document.contains_version(base, &[import])? {
-            let diffs = document.diff_versions(&[import], base, Unit::Scalar)?;
-            let diffs: HashMap<_, _> = diffs
-                .iter()
-                .filter_map(|diff| Some((diff.old.as_ref()?.file, diff)))
-                .collect();
-            for (file, duplicate) in &duplicates {
-                if let Some(diff) = diffs.get(file)
-                    && !self
-                        .replica
-                        .get_document()
-                        .contains_version(&self.state.base, &duplicate.kept_deltas)?
-                {
-                    self.move_later_edits((import, commit), other, duplicate, diff)?;
-                }
-            }
-        }
-        if !edits.is_empty() || !removals.is_empty() {
-            self.replica
-                .write_batch_at(Some(&version), get_time_ms(), |transaction, _| {
-                    Cause::append_system_message(transaction, IMPORT_AUTHOR, REPAIR_MESSAGE, None)?
-                        .apply_to(transaction)?;
-                    for (path, splices) in &edits {
-                        transaction.edit_file(path, splices, Unit::Scalar)?;
-                    }
-                    removals
-                        .iter()
-                        .try_for_each(|path| transaction.remove_file(path))?;
-                    // As an import, the repair is itself compared with a concurrent, equal repair.
-                    Ok::<_, crate::Error>(transaction.import_tree(commit, Vec::new())?)
-                })?;
-        }
-        Ok(())
+        let own_diffs = document.list_changed_files(&other, &union)?.into_iter();
+        let shared_files = own_diffs
+            .filter_map(|diff| Some((diff.new?, diff.old.is_none())))
+            .filter(|(entry, _)| other_paths.contains(get_claimed_path(entry)))
+            .collect();
+        pairs.push(ConcurrentPair {
+            import,
+            other,
+            other_import,
+            shared_files,
+        });
     }
+    Ok(pairs)
+}
 
-    /// Two imports that delete the same text overlap. Resolves the files that have no other conflict.
-    fn resolve_repeated_changes(&mut self, shared: SharedChanges) -> Result<()> {
-        if shared.paths.is_empty() {
-            return Ok(());
-        }
-        let known_paths = self.restore_known_content(&shared.paths)?;
-        let head = self.replica.get_head()?;
-        let document = self.replica.get_document();
-        let mut resolved_paths = Vec::new();
-        for path in shared.paths {
-            if document.find_file(&head, &path)?.is_none() {
-                continue;
-            }
-            let conflicts = document.list_conflicts(&head, Some(&path), None, Unit::Scalar)?;
-            let mut should_resolve = !conflicts.is_empty();
-            for conflict in &conflicts {
-                should_resolve = should_resolve
-                    && ((conflict.kind == ConflictKind::Overlap && known_paths.contains(&path))
-                        || is_repeated_change(document, &head, conflict, &shared.kept_deltas)?);
-            }
-            resolved_paths.extend(should_resolve.then_some(path));
-        }
-        if !resolved_paths.is_empty() {
-            self.replica
-                .write_batch_at(Some(&head), get_time_ms(), |transaction, _| {
-                    Cause::append_system_message(transaction, IMPORT_AUTHOR, REPAIR_MESSAGE, None)?
-                        .apply_to(transaction)?;
-                    let mut paths = resolved_paths.iter();
-                    Ok::<_, crate::Error>(
-                        paths.try_for_each(|path| transaction.resolve_conflicts(path))?,
-                    )
-                })?;
-        }
-        Ok(())
-    }
+/// Returns whether `version` has the file of `entry` as text, at the same path.
+fn has_text_file(document: &mut Document, version: &[DeltaId], entry: &FileEntry) -> Result<bool> {
+    let found = document.find_file(version, &entry.path)?;
+    Ok(found.is_some_and(|found| found.file == entry.file && found.blob.is_none()))
 }
 
 fn are_concurrent(graph: &Graph, first: DeltaId, second: DeltaId) -> bool {
@@ -208,47 +319,4 @@ fn find_concurrent_version(graph: &Graph, import: DeltaId, ranges: &[(DeltaId, u
         Some(first.advance_by(low.checked_sub(1)?))
     };
     graph.reduce_frontier(&Vec::from_iter(ranges.iter().filter_map(find_tip)))
-}
-
-fn is_diff_import(document: &mut Document, import: DeltaId) -> Result<bool> {
-    let operation = document.get_run_header(import)?.operation;
-    Ok(matches!(operation, Operation::Import { manifest, .. } if manifest.is_empty()))
-}
-
-/// Returns whether `conflict` is only between a change and its duplicate, or that duplicate's repair.
-fn is_repeated_change(
-    document: &mut Document,
-    head: &Frontier,
-    conflict: &Conflict,
-    kept_deltas: &HashSet<DeltaId>,
-) -> Result<bool> {
-    let messages = conflict
-        .messages
-        .iter()
-        .map(|message| document.get_message(*message));
-    let mut imports = messages.collect::<Result<Vec<_>, _>>()?;
-    imports.retain(|message| &*message.author == IMPORT_AUTHOR);
-    let repair_count = imports
-        .iter()
-        .filter(|message| message.text == REPAIR_MESSAGE)
-        .count();
-    match (conflict.kind, conflict.offset) {
-        _ if imports.is_empty() => Ok(false),
-        (ConflictKind::EditRemove, _) => Ok(repair_count > 0),
-        (ConflictKind::Overlap, Some(offset)) => {
-            let spans =
-                document.blame_file(head, &conflict.path, offset, conflict.length, Unit::Scalar)?;
-            let (graph, has_one_change) = (
-                document.get_graph(),
-                conflict.messages.len() - repair_count <= 1,
-            );
-            Ok(spans.iter().all(|span| {
-                (has_one_change || kept_deltas.contains(&span.delta))
-                    && !spans
-                        .iter()
-                        .any(|other| are_concurrent(graph, span.delta, other.delta))
-            }))
-        }
-        _ => Ok(false),
-    }
 }
