@@ -8,6 +8,7 @@
 //!   threads/HASH/
 //!     config.json          kept so that `cdg init` can return to this thread
 //!     capture.sqlite       file index and spool
+//!     seed-HASH.sqlite     its copy from the import, with which a nested git worktree starts
 //!     displaced/           files that a checkout replaced in the last few seconds
 //!     nested/ID/           the STATE of a nested git worktree, whose own STATE is a symlink to it
 //!     store/               absent in a fork, which uses its parent's store
@@ -17,9 +18,9 @@ use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Component, Path, PathBuf};
 
-use cdg_delta::BlobId;
 use serde::{Deserialize, Serialize};
 
+use crate::digest::compute_digest;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::json::{decode_json, write_json_file};
@@ -247,14 +248,20 @@ impl Layout {
         self.get_thread_directory().join("capture.sqlite")
     }
 
+    pub(crate) fn get_seed_database_path(&self, commit: &str) -> PathBuf {
+        self.get_thread_directory()
+            .join(format!("seed-{}.sqlite", compute_digest(commit)))
+    }
+
     /// A plain file, because a hook must be able to report that the database is unusable.
     pub(crate) fn get_failure_log_path(&self) -> PathBuf {
         self.get_thread_directory().join("hook-failures.log")
     }
 
     pub(crate) fn get_thread_directory(&self) -> PathBuf {
-        let digest = BlobId::compute(self.config.thread.as_bytes()).to_string();
-        self.state_directory.join("threads").join(&digest[..16])
+        self.state_directory
+            .join("threads")
+            .join(compute_digest(&self.config.thread))
     }
 
     /// Converts a file system path, which need not exist, to a path in the thread. The root

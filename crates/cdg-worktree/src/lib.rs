@@ -16,6 +16,7 @@ mod agent_trace;
 mod capture;
 mod clock;
 pub mod diff;
+mod digest;
 mod disk;
 mod error;
 mod export;

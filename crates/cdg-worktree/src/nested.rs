@@ -3,6 +3,7 @@
 //! The first hook in one makes it a fork, on a branch with the directory's name. Its state is kept
 //! in the parent's, so the parent can still record its spool after `git worktree remove`.
 
+use std::fs::{self, File};
 use std::path::Path;
 
 use crate::capture::database::Database;
@@ -12,7 +13,7 @@ use crate::hooks::event::ToolEffect;
 use crate::layout::{Layout, LockKind};
 use crate::record::Timeouts;
 use crate::setup::load_commit;
-use crate::worktree::{ImportKind, Worktree};
+use crate::worktree::Worktree;
 
 /// Returns the working directory that records `path`: a git worktree inside the checkout that
 /// `layout` belongs to, that checkout, or else `layout`.
@@ -55,7 +56,7 @@ fn create_fork(mut parent: Worktree, root: &Path, repository: &Repository) -> Re
     recorder.drain_spool(Timeouts::SETTLED)?;
     let parent_state = recorder.get_state().clone();
     drop(recorder);
-    let import = parent.list_imports(ImportKind::Tree)?.into_iter().next();
+    let import = parent.list_tree_imports()?.into_iter().next();
     let version = import
         .as_ref()
         .map_or(parent_state.base, |(delta, _)| (*delta).into());
@@ -72,11 +73,9 @@ fn create_fork(mut parent: Worktree, root: &Path, repository: &Repository) -> Re
         .create_branch(&branch, Some(&version), None)?;
 
     let layout = parent.get_layout().prepare_nested(root, &branch)?;
-    let mut worktree = Worktree::from_store(layout.clone(), parent.get_store().clone())?;
-    worktree.capture.inherit_ignore_rules(&parent.capture)?;
-    if let Some((_, commit)) = &import {
-        load_commit(&worktree, repository, commit)?;
-    }
+    let commit = import.map(|(_, commit)| commit);
+    let mut worktree =
+        open_seeded_worktree(&parent, layout.clone(), repository, commit.as_deref())?;
     worktree.open_recorder()?.update_state(|state| {
         state.base = marker;
         // These link a subagent's messages to the call that started it.
@@ -90,6 +89,31 @@ fn create_fork(mut parent: Worktree, root: &Path, repository: &Repository) -> Re
     worktree.get_store().flush()?;
     layout.activate_nested()?;
     Ok(layout)
+}
+
+/// Opens the new working directory `layout` with the files of `commit` in its index.
+fn open_seeded_worktree(
+    parent: &Worktree,
+    layout: Layout,
+    repository: &Repository,
+    commit: Option<&str>,
+) -> Result<Worktree> {
+    let seed_path = commit
+        .map(|commit| parent.get_layout().get_seed_database_path(commit))
+        .filter(|path| path.exists() && !repository.has_sparse_patterns());
+    if let Some(seed_path) = &seed_path {
+        let path = layout.get_database_path();
+        fs::copy(seed_path, &path)
+            .and_then(|_| File::open(&path)?.sync_all())
+            .add_context("create", &path)?;
+    }
+    let worktree = Worktree::from_store(layout, parent.get_store().clone())?;
+    worktree.capture.inherit_ignore_rules(&parent.capture)?;
+    if let (Some(commit), None) = (commit, seed_path) {
+        load_commit(&worktree, repository, commit)?;
+    }
+    worktree.capture.confirm_seeded_head()?;
+    Ok(worktree)
 }
 
 impl Worktree {
@@ -113,7 +137,7 @@ impl Worktree {
             }
             if is_removed {
                 let directory = layout.get_state_directory();
-                std::fs::remove_dir_all(directory).add_context("remove", directory)?;
+                fs::remove_dir_all(directory).add_context("remove", directory)?;
             }
         }
         self.replica.refresh()?;

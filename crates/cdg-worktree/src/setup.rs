@@ -19,7 +19,7 @@ use crate::error::{Error, IoContext, Result};
 use crate::git::{Repository, TreeEntry};
 use crate::layout::{Layout, STATE_DIRECTORY_NAME, resolve_path};
 use crate::record::{CheckoutReport, append_import_message};
-use crate::worktree::{ImportKind, Worktree, parse_thread_name};
+use crate::worktree::{Worktree, parse_thread_name};
 
 /// The files that one `git cat-file` process reads and one store commit saves.
 const IMPORT_BATCH_FILE_COUNT: usize = 2000;
@@ -45,14 +45,14 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         .find_map(|root| Some((root, Repository::open(root)?)));
     let (root, repository) = found.ok_or_else(|| Error::NotGitCheckout(start.clone()))?;
     if let Some(nested) = Layout::load(root)?.filter(Layout::is_nested) {
-        Worktree::open(nested.clone())?.record()?;
+        Worktree::open(nested.clone())?.record_changes()?;
         nested.deactivate_nested()?;
     }
     let previous = Layout::load(root)?.filter(|layout| layout.get_thread() != thread);
     let mut previous = previous.map(Worktree::open).transpose()?;
     let mut worktree = create_worktree(root, thread, MAIN_BRANCH)?;
     if let Some(previous) = &mut previous {
-        previous.record()?;
+        previous.record_changes()?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
     }
 
@@ -70,7 +70,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
             })?;
     }
     worktree.get_layout().activate()?;
-    let changed_count = worktree.record()?.len();
+    let changed_count = worktree.record_changes()?.len();
     Ok((
         worktree,
         InitOutcome {
@@ -161,7 +161,7 @@ fn activate_worktree(mut worktree: Worktree) -> Result<(Worktree, CheckoutReport
     worktree.get_layout().activate()?;
     let report = worktree.update_files()?;
     // Stores the fingerprints of the new files, so that the first hook need not read them.
-    worktree.record()?;
+    worktree.record_changes()?;
     Ok((worktree, report))
 }
 
@@ -180,7 +180,7 @@ fn check_unused_directory(root: &Path, allows_files: bool) -> Result<()> {
 
 /// Returns the delta at which the thread's files are exactly those of `commit`.
 fn find_first_import(worktree: &mut Worktree, commit: &str) -> Result<DeltaId> {
-    let imports = worktree.list_imports(ImportKind::Tree)?;
+    let imports = worktree.list_tree_imports()?;
     let found = imports.iter().find(|(_, imported)| imported == commit);
     found
         .map(|(delta, _)| *delta)
@@ -230,6 +230,13 @@ pub(crate) fn load_commit(
         manifest.push(file);
     }
     worktree.capture.seed_index(commit, &index_entries)?;
+    let layout = worktree.get_layout();
+    if sparse_paths.is_empty() && !layout.is_nested() {
+        worktree
+            .capture
+            .get_database()
+            .save_copy(&layout.get_seed_database_path(commit))?;
+    }
     Ok(manifest)
 }
 

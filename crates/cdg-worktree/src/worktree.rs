@@ -13,20 +13,12 @@ use crate::disk::scan::Scope;
 use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 use crate::record::{
-    BatchFilter, BlockedFile, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
-    list_displaced_paths, read_content, state, write_updates,
+    BatchFilter, BlockedFile, Cause, CheckoutReport, FileUpdate, ImportKind, Recorder, Timeouts,
+    list_diff_imports, list_suffixed_paths, read_content, state, write_updates,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
 const MAX_CHECKOUT_ATTEMPT_COUNT: usize = 3;
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ImportKind {
-    /// Starts the thread with all files of a commit.
-    Tree,
-    /// Marks the edits of a later checkout or pull.
-    Diff,
-}
 
 pub struct Worktree {
     pub(crate) capture: Capture,
@@ -102,21 +94,21 @@ impl Worktree {
             }
         }
         Ok(self
-            .list_imports(ImportKind::Tree)?
+            .list_tree_imports()?
             .into_iter()
             .map(|(delta, _)| delta)
             .collect())
     }
 
-    /// Lists the imports of one kind with their commits, oldest first.
-    pub(crate) fn list_imports(&mut self, kind: ImportKind) -> Result<Vec<(DeltaId, String)>> {
+    /// Lists the imports that start the thread with all files of a commit, oldest first.
+    pub(crate) fn list_tree_imports(&mut self) -> Result<Vec<(DeltaId, String)>> {
         let head = self.get_head()?;
         let document = self.get_document();
         let mut imports = Vec::new();
         for (delta, _) in document.list_imports(&head)? {
             if let Operation::Import { commit, manifest } =
                 document.get_run_header(delta)?.operation
-                && manifest.is_empty() == (kind == ImportKind::Diff)
+                && !manifest.is_empty()
             {
                 imports.push((delta, commit.to_string()));
             }
@@ -129,18 +121,25 @@ impl Worktree {
     }
 
     /// Saves all pending hooks and disk changes as deltas. Returns the changed paths.
-    pub fn record(&mut self) -> Result<Vec<String>> {
+    pub fn record_changes(&mut self) -> Result<Vec<String>> {
         self.record_with_timeouts(Timeouts::NONE)
     }
 
-    /// As [`Self::record`], but leaves a change in the spool while a tool call that may have made
+    /// As [`Self::record_changes`], but leaves a change in the spool while a tool call that may have made
     /// it is still running.
     pub fn record_settled_changes(&mut self) -> Result<Vec<String>> {
         self.record_with_timeouts(Timeouts::SETTLED)
     }
 
     fn record_with_timeouts(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
-        self.capture.observe_disk(&Scope::All, |_| true)?;
+        std::thread::scope(|scope| {
+            // Building the thread's file tree takes as long as the scan. A later read reports its error.
+            scope.spawn(|| {
+                let head = self.replica.get_head().ok()?;
+                self.replica.get_document().find_file(&head, "").ok()
+            });
+            self.capture.observe_disk(&Scope::All, |_| true)
+        })?;
         let mut recorder = self.open_recorder()?;
         let paths = recorder.drain_spool(timeouts)?;
         recorder.collect_displaced_files(BatchFilter::All)?;
@@ -153,7 +152,7 @@ impl Worktree {
     pub fn update_files(&mut self) -> Result<CheckoutReport> {
         let mut report = CheckoutReport::default();
         for _ in 0..MAX_CHECKOUT_ATTEMPT_COUNT {
-            self.record()?;
+            self.record_changes()?;
             report.append_report(self.open_recorder()?.check_out_head()?);
             if !report.has_unrecorded_changes {
                 break;
@@ -210,7 +209,7 @@ impl Worktree {
         if updates.is_empty() {
             return Ok(0);
         }
-        let displaced_paths = list_displaced_paths(document, &head, &updates)?;
+        let suffixed_paths = list_suffixed_paths(document, &head, &updates)?;
         let ids: Vec<String> = source.iter().map(ToString::to_string).collect();
         let (author, text) = (
             self.author.clone(),
@@ -219,7 +218,7 @@ impl Worktree {
         self.write_at(Some(&head), |transaction| {
             Cause::append_system_message(transaction, &author, &text, None)?
                 .apply_to(transaction)?;
-            match write_updates(transaction, &updates, &displaced_paths)?.pop() {
+            match write_updates(transaction, &updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),
                 None => Ok(updates.len()),
             }
@@ -276,25 +275,23 @@ impl Worktree {
         self.capture.list_warnings()
     }
 
-    /// Concurrent imports of different commits can insert two revisions of one line, which is not a
-    /// conflict. Warns once for each pair.
+    /// After concurrent imports of different commits, the files differ from at least one checkout's
+    /// `HEAD`. Warns once for each pair.
     fn report_concurrent_imports(&mut self) -> Result<()> {
-        let imports = self.list_imports(ImportKind::Diff)?;
-        let (graph, database) = (
-            self.replica.get_document().get_graph(),
-            self.capture.get_database(),
-        );
-        for ((earlier, earlier_commit), (later, commit)) in
-            imports.iter().zip(imports.iter().skip(1))
-        {
-            let key = format!("reported_import/{later}");
-            if earlier_commit != commit
-                && !graph.is_ancestor(*earlier, *later)
+        let head = self.get_head()?;
+        let (document, database) = (self.replica.get_document(), self.capture.get_database());
+        let mut imports = list_diff_imports(document, &head)?;
+        imports.retain(|import| import.kind == ImportKind::Checkout);
+        for [earlier, later] in imports.array_windows() {
+            let key = format!("reported_import/{}", later.id);
+            if earlier.commits != later.commits
+                && !document.get_graph().is_ancestor(earlier.id, later.id)
                 && database.get_value::<bool>(&key)?.is_none()
             {
                 let message = format!(
-                    "commit {commit:.12} was imported concurrently with commit {earlier_commit:.12}, \
-                     so the files hold the changes of both; check `git diff`"
+                    "commit {:.12} was imported concurrently with commit {:.12}, \
+                     so the files hold the changes of both; check `git diff`",
+                    later.commits[0], earlier.commits[0]
                 );
                 database.add_warning(&message, 1)?;
                 database.set_value(&key, &true)?;

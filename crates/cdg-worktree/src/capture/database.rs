@@ -18,7 +18,7 @@ use super::large_values::LargeValues;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::disk::index::DirectoryRecord;
 use crate::disk::scan::Scope;
-use crate::error::{Error, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::hooks::event::HookEvent;
 use crate::json::{decode_json, encode_json};
 
@@ -29,7 +29,8 @@ const SCHEMA: &str = "
     PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
     BEGIN IMMEDIATE;
-    CREATE TABLE IF NOT EXISTS directories (path TEXT PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS directories (
+        path TEXT PRIMARY KEY, has_ignore_rules INTEGER NOT NULL, record BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS spool (
         sequence INTEGER PRIMARY KEY AUTOINCREMENT, nonce INTEGER NOT NULL DEFAULT (random()),
         time_ms INTEGER NOT NULL, observation BLOB NOT NULL, text TEXT NOT NULL);
@@ -111,6 +112,17 @@ impl Database {
         })
     }
 
+    /// Creates or replaces a copy of this database at `path`, atomically.
+    pub fn save_copy(&self, path: &Path) -> Result<()> {
+        let file =
+            tempfile::NamedTempFile::new_in(path.with_file_name("")).add_context("create", path)?;
+        self.execute(
+            "VACUUM INTO CAST(? AS TEXT)",
+            [file.path().as_os_str().as_encoded_bytes()],
+        )?;
+        file.persist(path).add_context("create", path).map(drop)
+    }
+
     pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
         let transaction =
             Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
@@ -182,13 +194,21 @@ impl Database {
         self.query_rows("SELECT path FROM directories", [], |row| Ok(row.get(0)?))
     }
 
+    pub fn list_directories_with_ignore_rules(&self) -> Result<Vec<String>> {
+        let sql = "SELECT path FROM directories WHERE has_ignore_rules";
+        self.query_rows(sql, [], |row| Ok(row.get(0)?))
+    }
+
     pub fn write_directory(&self, path: &str, record: &DirectoryRecord) -> Result<()> {
         if *record == DirectoryRecord::default() {
             return self.execute("DELETE FROM directories WHERE path = ?", [path]);
         }
-        let sql = "INSERT INTO directories VALUES (?1, ?2)
-                   ON CONFLICT DO UPDATE SET record = ?2 WHERE record != ?2";
-        self.execute(sql, params![path, record.encode()])
+        let sql = "INSERT INTO directories VALUES (?1, ?2, ?3)
+            ON CONFLICT DO UPDATE SET has_ignore_rules = ?2, record = ?3 WHERE record != ?3";
+        self.execute(
+            sql,
+            params![path, !record.ignore_texts.is_empty(), record.encode()],
+        )
     }
 
     pub fn append_entry(

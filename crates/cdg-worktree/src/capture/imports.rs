@@ -108,7 +108,8 @@ fn update_entries(
 ) -> Result<()> {
     let converted_paths = repository.list_converted_paths(entries)?;
     for FileChange { path, content } in &import.changes {
-        let disk_content = find_change(changes, path).and_then(|at| changes[at].content.as_mut());
+        let disk_content =
+            find_change(changes, path).and_then(|position| changes[position].content.as_mut());
         if let (Some(content), Some(disk_content)) = (content, disk_content)
             && content.is_convertible()
             && converted_paths.contains(path)

@@ -90,6 +90,16 @@ impl Capture {
         })
     }
 
+    /// After [`Self::seed_index`], spares the first hook a full scan if `HEAD` is that commit.
+    pub fn confirm_seeded_head(&self) -> Result<()> {
+        let seeded: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
+        let current = self.refresh_git_state(&seeded)?;
+        if current.head == seeded.head {
+            self.database.set_value(GIT_STATE_KEY, &current)?;
+        }
+        Ok(())
+    }
+
     /// Spools the changes in `scope`, unless `should_keep` rejects them. Returns its answer.
     pub fn observe_disk(
         &mut self,
@@ -345,7 +355,7 @@ impl Capture {
             IndexEditor::new(&self.database),
             IndexEditor::new(&other.database),
         );
-        for path in other.database.list_directories()? {
+        for path in other.database.list_directories_with_ignore_rules()? {
             for text in &other_index.get_directory(&path)?.ignore_texts {
                 let texts = &mut index.get_directory(&path)?.ignore_texts;
                 if !texts.contains(text) {

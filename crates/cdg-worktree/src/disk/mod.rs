@@ -3,6 +3,7 @@
 //! Every access is relative to a directory descriptor that was opened one component at a time
 //! with `O_NOFOLLOW`, so no path in a thread can reach a file through a symlink.
 
+mod aliases;
 pub mod content;
 pub mod displaced;
 pub mod handle;

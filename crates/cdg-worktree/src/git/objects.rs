@@ -89,6 +89,10 @@ impl Repository {
         Ok(self.read_files(&entries)?.pop().flatten())
     }
 
+    pub(crate) fn has_sparse_patterns(&self) -> bool {
+        self.git_directory.join("info/sparse-checkout").exists()
+    }
+
     /// Lists the paths that a sparse checkout leaves off the disk.
     pub(crate) fn list_sparse_paths(&self) -> Result<HashSet<String>> {
         let output = self.run(&["ls-files", "-t", "-z"], b"")?;

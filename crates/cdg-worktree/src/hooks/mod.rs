@@ -16,7 +16,6 @@ use std::path::Path;
 
 pub use event::Agent;
 pub use install::{install_hooks, uninstall_hooks};
-pub(crate) use payload::compute_digest;
 
 use crate::capture::Capture;
 use crate::error::{Error, Result};

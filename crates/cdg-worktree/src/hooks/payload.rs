@@ -4,7 +4,6 @@
 use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
-use cdg_delta::BlobId;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -12,6 +11,7 @@ use serde_json::value::RawValue;
 use super::event::{Agent, Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
 use super::tools;
 use crate::capture::Capture;
+use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::json::decode_json;
 use crate::layout::resolve_path;
@@ -151,11 +151,6 @@ impl Payload {
             }
         }
     }
-}
-
-/// Returns a short hash of `text`, for use in an ID.
-pub fn compute_digest(text: &str) -> String {
-    BlobId::compute(text.as_bytes()).to_string()[..16].to_owned()
 }
 
 fn normalize_id(id: &Option<String>) -> Option<String> {

@@ -13,8 +13,8 @@ use cdg_graph::DeltaId;
 use super::Recorder;
 use super::state::{OpenCall, Prompt, RecorderState, push_recent};
 use crate::capture::database::{Database, Observation, SpoolEntry};
+use crate::digest::compute_digest;
 use crate::error::Result;
-use crate::hooks::compute_digest;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 use crate::hooks::transcript::{CallContext, Transcript, read_spawning_call};
 

@@ -12,6 +12,7 @@ mod duplicates;
 mod files;
 mod journal;
 mod messages;
+mod redactions;
 mod renames;
 pub mod state;
 
@@ -22,8 +23,8 @@ use cdg_client::{Replica, Transaction};
 use cdg_graph::Frontier;
 
 pub use checkout::{BlockedFile, CheckoutReport};
-pub use duplicates::append_import_message;
-pub use files::{Cause, FileUpdate, list_displaced_paths, read_content, write_updates};
+pub use duplicates::imports::{ImportKind, append_import_message, list_diff_imports};
+pub use files::{Cause, FileUpdate, list_suffixed_paths, read_content, write_updates};
 pub use journal::BatchFilter;
 
 use crate::capture::Capture;
@@ -214,7 +215,7 @@ impl<'a> Recorder<'a> {
         let has_new_redactions = document.get_redaction_count() != applied_count;
         let (mut accepted, mut refusals) = (Vec::new(), Vec::new());
         for change in changes {
-            if has_new_redactions && files::hides_redacted_text(document, base, change)? {
+            if has_new_redactions && redactions::hides_redacted_text(document, base, change)? {
                 refusals.push((change.path.clone(), REDACTED_TEXT_REASON));
             } else {
                 accepted.push(change.clone());
@@ -246,7 +247,7 @@ impl<'a> Recorder<'a> {
         if let Origin::Disk(attribution) = origin {
             attribution.assign_causes(document, &mut updates)?;
         }
-        let displaced_paths = list_displaced_paths(document, &base, &updates)?;
+        let suffixed_paths = list_suffixed_paths(document, &base, &updates)?;
         let (layout, author) = (self.capture.get_layout(), self.author);
         let mut state = self.state.clone();
         let (refusals, _) =
@@ -269,7 +270,7 @@ impl<'a> Recorder<'a> {
                             update.cause.get_or_insert_with(|| cause.clone());
                         }
                     }
-                    let refusals = write_updates(transaction, &updates, &displaced_paths)?;
+                    let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                     if let Origin::Import { commit, .. } = origin {
                         transaction.import_tree(commit, Vec::new())?;
                     }
@@ -344,6 +345,6 @@ fn append_disk_message(
 ) -> Result<Cause> {
     let text =
         format!("Changed on disk in the working directory of {author}, by no recorded tool call.");
-    let external_id = format!("disk:{key}:{}", crate::hooks::compute_digest(author));
+    let external_id = format!("disk:{key}:{}", crate::digest::compute_digest(author));
     Cause::append_system_message(transaction, author, &text, Some(&external_id))
 }

@@ -25,7 +25,6 @@ pub struct RecorderState {
     /// The version of each path that a checkout could not update.
     pub path_bases: BTreeMap<String, Frontier>,
     /// The version of each displaced file that has a recorded edit, by the ID of its swap.
-    #[serde(default)]
     pub displaced_bases: BTreeMap<u64, Frontier>,
     /// Set from before a checkout writes its first file until its result is saved.
     pub pending_checkout: Option<PendingCheckout>,

@@ -1,4 +1,4 @@
-//! `cdg demo`: the main job on real processes, through a network cut and the loss of the host.
+//! `cdg demo`: scripted replicas on real processes, through a network cut and the loss of the host.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -17,7 +17,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run the main job on a temporary cluster, through a network cut and a host failure
+    /// Sync scripted replicas on a temporary cluster, through a network cut and a host failure
     Demo(demo::Arguments),
     /// List the threads on the cluster, or delete one
     Threads(threads::Arguments),

@@ -83,7 +83,7 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (store, layout) = arguments.store.open_store()?;
     let mut worktrees = layout.map(open_worktrees).transpose()?.unwrap_or_default();
     for worktree in &mut worktrees {
-        worktree.record()?;
+        worktree.record_changes()?;
     }
     let driver = arguments
         .server

@@ -90,7 +90,7 @@ fn get_default_address() -> SocketAddr {
 fn prepare_worktree_store() -> anyhow::Result<PathBuf> {
     let layout = cdg_worktree::Layout::discover(&std::env::current_dir()?)?;
     let directory = layout.get_store_directory();
-    cdg_worktree::Worktree::open(layout)?.record()?;
+    cdg_worktree::Worktree::open(layout)?.record_changes()?;
     Ok(directory)
 }
 

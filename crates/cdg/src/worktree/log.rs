@@ -1,22 +1,18 @@
-//! `cdg log` and `cdg show`: from messages to the edits that they caused.
+//! `cdg log`: the messages, with the files that each changed.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cdg_client::Document;
 use cdg_delta::{FileId, Operation, RunHeader};
 use cdg_graph::{DeltaId, Frontier};
-use cdg_web::Link;
-use cdg_worktree::Worktree;
 use serde::Serialize;
-use serde_json::json;
 
-use super::arguments::{LinkArguments, PathFilter, resolve_revision, split_revisions};
+use super::arguments::{PathFilter, split_revisions};
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style, format_count};
-use super::patch::{FilePatch, build_patches};
 
 const MAX_PRINTED_PATH_COUNT: usize = 10;
 
@@ -47,31 +43,11 @@ pub struct LogArguments {
     format: FormatArguments,
 }
 
-#[derive(clap::Args)]
-pub struct ShowArguments {
-    /// A message or delta ID, or REVISION:PATH for a file
-    #[arg(default_value = "HEAD")]
-    object: String,
-    #[command(flatten)]
-    links: LinkArguments,
-    #[command(flatten)]
-    format: FormatArguments,
-}
-
 #[derive(Serialize)]
 struct LogEntry {
     #[serde(flatten)]
     message: MessageView,
     paths: BTreeSet<Arc<str>>,
-}
-
-/// Consecutive deltas with one cause.
-#[derive(Serialize)]
-struct Edit {
-    message: DeltaId,
-    from: Frontier,
-    to: Frontier,
-    files: Vec<FilePatch>,
 }
 
 pub fn run_log(arguments: LogArguments) -> Result<()> {
@@ -135,7 +111,7 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
         })
 }
 
-fn list_headers(document: &mut Document, version: &Frontier) -> Result<Vec<RunHeader>> {
+pub fn list_headers(document: &mut Document, version: &Frontier) -> Result<Vec<RunHeader>> {
     let deltas = document.list_history(version, cdg_core::HistoryFilter::All)?;
     deltas
         .into_iter()
@@ -182,121 +158,4 @@ fn list_paths_by_cause(
         }
     }
     Ok(paths_by_cause)
-}
-
-pub fn run_show(arguments: ShowArguments) -> Result<()> {
-    let mut worktree = super::open_settled_worktree()?;
-    let object = &arguments.object;
-    // A delta ID, a branch name and a path can each contain a colon.
-    for (index, _) in object.match_indices(':') {
-        if let Ok(version) = resolve_revision(&mut worktree, &object[..index]) {
-            return show_file(
-                &mut worktree,
-                &version,
-                &object[index + 1..],
-                arguments.format,
-            );
-        }
-    }
-    let delta = *resolve_revision(&mut worktree, object)?
-        .last()
-        .context("the thread has no deltas")?;
-    let document = worktree.get_document();
-    let header = document.get_run_header(delta)?;
-    let message = if matches!(header.operation, Operation::Message { .. }) {
-        delta
-    } else {
-        header.cause
-    };
-    let edits = list_edits(document, message)?;
-    let messages = MessageView::load_chain(&mut worktree, message)?;
-    let link = Link {
-        thread: Some(worktree.get_layout().get_thread()),
-        message: Some(message),
-        ..Link::default()
-    };
-    let link = link.format_url(&arguments.links.web_url);
-    arguments.format.print_result(
-        &json!({ "messages": messages, "edits": edits, "link": link }),
-        |printer| {
-            messages[0].print_block(printer, true)?;
-            printer.print_line("")?;
-            for parent in &messages[1..] {
-                printer.print_line(format!("Parent: {}", parent.format_summary()))?;
-            }
-            printer.print_line(format!("Link:   {link}"))?;
-            for edit in &edits {
-                printer.print_line("")?;
-                if edit.message != message {
-                    printer
-                        .print_styled(Style::Yellow, format!("through message {}", edit.message))?;
-                }
-                edit.files
-                    .iter()
-                    .try_for_each(|patch| patch.print_patch(printer))?;
-            }
-            Ok(())
-        },
-    )
-}
-
-/// Lists the edits, on any branch, of `message` and of the messages that it led to.
-fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
-    let mut causes = HashSet::from([message]);
-    let mut edits: Vec<Edit> = Vec::new();
-    let all_deltas = document.get_graph().get_frontier();
-    for header in list_headers(document, &all_deltas)? {
-        if !causes.contains(&header.cause) {
-            continue;
-        }
-        match header.operation {
-            Operation::Message { .. } => drop(causes.insert(header.id)),
-            Operation::Fork | Operation::Merge { .. } | Operation::Import { .. } => {}
-            _ => {
-                let to = header.get_last_id().into();
-                match edits.last_mut() {
-                    Some(edit) if edit.message == header.cause && edit.to == header.parents => {
-                        edit.to = to
-                    }
-                    _ => edits.push(Edit {
-                        message: header.cause,
-                        from: header.parents,
-                        to,
-                        files: Vec::new(),
-                    }),
-                }
-            }
-        }
-    }
-    for edit in &mut edits {
-        edit.files = build_patches(
-            document,
-            &edit.from,
-            &edit.to,
-            &PathFilter {
-                prefixes: Vec::new(),
-            },
-        )?;
-    }
-    edits.retain(|edit| !edit.files.is_empty());
-    Ok(edits)
-}
-
-/// As in git, `path` is relative to the root unless it starts with `./` or `../`.
-fn show_file(
-    worktree: &mut Worktree,
-    version: &Frontier,
-    path: &str,
-    format: FormatArguments,
-) -> Result<()> {
-    let mut path = path.to_owned();
-    if path.starts_with("./") || path.starts_with("../") {
-        path = worktree.get_layout().get_thread_path(Path::new(&path))?;
-    }
-    let bytes = worktree.get_document().read_file_bytes(version, &path)?;
-    let result =
-        json!({ "path": path, "version": version, "text": std::str::from_utf8(&bytes).ok() });
-    format.print_result(&result, |printer| {
-        printer.print_content(Style::Plain, &bytes)
-    })
 }

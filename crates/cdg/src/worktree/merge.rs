@@ -1,22 +1,22 @@
-//! `cdg merge`, `cdg conflicts` and `cdg resolve`.
+//! `cdg merge`.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use cdg_core::{Conflict, ConflictKind, Unit};
-use cdg_graph::{DeltaId, Frontier};
+use anyhow::Result;
+use cdg_core::Unit;
 use cdg_worktree::{Layout, Worktree};
-use serde::Serialize;
 use serde_json::json;
 
-use super::arguments::{PathFilter, list_lines, locate_offset, resolve_revision};
-use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{FormatArguments, Printer, Style, format_count, truncate_text};
+use super::conflicts::{describe_conflicts, list_conflicts, print_conflicts};
+use super::output::{FormatArguments, Printer, format_count};
 use super::sync::print_checkout;
+
+const CONFLICT_HINT: &str =
+    "The files hold both sides' edits. Correct them, or accept them with `cdg resolve PATH`.";
 
 #[derive(clap::Args)]
 pub struct MergeArguments {
@@ -27,50 +27,6 @@ pub struct MergeArguments {
     dry_run: bool,
     #[command(flatten)]
     format: FormatArguments,
-}
-
-#[derive(clap::Args)]
-pub struct ConflictsArguments {
-    /// Only these files and directories
-    #[arg(value_name = "PATH")]
-    paths: Vec<PathBuf>,
-    #[command(flatten)]
-    format: FormatArguments,
-}
-
-#[derive(clap::Args)]
-pub struct ResolveArguments {
-    /// Files and directories
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
-    /// First restore the conflicting files, whole, from this version, such as the merged branch
-    #[arg(short, long, value_name = "REVISION")]
-    source: Option<String>,
-    #[command(flatten)]
-    format: FormatArguments,
-}
-
-#[derive(Serialize)]
-struct ConflictView {
-    #[serde(flatten)]
-    conflict: Conflict,
-    #[serde(flatten)]
-    excerpt: Option<Excerpt>,
-}
-
-#[derive(Default, Serialize)]
-struct ConflictReport {
-    conflicts: Vec<ConflictView>,
-    /// For each message of any conflict: that message, and then its parents up to the prompt.
-    chains: BTreeMap<DeltaId, Vec<MessageView>>,
-}
-
-#[derive(Serialize)]
-struct Excerpt {
-    line: usize,
-    column: u64,
-    /// The start of the merged line.
-    text: String,
 }
 
 /// As in git, the exit status is 1 if there are conflicts. Unlike in git, the merge is complete.
@@ -95,11 +51,7 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
         report = Some(worktree.update_files()?);
         if !conflicts.is_empty() {
             // The checkout clears the conflicts between a change and its duplicate from git.
-            let head = worktree.get_head()?;
-            let remaining =
-                worktree
-                    .get_document()
-                    .list_conflicts(&head, None, None, Unit::Scalar)?;
+            let (_, remaining) = list_conflicts(&mut worktree, &[])?;
             let remaining_paths =
                 BTreeSet::from_iter(remaining.into_iter().map(|conflict| conflict.path));
             conflicts.retain(|conflict| remaining_paths.contains(&conflict.path));
@@ -118,15 +70,11 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
                 printer.print_line(format!("Merged {branch}."))?;
                 print_checkout(printer, report)?;
             }
-            None => {
-                let (files, conflicts) = (format_count(paths.len(), "file"), format_count(conflicts.len(), "conflict"));
-                printer.print_line(format!("Merging {branch} would change {files}, with {conflicts}."))?;
-                paths.iter().try_for_each(|path| printer.print_line(format!("  {path}")))?;
-            }
+            None => print_dry_run(printer, &branch, &paths, conflicts.len())?,
         }
         print_conflicts(printer, &description)?;
         if report.is_some() && !conflicts.is_empty() {
-            printer.print_line("The files hold both sides' edits. Correct them, or accept them with `cdg resolve PATH`.")?;
+            printer.print_line(CONFLICT_HINT)?;
         }
         Ok(())
     })?;
@@ -135,6 +83,22 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     } else {
         ExitCode::FAILURE
     })
+}
+
+fn print_dry_run(
+    printer: &mut Printer,
+    branch: &str,
+    paths: &BTreeSet<Arc<str>>,
+    conflict_count: usize,
+) -> io::Result<()> {
+    printer.print_line(format!(
+        "Merging {branch} would change {}, with {}.",
+        format_count(paths.len(), "file"),
+        format_count(conflict_count, "conflict")
+    ))?;
+    paths
+        .iter()
+        .try_for_each(|path| printer.print_line(format!("  {path}")))
 }
 
 /// Records the pending changes in the source's directory, if it has one here. Returns its branch.
@@ -153,141 +117,7 @@ fn record_source_branch(worktree: &mut Worktree, argument: String) -> Result<Str
         .into_iter()
         .filter(|layout| layout.get_branch() == branch)
     {
-        Worktree::open(layout)?.record()?;
+        Worktree::open(layout)?.record_changes()?;
     }
     Ok(branch)
-}
-
-pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
-    let mut worktree = super::open_settled_worktree()?;
-    let (head, conflicts) = list_conflicts(&mut worktree, &arguments.paths)?;
-    let report = describe_conflicts(&mut worktree, &head, &conflicts)?;
-    arguments
-        .format
-        .print_result(&report, |printer| print_conflicts(printer, &report))
-}
-
-pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
-    let mut worktree = super::open_recorded_worktree()?;
-    let list_paths = |conflicts: Vec<Conflict>| -> BTreeSet<String> {
-        conflicts
-            .iter()
-            .map(|conflict| conflict.path.to_string())
-            .collect()
-    };
-    let paths = Vec::from_iter(list_paths(
-        list_conflicts(&mut worktree, &arguments.paths)?.1,
-    ));
-    for path in &arguments.paths {
-        ensure!(
-            !paths.is_empty() || path.symlink_metadata().is_ok(),
-            "path {path:?} does not exist"
-        );
-    }
-    if let Some(revision) = &arguments.source {
-        let source = resolve_revision(&mut worktree, revision)?;
-        worktree.restore_files(&source, &paths)?;
-    }
-    let (head, remaining) = list_conflicts(&mut worktree, &arguments.paths)?;
-    worktree.write_at(Some(&head), |transaction| {
-        Ok(list_paths(remaining)
-            .iter()
-            .try_for_each(|path| transaction.resolve_conflicts(path))?)
-    })?;
-    let report = worktree.update_files()?;
-    arguments
-        .format
-        .print_result(&json!({ "paths": paths, "checkout": report }), |printer| {
-            if paths.is_empty() {
-                return printer.print_line("No conflicts remain in these paths.");
-            }
-            paths
-                .iter()
-                .try_for_each(|path| printer.print_line(format!("Resolved {path}")))
-        })
-}
-
-pub fn list_conflicts(
-    worktree: &mut Worktree,
-    paths: &[PathBuf],
-) -> Result<(Frontier, Vec<Conflict>)> {
-    let filter = PathFilter::new(worktree, paths)?;
-    let head = worktree.get_head()?;
-    let mut conflicts = worktree
-        .get_document()
-        .list_conflicts(&head, None, None, Unit::Scalar)?;
-    conflicts.retain(|conflict| filter.matches_path(&conflict.path));
-    Ok((head, conflicts))
-}
-
-fn describe_conflicts(
-    worktree: &mut Worktree,
-    version: &Frontier,
-    conflicts: &[Conflict],
-) -> Result<ConflictReport> {
-    let mut report = ConflictReport::default();
-    for message in conflicts.iter().flat_map(|conflict| &conflict.messages) {
-        if let Entry::Vacant(entry) = report.chains.entry(*message) {
-            entry.insert(MessageView::load_chain(worktree, *message)?);
-        }
-    }
-    for group in conflicts.chunk_by(|left, right| left.path == right.path) {
-        let mut text = String::new();
-        if group.iter().any(|conflict| conflict.offset.is_some()) {
-            text = worktree.get_document().read_file(version, &group[0].path)?;
-        }
-        let lines = Vec::from_iter(list_lines(&text));
-        for conflict in group {
-            let excerpt = conflict.offset.map(|offset| {
-                let (line, column) = locate_offset(&lines, offset);
-                Excerpt {
-                    line: line.number,
-                    column,
-                    text: truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH).into_owned(),
-                }
-            });
-            report.conflicts.push(ConflictView {
-                conflict: conflict.clone(),
-                excerpt,
-            });
-        }
-    }
-    Ok(report)
-}
-
-fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Result<()> {
-    for ConflictView { conflict, excerpt } in &report.conflicts {
-        let kind = match conflict.kind {
-            ConflictKind::Overlap => "overlapping edits",
-            ConflictKind::Rename => "competing renames",
-            ConflictKind::PathCollision => "path collision",
-            ConflictKind::EditRemove => "edited and removed",
-            ConflictKind::Binary => "competing binary contents",
-        };
-        let position = excerpt
-            .as_ref()
-            .map(|excerpt| format!(":{}:{}", excerpt.line, excerpt.column));
-        printer.print_styled(
-            Style::Red,
-            format!(
-                "CONFLICT ({kind}): {}{}",
-                conflict.path,
-                position.unwrap_or_default()
-            ),
-        )?;
-        if let Some(excerpt) = excerpt {
-            printer.print_line(format!("    {}", excerpt.text))?;
-        }
-        for chain in conflict
-            .messages
-            .iter()
-            .map(|message| &report.chains[message])
-        {
-            printer.print_line(format!("  * {}", chain[0].format_summary()))?;
-            if let Some(prompt) = chain[1..].last() {
-                printer.print_line(format!("    {}", prompt.format_summary()))?;
-            }
-        }
-    }
-    Ok(())
 }

@@ -3,6 +3,7 @@
 mod arguments;
 mod blame;
 mod comment;
+mod conflicts;
 mod diff;
 mod export;
 mod hook;
@@ -12,8 +13,10 @@ mod messages;
 mod output;
 mod patch;
 mod setup;
+mod show;
 mod status;
 mod sync;
+mod watch;
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -31,7 +34,7 @@ pub enum Command {
     #[command(subcommand)]
     Hook(hook::HookCommand),
     /// Record saves, sync, and write remote changes to disk, until interrupted
-    Watch(sync::WatchArguments),
+    Watch(watch::WatchArguments),
     /// Record, upload and download once, and update the files
     Sync(sync::SyncArguments),
     /// Show the thread, unsynced deltas, conflicts and capture warnings
@@ -41,7 +44,7 @@ pub enum Command {
     /// List messages, newest first, with the files that each changed
     Log(log::LogArguments),
     /// Show a message with its edits, or a file at a version
-    Show(log::ShowArguments),
+    Show(show::ShowArguments),
     /// Show the changes between two versions
     Diff(diff::DiffArguments),
     /// Restore files to an earlier version, as new edits
@@ -55,9 +58,9 @@ pub enum Command {
     /// Merge a branch into this directory's branch
     Merge(merge::MergeArguments),
     /// List conflicts, with the messages behind each side
-    Conflicts(merge::ConflictsArguments),
+    Conflicts(conflicts::ConflictsArguments),
     /// Mark the conflicts in files as resolved
-    Resolve(merge::ResolveArguments),
+    Resolve(conflicts::ResolveArguments),
     /// Export a version as a git commit or an Agent Trace record
     #[command(subcommand)]
     Export(export::ExportCommand),
@@ -65,7 +68,7 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     dispatch_command(command).or_else(|error| match error.downcast_ref::<std::io::Error>() {
-        // The reader, such as `head`, has all that it wants.
+        // The reader, such as `head`, has closed the pipe.
         Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
         _ => Err(anyhow::anyhow!(
             output::escape_controls(&format!("{error:#}")).into_owned()
@@ -78,20 +81,20 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Clone(arguments) => setup::run_clone(arguments),
         Command::Hook(command) => hook::run_hook(command),
-        Command::Watch(arguments) => sync::run_watch(arguments),
+        Command::Watch(arguments) => watch::run_watch(arguments),
         Command::Sync(arguments) => sync::run_sync(arguments),
         Command::Status(arguments) => status::run_status(arguments),
         Command::Blame(arguments) => blame::run_blame(arguments),
         Command::Log(arguments) => log::run_log(arguments),
-        Command::Show(arguments) => log::run_show(arguments),
+        Command::Show(arguments) => show::run_show(arguments),
         Command::Diff(arguments) => diff::run_diff(arguments),
         Command::Restore(arguments) => diff::run_restore(arguments),
         Command::Comment(arguments) => comment::run_comment(arguments),
         Command::Add(arguments) => setup::run_add(arguments),
         Command::Fork(arguments) => setup::run_fork(arguments),
         Command::Merge(arguments) => return merge::run_merge(arguments),
-        Command::Conflicts(arguments) => merge::run_conflicts(arguments),
-        Command::Resolve(arguments) => merge::run_resolve(arguments),
+        Command::Conflicts(arguments) => conflicts::run_conflicts(arguments),
+        Command::Resolve(arguments) => conflicts::run_resolve(arguments),
         Command::Export(command) => export::run_export(command),
     }?;
     Ok(ExitCode::SUCCESS)
@@ -104,7 +107,7 @@ fn discover_layout() -> cdg_worktree::Result<Layout> {
 /// Opens the current working directory and records its pending hooks and disk changes.
 fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
     let mut worktree = Worktree::open(discover_layout()?)?;
-    worktree.record()?;
+    worktree.record_changes()?;
     Ok(worktree)
 }
 

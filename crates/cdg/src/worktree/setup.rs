@@ -11,6 +11,9 @@ use super::arguments::{PathFilter, resolve_revision};
 use super::output::{FormatArguments, format_count};
 use super::sync::{TransferArguments, print_checkout};
 
+const INIT_HINT: &str = "Next: `cdg hook install` links an agent's edits to its messages; \
+                         `cdg watch` records and syncs.";
+
 #[derive(clap::Args)]
 pub struct InitArguments {
     /// PROJECT/NAME. The threads of a project share their blobs and access roles
@@ -76,12 +79,18 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
             None => format!("Started thread {thread} in a repository without commits."),
         })?;
         if outcome.changed_count > 0 {
-            printer.print_line(format!("Recorded changes to {}.", format_count(outcome.changed_count, "file")))?;
+            printer.print_line(format!(
+                "Recorded changes to {}.",
+                format_count(outcome.changed_count, "file")
+            ))?;
         }
         if !warnings.is_empty() {
-            printer.print_line(format!("`cdg status` lists {}.", format_count(warnings.len(), "warning")))?;
+            printer.print_line(format!(
+                "`cdg status` lists {}.",
+                format_count(warnings.len(), "warning")
+            ))?;
         }
-        printer.print_line("Next: `cdg hook install` links an agent's edits to its messages; `cdg watch` records and syncs.")
+        printer.print_line(INIT_HINT)
     })
 }
 
@@ -146,7 +155,7 @@ pub fn run_add(arguments: AddArguments) -> Result<()> {
     if arguments.reset_ignore_rules {
         worktree.reset_ignore_rules()?;
     }
-    let paths = worktree.record()?;
+    let paths = worktree.record_changes()?;
     arguments
         .format
         .print_result(&json!({ "paths": paths }), |printer| {

@@ -8,7 +8,7 @@ use cdg_graph::Frontier;
 use cdg_worktree::{BlockedFile, Warning};
 use serde::Serialize;
 
-use super::merge::list_conflicts;
+use super::conflicts::list_conflicts;
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;

@@ -1,4 +1,4 @@
-//! `cdg sync` and `cdg watch`.
+//! `cdg sync`.
 
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -7,9 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use cdg_client::Store;
 use cdg_client::sync::{ServerConfig, SyncReport};
-use cdg_worktree::{
-    CheckoutReport, Layout, WatchEvent, Worktree, start_sync_driver, watch_worktree,
-};
+use cdg_worktree::{CheckoutReport, Layout, Worktree, start_sync_driver};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
@@ -21,7 +19,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 pub struct ServerArguments {
     /// Comma-separated HOST:PORT of any nodes. The token is read from CDG_TOKEN
     #[arg(long, env = "CDG_SERVER")]
-    server: Option<String>,
+    pub server: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -40,14 +38,6 @@ pub struct SyncArguments {
     prune: bool,
     #[command(flatten)]
     transfer: TransferArguments,
-    #[command(flatten)]
-    format: FormatArguments,
-}
-
-#[derive(clap::Args)]
-pub struct WatchArguments {
-    #[command(flatten)]
-    server: ServerArguments,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -185,61 +175,4 @@ pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Res
         )?;
     }
     Ok(())
-}
-
-pub fn run_watch(arguments: WatchArguments) -> Result<()> {
-    let addresses = arguments
-        .server
-        .server
-        .filter(|addresses| !addresses.is_empty());
-    let server = addresses
-        .map(|addresses| ServerConfig::from_environment(Some(&addresses)))
-        .transpose()?;
-    let format_paths = |paths: &[String]| match paths {
-        [_, _, _, _, ..] => format_count(paths.len(), "file"),
-        _ => paths.join(", "),
-    };
-    let mut report_event = |event: WatchEvent<'_>| {
-        let (value, line) = match event {
-            WatchEvent::Started(layout) => {
-                let (root, thread) = (layout.get_root().display(), layout.get_thread());
-                let note = if server.is_some() {
-                    ""
-                } else {
-                    ", offline because CDG_SERVER is not set"
-                };
-                (
-                    json!({ "event": "started", "thread": thread }),
-                    format!("Watching {root} on thread {thread}{note}"),
-                )
-            }
-            WatchEvent::Recorded(paths) => (
-                json!({ "event": "recorded", "paths": paths }),
-                format!("Recorded {}", format_paths(paths)),
-            ),
-            WatchEvent::Updated(paths) => (
-                json!({ "event": "updated", "paths": paths }),
-                format!("Updated {}", format_paths(paths)),
-            ),
-            WatchEvent::Blocked(file) => (
-                json!({ "event": "blocked", "path": file.path, "reason": file.reason }),
-                format!("warning: did not write {}: {}", file.path, file.reason),
-            ),
-            WatchEvent::Connected => (json!({ "event": "connected" }), "Connected".to_owned()),
-            WatchEvent::Failed(message) => (
-                json!({ "event": "failed", "message": message }),
-                format!("warning: {message}"),
-            ),
-        };
-        // Recording continues if standard output is closed.
-        arguments
-            .format
-            .print_result(&value, |printer| printer.print_line(line))
-            .ok();
-    };
-    match watch_worktree(
-        super::discover_layout()?,
-        server.as_ref(),
-        &mut report_event,
-    )? {}
 }

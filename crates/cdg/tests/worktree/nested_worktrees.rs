@@ -98,6 +98,20 @@ fn a_replacement_that_git_has_merged_is_not_a_conflict() {
 }
 
 #[test]
+fn a_sparse_worktree_removes_no_files() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("docs/guide.md", "guide\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    let nested = add_worktree(&checkout);
+    nested.run_git("sparse-checkout set");
+    nested
+        .start_agent("claude")
+        .run_shell("t1", "echo pass > new.py");
+    assert_eq!(checkout.run_json("merge task")["paths"], json!(["new.py"]));
+}
+
+#[test]
 fn a_worktree_follows_its_parent_to_the_next_thread() {
     let checkout = Checkout::create_thread();
     let nested = add_worktree(&checkout);

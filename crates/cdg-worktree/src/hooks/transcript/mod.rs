@@ -14,8 +14,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Agent, HookEvent};
-use super::{compute_digest, masking};
+use super::masking;
 use crate::capture::database::Database;
+use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
 use records::{Record, parse_record};
 

@@ -7,10 +7,10 @@ use cdg_core::{Conflict, ConflictKind, FileEntry, HistoryFilter, Unit};
 use cdg_delta::FileId;
 use cdg_graph::{DeltaId, Frontier};
 
-use super::are_concurrent;
 use super::imports::{Import, ImportKind, REPAIR_MESSAGE, list_diff_imports};
+use super::pairs::are_concurrent;
+use crate::digest::compute_digest;
 use crate::error::Result;
-use crate::hooks::compute_digest;
 use crate::record::{IMPORT_AUTHOR, Recorder};
 
 const REBASE_MESSAGE: &str =

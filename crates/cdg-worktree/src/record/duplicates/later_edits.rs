@@ -8,8 +8,8 @@ use cdg_graph::{DeltaId, Frontier};
 use super::has_text_file;
 use super::imports::{Import, ImportKind, MOVE_MESSAGE};
 use crate::diff::compute_splices;
+use crate::digest::compute_digest;
 use crate::error::Result;
-use crate::hooks::compute_digest;
 use crate::record::{Cause, Recorder};
 
 /// One splice, with its scalar ranges in the texts before and after all splices.

@@ -14,39 +14,29 @@
 mod alignment;
 mod comparison;
 mod conflicts;
-mod imports;
+pub mod imports;
 mod known_content;
 mod later_edits;
+mod pairs;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use cdg_client::{Document, Transaction};
 use cdg_core::{FileEntry, Unit};
 use cdg_delta::FileId;
-use cdg_graph::{DeltaId, Frontier, Graph};
+use cdg_graph::{DeltaId, Frontier};
 
-use super::{Cause, IMPORT_AUTHOR, Recorder, read_content};
+use super::{Cause, IMPORT_AUTHOR, Recorder};
 use crate::clock::get_time_ms;
 use crate::error::Result;
-use crate::git::{Repository, abbreviate_commit};
+use crate::git::Repository;
 use comparison::{Comparison, Duplicate, get_claimed_path};
-pub use imports::append_import_message;
-use imports::{
-    Import, ImportKind, REPAIR_MESSAGE, find_common_commit, list_diff_imports, list_passed_commits,
-};
+use pairs::{ConcurrentPair, list_concurrent_pairs};
+
+use imports::{Import, ImportKind, REPAIR_MESSAGE, list_diff_imports};
 
 /// An offset, a delete count and a text.
 type Splice = (u64, u64, String);
-
-/// An import, and a version that is concurrent with it.
-struct ConcurrentPair<'a> {
-    import: &'a Import,
-    other: Frontier,
-    /// Set if `other` is one import. Otherwise it has all deltas that are concurrent with `import`.
-    other_import: Option<&'a Import>,
-    /// The files that both sides changed, in their union, and whether `other` lacks each one.
-    shared_files: Vec<(FileEntry, bool)>,
-}
 
 impl Recorder<'_> {
     /// Repairs the imports that have gained concurrent deltas since the directory's base.
@@ -217,106 +207,8 @@ impl Recorder<'_> {
     }
 }
 
-impl ConcurrentPair<'_> {
-    /// Lists the files that the import's side created as they are in a commit that the other side has passed.
-    fn list_superseded_files(
-        &self,
-        document: &mut Document,
-        repository: Option<&Repository>,
-        imports: &[Import],
-    ) -> Result<HashSet<FileId>> {
-        let own = [self.import.id];
-        let own_commits = list_passed_commits(document.get_graph(), imports, &own, &self.other);
-        let other_commits = list_passed_commits(document.get_graph(), imports, &self.other, &own);
-        let mut files = HashSet::new();
-        let Some(commit) = find_common_commit(&other_commits, &own_commits) else {
-            return Ok(files);
-        };
-        if self
-            .other_import
-            .is_none_or(|other| abbreviate_commit(&other.commits[0]) == commit)
-        {
-            return Ok(files);
-        }
-        for (entry, _) in self
-            .shared_files
-            .iter()
-            .filter(|(_, is_created)| *is_created)
-        {
-            let path = get_claimed_path(entry);
-            let mut is_unchanged = abbreviate_commit(&self.import.commits[0]) == commit;
-            if let (false, Some(repository)) = (is_unchanged, repository) {
-                let content = repository.read_file(commit, path)?;
-                is_unchanged = content.is_some() && content == read_content(document, &own, path)?;
-            }
-            files.extend(is_unchanged.then_some(entry.file));
-        }
-        Ok(files)
-    }
-}
-
-/// Pairs `import` with each concurrent import, and with all concurrent deltas in `head`.
-fn list_concurrent_pairs<'a>(
-    document: &mut Document,
-    imports: &'a [Import],
-    import: &'a Import,
-    head: &Frontier,
-) -> Result<Vec<ConcurrentPair<'a>>> {
-    let ranges = document.list_new_ranges(&[import.id], head)?;
-    let graph = document.get_graph();
-    let concurrent_version = find_concurrent_version(graph, import.id, &ranges);
-    let rivals = imports
-        .iter()
-        .filter(|other| are_concurrent(graph, import.id, other.id));
-    let mut others = Vec::from_iter(rivals.map(|other| (Frontier::from(other.id), Some(other))));
-    others.extend((!concurrent_version.is_empty()).then_some((concurrent_version, None)));
-
-    let mut pairs = Vec::new();
-    for (other, other_import) in others {
-        let union = [&[import.id], &other[..]].concat();
-        let other_diffs = document.list_changed_files(&[import.id], &union)?;
-        let other_paths: HashSet<_> = other_diffs
-            .iter()
-            .filter_map(|diff| diff.new.as_ref().map(get_claimed_path))
-            .collect();
-        let own_diffs = document.list_changed_files(&other, &union)?.into_iter();
-        let shared_files = own_diffs
-            .filter_map(|diff| Some((diff.new?, diff.old.is_none())))
-            .filter(|(entry, _)| other_paths.contains(get_claimed_path(entry)))
-            .collect();
-        pairs.push(ConcurrentPair {
-            import,
-            other,
-            other_import,
-            shared_files,
-        });
-    }
-    Ok(pairs)
-}
-
 /// Returns whether `version` has the file of `entry` as text, at the same path.
 fn has_text_file(document: &mut Document, version: &[DeltaId], entry: &FileEntry) -> Result<bool> {
     let found = document.find_file(version, &entry.path)?;
     Ok(found.is_some_and(|found| found.file == entry.file && found.blob.is_none()))
-}
-
-fn are_concurrent(graph: &Graph, first: DeltaId, second: DeltaId) -> bool {
-    first != second && !graph.is_ancestor(first, second) && !graph.is_ancestor(second, first)
-}
-
-/// Returns the frontier of the deltas in `ranges` that do not descend from `import`.
-fn find_concurrent_version(graph: &Graph, import: DeltaId, ranges: &[(DeltaId, u32)]) -> Frontier {
-    let find_tip = |&(first, count): &(DeltaId, u32)| {
-        let (mut low, mut high) = (0_u32, count);
-        while low < high {
-            let middle = low.midpoint(high);
-            if graph.is_ancestor(import, first.advance_by(middle)) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        Some(first.advance_by(low.checked_sub(1)?))
-    };
-    graph.reduce_frontier(&Vec::from_iter(ranges.iter().filter_map(find_tip)))
 }
