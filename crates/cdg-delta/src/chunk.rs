@@ -267,7 +267,8 @@ impl ChunkBodies {
         self.boundaries.len() - 1
     }
 
-    pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
+    #[inline]
+pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
         let (start, end) = (
             self.boundaries.get(run_index)?,
             self.boundaries.get(run_index + 1)?,

@@ -60,7 +60,8 @@ impl Weave {
     }
 
     /// Returns whether the run `id`, which is on this file, is merged.
-    pub fn contains_run(&self, id: DeltaId) -> bool {
+    #[inline]
+pub fn contains_run(&self, id: DeltaId) -> bool {
         id.sequence < self.tree.stretches.get_end_sequence(id.actor)
     }
 

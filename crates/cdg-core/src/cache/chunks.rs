@@ -66,7 +66,8 @@ impl Section for Bodies {
         }
     }
 
-    fn get_part(&self, run_index: usize) -> Option<RunBody> {
+    #[inline]
+fn get_part(&self, run_index: usize) -> Option<RunBody> {
         match self {
             Self::Decoded(bodies) => bodies.get_body(run_index),
             Self::Ingested(bodies) => bodies.get(run_index).cloned(),
@@ -95,31 +96,49 @@ pub(super) struct SectionCache<T> {
     is_parallel: bool,
 }
 
-/// Removes and returns those of the sorted `requests` whose position is `start` or later.
-fn split_requests<'a, K>(requests: &mut &'a [(u64, K)], start: u64) -> &'a [(u64, K)] {
-    let later_requests;
-    (*requests, later_requests) =
-        requests.split_at(requests.partition_point(|(position, _)| *position < start));
-    later_requests
+/// Asks for the parts of `count` consecutive runs.
+#[derive(Clone, Copy)]
+pub(super) struct Request<K> {
+    pub position: u64,
+    pub count: u32,
+    pub key: K,
 }
 
-fn visit_section<T: Section, K: Copy>(
-    section: &T,
-    start: u64,
-    requests: &[(u64, K)],
-    mut visit: impl FnMut(K, T::Part),
-) -> Result<()> {
-    for &(position, key) in requests {
-        let part = section.get_part((position - start) as usize);
-        visit(
-            key,
-            part.ok_or(Error::CorruptChunk {
-                position,
-                cause: DecodeError::Truncated,
-            })?,
-        );
+/// Sorted requests, of which only the positions before `end` are left to answer.
+#[derive(Clone, Copy)]
+struct Requests<'a, K> {
+    requests: &'a [Request<K>],
+    end: u64,
+}
+
+impl<K: Copy> Requests<'_, K> {
+    fn get_last_position(&self) -> Option<u64> {
+        let last = self.requests.last()?;
+        Some(self.end.min(last.position + u64::from(last.count)) - 1)
     }
-    Ok(())
+
+    /// Removes and returns the positions from `start` on.
+    fn split_off(&mut self, start: u64) -> Self {
+        let Self { requests, end } = *self;
+        let is_before = |request: &Request<K>| request.position + u64::from(request.count) <= start;
+        self.requests = &requests[..requests.partition_point(|request| request.position < start)];
+        self.end = start;
+        Self { requests: &requests[requests.partition_point(is_before)..], end }
+    }
+
+    /// Answers the positions from `start`, that of `section`, on.
+    fn visit_section<T: Section>(self, section: &T, start: u64, mut visit: impl FnMut(K, u32, T::Part)) -> Result<()> {
+        for request in self.requests {
+            let end = self.end.min(request.position + u64::from(request.count));
+            for position in request.position.max(start)..end {
+                let Some(part) = section.get_part((position - start) as usize) else {
+                    return Err(Error::CorruptChunk { position, cause: DecodeError::Truncated });
+                };
+                visit(request.key, (position - request.position) as u32, part);
+            }
+        }
+        Ok(())
+    }
 }
 
 impl<T: Section> SectionCache<T> {
@@ -144,32 +163,25 @@ impl<T: Section> SectionCache<T> {
         self.sections.evict_to(self.max_bytes);
     }
 
-    /// Calls `visit`, in any order, with the key of each request and the part at its position. No
-    /// chunk is decoded twice, whatever the budget.
+    /// Calls `visit`, in any order, with each requested part, after its request's key and its index
+    /// there. Requests are disjoint or equal in range. No chunk is decoded twice, whatever the budget.
     pub fn visit_parts<K: Copy + Sync>(
         &mut self,
         source: &mut impl Source,
-        mut requests: Vec<(u64, K)>,
-        mut visit: impl FnMut(K, T::Part),
+        mut requests: Vec<Request<K>>, mut visit: impl FnMut(K, u32, T::Part),
     ) -> Result<()> {
-        requests.sort_unstable_by_key(|(position, _)| *position);
-        let mut remaining = &requests[..];
+        requests.sort_unstable_by_key(|request| request.position); let mut remaining = Requests { requests: &requests, end: u64::MAX };
         let mut decoded_bytes = 0;
-        while !remaining.is_empty() {
+        while !remaining.requests.is_empty() {
             // A chunk's start is known before it is decoded and its end is not, so read backward.
             let (mut group, mut group_bytes) = (Vec::new(), 0);
             while group_bytes < GROUP_BYTES
-                && let Some(&(position, _)) = remaining.last()
+                && let Some(position) = remaining.get_last_position()
             {
                 if let Some((start, section)) = self.sections.find_floor(position)
                     && position - start < section.get_run_count() as u64
                 {
-                    visit_section(
-                        section,
-                        start,
-                        split_requests(&mut remaining, start),
-                        &mut visit,
-                    )?;
+                    remaining.split_off(start).visit_section(section, start, &mut visit)?;
                 } else {
                     let (start, chunk) = source.read_chunk(position)?;
                     assert!(
@@ -177,7 +189,7 @@ impl<T: Section> SectionCache<T> {
                         "the source returned a chunk after position {position}"
                     );
                     group_bytes += chunk.as_bytes().len();
-                    group.push((start, chunk, split_requests(&mut remaining, start)));
+                    group.push((start, chunk, remaining.split_off(start)));
                 }
             }
             let is_parallel = self.is_parallel && group_bytes >= MIN_PARALLEL_BYTES;
@@ -191,12 +203,12 @@ impl<T: Section> SectionCache<T> {
                     cause,
                 })?;
                 decoded_bytes += section.get_byte_count();
-                visit_section(&section, start, requests, |key, mut part| {
+                requests.visit_section(&section, start, |key, index, mut part| {
                     // A short splice must not keep a whole chunk of transcript alive.
                     if decoded_bytes > self.max_bytes {
                         T::detach_part(&mut part);
                     }
-                    visit(key, part);
+                    visit(key, index, part);
                 })?;
                 // Beyond the budget, a section would only evict one that the earlier parts still share.
                 if decoded_bytes <= self.max_bytes.max(section.get_byte_count()) {

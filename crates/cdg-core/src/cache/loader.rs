@@ -5,7 +5,7 @@ use cdg_delta::{BlobId, RunBody, RunHeader};
 use cdg_graph::DeltaId;
 use cdg_text::SpliceRun;
 
-use super::chunks::{Bodies, SectionCache};
+use super::chunks::{Bodies, Request, SectionCache};
 use crate::index::{Index, RunRecord};
 use crate::{Error, Options, Result, Source};
 
@@ -18,13 +18,12 @@ pub(crate) struct Loader<S> {
     bodies: SectionCache<Bodies>,
 }
 
-fn list_requests(runs: &[RunRecord]) -> Vec<(u64, usize)> {
-    runs.iter()
-        .map(|run| run.position)
-        .zip(0..runs.len())
-        .collect()
+fn list_requests(runs: &[RunRecord]) -> Vec<Request<usize>> {
+    let create_request = |(key, run): (usize, &RunRecord)| Request { position: run.position, count: 1, key };
+    runs.iter().enumerate().map(create_request).collect()
 }
 
+#[inline]
 fn apply_redactions(index: &Index, run: DeltaId, mut body: RunBody) -> RunBody {
     if let Some(ranges) = index.redactions.ranges.get(&run) {
         body.redact(ranges.clone());
@@ -59,7 +58,7 @@ impl<S: Source> Loader<S> {
         self.headers.visit_parts(
             &mut self.source,
             list_requests(runs),
-            |run_index, header| headers[run_index] = Some(header),
+            |run_index, _, header| headers[run_index] = Some(header),
         )?;
         Ok(headers.into_iter().flatten().collect())
     }
@@ -67,7 +66,7 @@ impl<S: Source> Loader<S> {
     pub fn load_bodies(&mut self, index: &Index, runs: &[RunRecord]) -> Result<Vec<RunBody>> {
         let mut bodies = vec![RunBody::default(); runs.len()];
         self.bodies
-            .visit_parts(&mut self.source, list_requests(runs), |run_index, body| {
+            .visit_parts(&mut self.source, list_requests(runs), |run_index, _, body| {
                 bodies[run_index] = apply_redactions(index, runs[run_index].get_id(), body);
             })?;
         Ok(bodies)
@@ -79,25 +78,25 @@ impl<S: Source> Loader<S> {
         index: &Index,
         files: Vec<Vec<RunRecord>>,
     ) -> Result<Vec<Vec<SpliceRun>>> {
-        let mut requests = Vec::with_capacity(files.iter().map(Vec::len).sum());
+        let mut requests = Vec::<Request<_>>::new();
         let mut runs_by_file = Vec::with_capacity(files.len());
         for (series, file_index) in files.into_iter().zip(0u32..) {
             let mut runs = Vec::with_capacity(series.len());
-            for run in series.iter().flat_map(|series| series.list_runs()) {
-                requests.push((run.position, (file_index, runs.len() as u32)));
-                runs.push(SpliceRun {
-                    id: run.get_id(),
-                    count: run.delta_count,
-                    body: RunBody::default(),
-                });
+            for series in &series {
+                let count = (series.get_end_position() - series.position) as u32;
+                match requests.last_mut() {
+                    Some(last) if !runs.is_empty() && last.position + u64::from(last.count) == series.position => last.count += count,
+                    _ => requests.push(Request { position: series.position, count, key: (file_index, runs.len() as u32) }),
+                }
+                runs.extend(series.list_runs().map(|run| SpliceRun { id: run.get_id(), count: run.delta_count, body: RunBody::default() }));
             }
-            runs_by_file.push(runs);
+runs_by_file.push(runs);
         }
         self.bodies.visit_parts(
             &mut self.source,
             requests,
-            |(file_index, run_index), body| {
-                let run = &mut runs_by_file[file_index as usize][run_index as usize];
+            |(file_index, first_run), run_index, body| {
+                let run = &mut runs_by_file[file_index as usize][(first_run + run_index) as usize];
                 run.body = apply_redactions(index, run.id, body);
             },
         )?;

@@ -199,10 +199,12 @@ impl<S: Source> Document<S> {
             return Ok((cached, Vec::new()));
         };
         cached.last_clock = new_clock;
-        let mut missing_series: Vec<_> = cached.list_missing_series(&self.index).collect();
+        let series_count = cached.list_series(&self.index).len();
+let mut missing_series = Vec::with_capacity(series_count - cached.merged_series_count);
+missing_series.extend(cached.list_missing_series(&self.index));
         // Reading the past, or another branch, must not pay for the runs outside its version.
         let missing_count = missing_series.len();
-        if cached.deferral_count < MAX_DEFERRAL_COUNT {
+        if cached.deferral_count < MAX_DEFERRAL_COUNT && !self.index.graph.is_latest(new_clock, missing_count) {
             missing_series.retain(|series| {
                 clocks
                     .iter()
@@ -210,7 +212,7 @@ impl<S: Source> Document<S> {
             });
         }
         if missing_series.len() == missing_count {
-            cached.merged_series_count = cached.list_series(&self.index).len();
+            cached.merged_series_count = series_count;
             cached.deferral_count = 0;
             self.prepared.take_overlay(cached.file);
         } else {

@@ -2,8 +2,10 @@
 //!
 //! Only the first new series of each template looks up its cause, file and branch.
 
+use std::hint::select_unpredictable;
+
 use cdg_delta::{Operation, RunHeader, RunSeries, SeriesTable};
-use cdg_graph::DeltaId;
+use cdg_graph::{ActorId, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
@@ -18,6 +20,41 @@ struct ResolvedTemplate<'a> {
     file: Option<FileNumber>,
     /// The last delta of the later series. The branch learns only this one.
     last_id: Option<DeltaId>,
+}
+
+/// The number of deltas that each actor has after the series validated so far.
+#[derive(Default)]
+struct PendingLengths {
+    indexes: FxHashMap<ActorId, usize>,
+    /// The first ID that each actor lacks.
+    ends: SmallVec<[DeltaId; 4]>,
+    /// The indexes of the last two distinct actors. Most parents are theirs, and need no lookup.
+    recent_indexes: [usize; 2],
+}
+
+impl PendingLengths {
+    #[inline]
+    fn is_missing(&self, graph: &Graph, id: DeltaId) -> bool {
+        let previous = self.ends.get(self.recent_indexes[1]).filter(|end| end.actor == id.actor);
+        match previous.or_else(|| Some(&self.ends[*self.indexes.get(&id.actor)?])) {
+            Some(end) => id.sequence >= end.sequence,
+            None => !graph.contains(id),
+        }
+    }
+
+    /// Returns the index of `actor` in `ends`.
+    fn add_actor(&mut self, graph: &Graph, actor: ActorId) -> usize {
+        *self.indexes.entry(actor).or_insert_with(|| {
+            self.ends.push(DeltaId::new(actor, graph.get_actor_length(actor)));
+            self.ends.len() - 1
+        })
+    }
+
+    #[inline]
+    fn mark_recent(&mut self, index: usize) {
+        let [current, previous] = self.recent_indexes;
+        self.recent_indexes = [index, select_unpredictable(index == current, previous, current)];
+    }
 }
 
 impl Index {
@@ -57,20 +94,18 @@ impl Index {
 
     /// Returns whether any series is known, or repeats an earlier one.
     fn validate_series(&self, table: &SeriesTable) -> Result<bool> {
-        let mut pending_lengths = FxHashMap::default();
-        let mut are_templates_valid: SmallVec<[bool; 16]> =
-            smallvec![false; table.get_template_count()];
+        let mut pending = PendingLengths::default();
+        // The index in `pending` for each template whose dependencies are present.
+        let mut actor_indexes: SmallVec<[Option<usize>; 4]> = smallvec![None; table.get_template_count()];
         let (mut has_known_series, mut previous_parents) = (false, &[][..]);
         for series in table.iter() {
-            let id = series.id;
-            let is_missing = |id: &DeltaId| match pending_lengths.get(&id.actor) {
-                Some(&length) => id.sequence >= length,
-                None => !self.graph.contains(*id),
-            };
-            let missing_dependency = if are_templates_valid[series.template_index]
-                && pending_lengths.get(&id.actor) == Some(&id.sequence)
-            {
-                let is_checked = series.parents.len() > 2
+            let (id, known_index) = (series.id, &mut actor_indexes[series.template_index]);
+            let index = known_index.unwrap_or_else(|| pending.add_actor(&self.graph, id.actor));
+            pending.mark_recent(index);
+            let length = pending.ends[index].sequence;
+            let is_missing = |id: &DeltaId| pending.is_missing(&self.graph, *id);
+            let missing_dependency = if known_index.is_some() && id.sequence == length {
+let is_checked = series.parents.len() > 2
                     && std::mem::replace(&mut previous_parents, series.parents) == series.parents;
                 let parents = if is_checked { &[] } else { series.parents };
                 let is_own =
@@ -79,8 +114,7 @@ impl Index {
                     .iter()
                     .copied()
                     .find(|parent| !is_own(parent) && is_missing(parent))
-            } else if is_missing(&id) {
-                are_templates_valid[series.template_index] = true;
+            } else if id.sequence >= length { *known_index = Some(index);
                 series.get_header().list_dependencies().find(is_missing)
             } else if is_missing(&series.get_last_id())
                 || self.has_different_run(&series.get_header())
@@ -96,7 +130,7 @@ impl Index {
                     dependency,
                 });
             }
-            *pending_lengths.entry(id.actor).or_default() = id.sequence + series.get_delta_count();
+            pending.ends[index].sequence = id.sequence + series.get_delta_count();
         }
         Ok(has_known_series)
     }

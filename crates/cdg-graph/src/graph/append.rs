@@ -46,7 +46,7 @@ impl Graph {
                 },
                 ..Segment::default()
             }),
-            (Some(&parent), None) => Some(self.create_pair_segment(number, id, parent)?),
+            (Some(&parent), None) => match self.continue_pair(number, parent) { None => Some(self.create_pair_segment(number, id, parent)?), segment => segment, },
             _ => Some(self.create_merge_segment(number, id, parents)?),
         };
         if let (None, Some(segment)) = (known_number, segment) {
@@ -66,8 +66,32 @@ impl Graph {
         Ok(())
     }
 
-    /// Starts a segment at `id`, of the actor `number`, that has one `parent` in another chain.
+    /// Does what [`Self::create_pair_segment`] does, if the two actors last merged each other and
+    /// share their label and group.
     #[inline]
+    fn continue_pair(&mut self, number: u32, parent: DeltaId) -> Option<Segment> {
+        let chain = self.chains.get(number as usize)?;
+        let (previous, start_sequence) = (*chain.segments.last()?, chain.length);
+        let peer = &mut self.chains[previous.peer.actor as usize];
+        if peer.actor != parent.actor || parent.sequence >= peer.length {
+            return None;
+        }
+        let segment = peer.segments[peer.find_segment(parent.sequence)];
+        if (segment.peer.actor, segment.label, segment.group) != (number, previous.label, previous.group) {
+            return None;
+        }
+        peer.is_tip &= peer.length != parent.sequence + 1;
+        Some(Segment {
+            start_sequence,
+            peer: Prefix { count: previous.peer.count.max(parent.sequence + 1), ..previous.peer },
+            start_depth: previous.get_depth(start_sequence).max(segment.get_depth(parent.sequence) + 1),
+            latest_parent_group: previous.group,
+            ..previous
+        })
+    }
+
+    /// Starts a segment at `id`, of the actor `number`, that has one `parent` in another chain.
+    #[inline(never)]
     fn create_pair_segment(
         &mut self,
         number: u32,

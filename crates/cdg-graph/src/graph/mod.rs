@@ -8,7 +8,9 @@
 mod append;
 mod bounds;
 
-use rustc_hash::FxHashMap;
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
 use self::append::LastMerge;
@@ -76,9 +78,10 @@ impl Segment {
         Location {
             clock: self.get_clock(actor, sequence + 1),
             group: self.group,
-            depth: self.start_depth + u64::from(sequence - self.start_sequence),
-        }
-    }
+            depth: self.get_depth(sequence) } }
+
+#[inline]
+fn get_depth(&self, sequence: u32) -> u64 { self.start_depth + u64::from(sequence - self.start_sequence) }
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -113,6 +116,12 @@ impl Chain {
     fn find_segment(&self, sequence: u32) -> usize {
         // Most lookups are for recent deltas, so the search gallops from the end.
         let segments = &self.segments[..];
+        if let Some([first, recent @ ..]) = segments.last_chunk::<8>()
+            && first.start_sequence <= sequence
+        {
+            let later = recent.iter().filter(|segment| segment.start_sequence > sequence);
+            return segments.len() - 1 - later.count();
+        }
         let (mut end, mut step) = (segments.len(), 1);
         while step < end && segments[end - step].start_sequence > sequence {
             end -= step;
@@ -202,6 +211,12 @@ impl Graph {
             .filter(|chain| chain.is_tip)
             .map(|chain| DeltaId::new(chain.actor, chain.length - 1))
             .collect()
+    }
+
+    /// Returns true only if `clock` includes every delta. It tests at most `max_tip_count` tips.
+    pub fn is_latest(&self, clock: Clock, max_tip_count: usize) -> bool {
+        let is_included = |&number: &u32| clock.get_count(&self.labels, number) == self.chains[number as usize].length;
+        self.tip_candidates.len() <= max_tip_count && self.tip_candidates.iter().all(is_included)
     }
 
     /// Returns the number of edges on the longest path from a root to `id`.
@@ -294,23 +309,20 @@ impl Graph {
             segment: u32,
         }
         // IDs mostly ascend within an actor, so each search starts where the actor's last one ended.
-        let mut hints = [0; 256];
-        let locate_entry = |(id, index): (DeltaId, u32)| {
-            let actor = *self.actor_numbers.get(&id.actor)?;
-            let chain =
-                Some(&self.chains[actor as usize]).filter(|chain| id.sequence < chain.length)?;
-            let hint = &mut hints[actor as usize % 256];
-            *hint = chain.find_segment_from(*hint, id.sequence);
-            Some(Entry {
-                rank: chain.segments[*hint].group,
-                index,
-                actor,
-                sequence: id.sequence,
-                segment: *hint as u32,
-            })
-        };
+        let mut hints = [(usize::MAX, 0); 64];
         let mut entries = Vec::with_capacity(ids.size_hint().0);
-        entries.extend(ids.zip(0..).filter_map(locate_entry));
+        for (index, id) in ids.enumerate() {
+            let (actor, segment) = &mut hints[FxBuildHasher.hash_one(id.actor) as usize % 64];
+            if self.chains.get(*actor).is_none_or(|chain| chain.actor != id.actor) {
+                let Some(&number) = self.actor_numbers.get(&id.actor) else { continue };
+                *actor = number as usize;
+            }
+            let chain = &self.chains[*actor];
+            if id.sequence < chain.length {
+                *segment = chain.find_segment_from(*segment, id.sequence);
+                entries.push(Entry { rank: chain.segments[*segment].group, index: index as u32, actor: *actor as u32, sequence: id.sequence, segment: *segment as u32 });
+            }
+        }
         if entries
             .chunk_by(|left, right| left.rank == right.rank)
             .nth(MAX_UNORDERED_GROUP_COUNT)
