@@ -268,7 +268,7 @@ impl ChunkBodies {
     }
 
     #[inline]
-pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
+    pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
         let (start, end) = (
             self.boundaries.get(run_index)?,
             self.boundaries.get(run_index + 1)?,

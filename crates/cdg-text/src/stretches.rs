@@ -105,7 +105,7 @@ impl Stretches {
 
     /// Returns the sequence number after the actor's last merged delta.
     #[inline]
-pub fn get_end_sequence(&self, actor: ActorId) -> u32 {
+    pub fn get_end_sequence(&self, actor: ActorId) -> u32 {
         let stretch = self
             .find_last_stretch(actor)
             .map(|stretch| self.stretches[stretch as usize]);

@@ -61,7 +61,7 @@ impl Weave {
 
     /// Returns whether the run `id`, which is on this file, is merged.
     #[inline]
-pub fn contains_run(&self, id: DeltaId) -> bool {
+    pub fn contains_run(&self, id: DeltaId) -> bool {
         id.sequence < self.tree.stretches.get_end_sequence(id.actor)
     }
 

@@ -67,7 +67,7 @@ impl Section for Bodies {
     }
 
     #[inline]
-fn get_part(&self, run_index: usize) -> Option<RunBody> {
+    fn get_part(&self, run_index: usize) -> Option<RunBody> {
         match self {
             Self::Decoded(bodies) => bodies.get_body(run_index),
             Self::Ingested(bodies) => bodies.get(run_index).cloned(),
@@ -123,16 +123,27 @@ impl<K: Copy> Requests<'_, K> {
         let is_before = |request: &Request<K>| request.position + u64::from(request.count) <= start;
         self.requests = &requests[..requests.partition_point(|request| request.position < start)];
         self.end = start;
-        Self { requests: &requests[requests.partition_point(is_before)..], end }
+        Self {
+            requests: &requests[requests.partition_point(is_before)..],
+            end,
+        }
     }
 
     /// Answers the positions from `start`, that of `section`, on.
-    fn visit_section<T: Section>(self, section: &T, start: u64, mut visit: impl FnMut(K, u32, T::Part)) -> Result<()> {
+    fn visit_section<T: Section>(
+        self,
+        section: &T,
+        start: u64,
+        mut visit: impl FnMut(K, u32, T::Part),
+    ) -> Result<()> {
         for request in self.requests {
             let end = self.end.min(request.position + u64::from(request.count));
             for position in request.position.max(start)..end {
                 let Some(part) = section.get_part((position - start) as usize) else {
-                    return Err(Error::CorruptChunk { position, cause: DecodeError::Truncated });
+                    return Err(Error::CorruptChunk {
+                        position,
+                        cause: DecodeError::Truncated,
+                    });
                 };
                 visit(request.key, (position - request.position) as u32, part);
             }
@@ -168,9 +179,14 @@ impl<T: Section> SectionCache<T> {
     pub fn visit_parts<K: Copy + Sync>(
         &mut self,
         source: &mut impl Source,
-        mut requests: Vec<Request<K>>, mut visit: impl FnMut(K, u32, T::Part),
+        mut requests: Vec<Request<K>>,
+        mut visit: impl FnMut(K, u32, T::Part),
     ) -> Result<()> {
-        requests.sort_unstable_by_key(|request| request.position); let mut remaining = Requests { requests: &requests, end: u64::MAX };
+        requests.sort_unstable_by_key(|request| request.position);
+        let mut remaining = Requests {
+            requests: &requests,
+            end: u64::MAX,
+        };
         let mut decoded_bytes = 0;
         while !remaining.requests.is_empty() {
             // A chunk's start is known before it is decoded and its end is not, so read backward.
@@ -181,7 +197,9 @@ impl<T: Section> SectionCache<T> {
                 if let Some((start, section)) = self.sections.find_floor(position)
                     && position - start < section.get_run_count() as u64
                 {
-                    remaining.split_off(start).visit_section(section, start, &mut visit)?;
+                    remaining
+                        .split_off(start)
+                        .visit_section(section, start, &mut visit)?;
                 } else {
                     let (start, chunk) = source.read_chunk(position)?;
                     assert!(

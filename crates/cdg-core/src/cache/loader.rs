@@ -19,7 +19,11 @@ pub(crate) struct Loader<S> {
 }
 
 fn list_requests(runs: &[RunRecord]) -> Vec<Request<usize>> {
-    let create_request = |(key, run): (usize, &RunRecord)| Request { position: run.position, count: 1, key };
+    let create_request = |(key, run): (usize, &RunRecord)| Request {
+        position: run.position,
+        count: 1,
+        key,
+    };
     runs.iter().enumerate().map(create_request).collect()
 }
 
@@ -65,10 +69,13 @@ impl<S: Source> Loader<S> {
 
     pub fn load_bodies(&mut self, index: &Index, runs: &[RunRecord]) -> Result<Vec<RunBody>> {
         let mut bodies = vec![RunBody::default(); runs.len()];
-        self.bodies
-            .visit_parts(&mut self.source, list_requests(runs), |run_index, _, body| {
+        self.bodies.visit_parts(
+            &mut self.source,
+            list_requests(runs),
+            |run_index, _, body| {
                 bodies[run_index] = apply_redactions(index, runs[run_index].get_id(), body);
-            })?;
+            },
+        )?;
         Ok(bodies)
     }
 
@@ -85,12 +92,25 @@ impl<S: Source> Loader<S> {
             for series in &series {
                 let count = (series.get_end_position() - series.position) as u32;
                 match requests.last_mut() {
-                    Some(last) if !runs.is_empty() && last.position + u64::from(last.count) == series.position => last.count += count,
-                    _ => requests.push(Request { position: series.position, count, key: (file_index, runs.len() as u32) }),
+                    Some(last)
+                        if !runs.is_empty()
+                            && last.position + u64::from(last.count) == series.position =>
+                    {
+                        last.count += count
+                    }
+                    _ => requests.push(Request {
+                        position: series.position,
+                        count,
+                        key: (file_index, runs.len() as u32),
+                    }),
                 }
-                runs.extend(series.list_runs().map(|run| SpliceRun { id: run.get_id(), count: run.delta_count, body: RunBody::default() }));
+                runs.extend(series.list_runs().map(|run| SpliceRun {
+                    id: run.get_id(),
+                    count: run.delta_count,
+                    body: RunBody::default(),
+                }));
             }
-runs_by_file.push(runs);
+            runs_by_file.push(runs);
         }
         self.bodies.visit_parts(
             &mut self.source,

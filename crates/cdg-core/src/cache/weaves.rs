@@ -200,11 +200,13 @@ impl<S: Source> Document<S> {
         };
         cached.last_clock = new_clock;
         let series_count = cached.list_series(&self.index).len();
-let mut missing_series = Vec::with_capacity(series_count - cached.merged_series_count);
-missing_series.extend(cached.list_missing_series(&self.index));
+        let mut missing_series = Vec::with_capacity(series_count - cached.merged_series_count);
+        missing_series.extend(cached.list_missing_series(&self.index));
         // Reading the past, or another branch, must not pay for the runs outside its version.
         let missing_count = missing_series.len();
-        if cached.deferral_count < MAX_DEFERRAL_COUNT && !self.index.graph.is_latest(new_clock, missing_count) {
+        if cached.deferral_count < MAX_DEFERRAL_COUNT
+            && !self.index.graph.is_latest(new_clock, missing_count)
+        {
             missing_series.retain(|series| {
                 clocks
                     .iter()

@@ -35,7 +35,10 @@ struct PendingLengths {
 impl PendingLengths {
     #[inline]
     fn is_missing(&self, graph: &Graph, id: DeltaId) -> bool {
-        let previous = self.ends.get(self.recent_indexes[1]).filter(|end| end.actor == id.actor);
+        let previous = self
+            .ends
+            .get(self.recent_indexes[1])
+            .filter(|end| end.actor == id.actor);
         match previous.or_else(|| Some(&self.ends[*self.indexes.get(&id.actor)?])) {
             Some(end) => id.sequence >= end.sequence,
             None => !graph.contains(id),
@@ -45,7 +48,8 @@ impl PendingLengths {
     /// Returns the index of `actor` in `ends`.
     fn add_actor(&mut self, graph: &Graph, actor: ActorId) -> usize {
         *self.indexes.entry(actor).or_insert_with(|| {
-            self.ends.push(DeltaId::new(actor, graph.get_actor_length(actor)));
+            self.ends
+                .push(DeltaId::new(actor, graph.get_actor_length(actor)));
             self.ends.len() - 1
         })
     }
@@ -53,7 +57,10 @@ impl PendingLengths {
     #[inline]
     fn mark_recent(&mut self, index: usize) {
         let [current, previous] = self.recent_indexes;
-        self.recent_indexes = [index, select_unpredictable(index == current, previous, current)];
+        self.recent_indexes = [
+            index,
+            select_unpredictable(index == current, previous, current),
+        ];
     }
 }
 
@@ -96,7 +103,8 @@ impl Index {
     fn validate_series(&self, table: &SeriesTable) -> Result<bool> {
         let mut pending = PendingLengths::default();
         // The index in `pending` for each template whose dependencies are present.
-        let mut actor_indexes: SmallVec<[Option<usize>; 4]> = smallvec![None; table.get_template_count()];
+        let mut actor_indexes: SmallVec<[Option<usize>; 4]> =
+            smallvec![None; table.get_template_count()];
         let (mut has_known_series, mut previous_parents) = (false, &[][..]);
         for series in table.iter() {
             let (id, known_index) = (series.id, &mut actor_indexes[series.template_index]);
@@ -105,7 +113,7 @@ impl Index {
             let length = pending.ends[index].sequence;
             let is_missing = |id: &DeltaId| pending.is_missing(&self.graph, *id);
             let missing_dependency = if known_index.is_some() && id.sequence == length {
-let is_checked = series.parents.len() > 2
+                let is_checked = series.parents.len() > 2
                     && std::mem::replace(&mut previous_parents, series.parents) == series.parents;
                 let parents = if is_checked { &[] } else { series.parents };
                 let is_own =
@@ -114,7 +122,8 @@ let is_checked = series.parents.len() > 2
                     .iter()
                     .copied()
                     .find(|parent| !is_own(parent) && is_missing(parent))
-            } else if id.sequence >= length { *known_index = Some(index);
+            } else if id.sequence >= length {
+                *known_index = Some(index);
                 series.get_header().list_dependencies().find(is_missing)
             } else if is_missing(&series.get_last_id())
                 || self.has_different_run(&series.get_header())

@@ -46,7 +46,10 @@ impl Graph {
                 },
                 ..Segment::default()
             }),
-            (Some(&parent), None) => match self.continue_pair(number, parent) { None => Some(self.create_pair_segment(number, id, parent)?), segment => segment, },
+            (Some(&parent), None) => match self.continue_pair(number, parent) {
+                None => Some(self.create_pair_segment(number, id, parent)?),
+                segment => segment,
+            },
             _ => Some(self.create_merge_segment(number, id, parents)?),
         };
         if let (None, Some(segment)) = (known_number, segment) {
@@ -77,14 +80,21 @@ impl Graph {
             return None;
         }
         let segment = peer.segments[peer.find_segment(parent.sequence)];
-        if (segment.peer.actor, segment.label, segment.group) != (number, previous.label, previous.group) {
+        if (segment.peer.actor, segment.label, segment.group)
+            != (number, previous.label, previous.group)
+        {
             return None;
         }
         peer.is_tip &= peer.length != parent.sequence + 1;
         Some(Segment {
             start_sequence,
-            peer: Prefix { count: previous.peer.count.max(parent.sequence + 1), ..previous.peer },
-            start_depth: previous.get_depth(start_sequence).max(segment.get_depth(parent.sequence) + 1),
+            peer: Prefix {
+                count: previous.peer.count.max(parent.sequence + 1),
+                ..previous.peer
+            },
+            start_depth: previous
+                .get_depth(start_sequence)
+                .max(segment.get_depth(parent.sequence) + 1),
             latest_parent_group: previous.group,
             ..previous
         })

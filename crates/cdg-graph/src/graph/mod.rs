@@ -78,10 +78,14 @@ impl Segment {
         Location {
             clock: self.get_clock(actor, sequence + 1),
             group: self.group,
-            depth: self.get_depth(sequence) } }
+            depth: self.get_depth(sequence),
+        }
+    }
 
-#[inline]
-fn get_depth(&self, sequence: u32) -> u64 { self.start_depth + u64::from(sequence - self.start_sequence) }
+    #[inline]
+    fn get_depth(&self, sequence: u32) -> u64 {
+        self.start_depth + u64::from(sequence - self.start_sequence)
+    }
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -119,7 +123,9 @@ impl Chain {
         if let Some([first, recent @ ..]) = segments.last_chunk::<8>()
             && first.start_sequence <= sequence
         {
-            let later = recent.iter().filter(|segment| segment.start_sequence > sequence);
+            let later = recent
+                .iter()
+                .filter(|segment| segment.start_sequence > sequence);
             return segments.len() - 1 - later.count();
         }
         let (mut end, mut step) = (segments.len(), 1);
@@ -215,7 +221,9 @@ impl Graph {
 
     /// Returns true only if `clock` includes every delta. It tests at most `max_tip_count` tips.
     pub fn is_latest(&self, clock: Clock, max_tip_count: usize) -> bool {
-        let is_included = |&number: &u32| clock.get_count(&self.labels, number) == self.chains[number as usize].length;
+        let is_included = |&number: &u32| {
+            clock.get_count(&self.labels, number) == self.chains[number as usize].length
+        };
         self.tip_candidates.len() <= max_tip_count && self.tip_candidates.iter().all(is_included)
     }
 
@@ -313,14 +321,26 @@ impl Graph {
         let mut entries = Vec::with_capacity(ids.size_hint().0);
         for (index, id) in ids.enumerate() {
             let (actor, segment) = &mut hints[FxBuildHasher.hash_one(id.actor) as usize % 64];
-            if self.chains.get(*actor).is_none_or(|chain| chain.actor != id.actor) {
-                let Some(&number) = self.actor_numbers.get(&id.actor) else { continue };
+            if self
+                .chains
+                .get(*actor)
+                .is_none_or(|chain| chain.actor != id.actor)
+            {
+                let Some(&number) = self.actor_numbers.get(&id.actor) else {
+                    continue;
+                };
                 *actor = number as usize;
             }
             let chain = &self.chains[*actor];
             if id.sequence < chain.length {
                 *segment = chain.find_segment_from(*segment, id.sequence);
-                entries.push(Entry { rank: chain.segments[*segment].group, index: index as u32, actor: *actor as u32, sequence: id.sequence, segment: *segment as u32 });
+                entries.push(Entry {
+                    rank: chain.segments[*segment].group,
+                    index: index as u32,
+                    actor: *actor as u32,
+                    sequence: id.sequence,
+                    segment: *segment as u32,
+                });
             }
         }
         if entries

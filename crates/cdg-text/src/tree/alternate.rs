@@ -10,7 +10,7 @@
 
 use cdg_graph::{ActorId, Clock, Graph};
 
-use super::{Cursor, DeletionSkips, PieceTree};
+use super::{DeletionSkips, PieceTree};
 
 /// Both selections are used from this score on. Below it, keeping two up to date costs more than
 /// the occasional retreat.
@@ -26,7 +26,6 @@ pub enum Requester {
 #[derive(Default)]
 pub(super) struct Alternate {
     pub exists: bool,
-    pub cursor: Cursor,
     visible_length: u32,
     requester: Option<Requester>,
 }
@@ -110,11 +109,11 @@ impl PieceTree {
 
     #[inline]
     fn swap_selections(&mut self) {
-        self.publish_edits();
+        self.release_cursor();
         self.selection = Selection(!self.selection.0);
         self.stretches.swap_selections();
         self.alternate.requester = self.requests.current;
-        std::mem::swap(&mut self.cursor, &mut self.alternate.cursor);
+
         std::mem::swap(&mut self.visible_length, &mut self.alternate.visible_length);
     }
 }

@@ -18,6 +18,7 @@ impl TreeBuilder {
             root: 0,
             visible_length: 0,
             cursor: Cursor::default(),
+            previous_cursor: Default::default(),
             selection: Selection::default(),
             alternate: Alternate::default(),
             requests: RequestHistory::default(),

@@ -77,9 +77,6 @@ impl PieceTree {
                 lengths.copy_within(moved.clone(), index + 1);
                 lengths[index] = 0;
             }
-            if self.alternate.cursor.leaf == number {
-                self.alternate.cursor = Cursor::default();
-            }
         } else {
             // The unused second array is padding for a move of fixed size, which has no branch.
             let lengths = leaf.data.visible_lengths.as_flattened_mut();

@@ -32,6 +32,8 @@ const LEAF_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 const BRANCH_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
 /// One insertion or deletion adds at most this many pieces to a leaf.
 const MAX_ADDED_PIECE_COUNT: usize = 2;
+/// A seek tries this many leaves from the cursor on before it descends from the root.
+const MAX_SIBLING_DISTANCE: usize = 8;
 const NO_NODE: u32 = u32::MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,12 +92,35 @@ struct Cursor {
     stretch: u32,
 }
 
+impl Cursor {
+    #[inline]
+    fn new(leaf: u32, leaf_start: u32, leaf_length: u32) -> Self {
+        Self {
+            leaf,
+            leaf_start,
+            leaf_length,
+            index: 0,
+            piece_start: leaf_start,
+            stretch: NO_STRETCH,
+        }
+    }
+}
+
+/// Where the cursor was before it moved to its present leaf. Two writers take turns in two leaves.
+#[derive(Clone, Copy, Default)]
+struct PreviousCursor {
+    cursor: Cursor,
+    /// The tree's visible length at that time, if the edits since then precede `cursor`.
+    visible_length: Option<u32>,
+}
+
 pub struct PieceTree {
     leaves: Vec<Leaf>,
     branches: Vec<Branch>,
     root: u32,
     visible_length: u32,
     cursor: Cursor,
+    previous_cursor: PreviousCursor,
     selection: Selection,
     alternate: Alternate,
     requests: RequestHistory,
@@ -341,6 +366,7 @@ impl PieceTree {
     fn release_cursor(&mut self) {
         self.publish_edits();
         self.cursor = Cursor::default();
+        self.previous_cursor = PreviousCursor::default();
     }
 
     /// Moves the cursor to the piece with the visible character at the tree offset `offset`.
@@ -417,11 +443,43 @@ impl PieceTree {
     }
 
     fn seek_leaf(&mut self, offset: u32) {
-        self.release_cursor();
-        self.cursor = self.find_leaf(offset);
+        self.publish_edits();
+        let PreviousCursor {
+            mut cursor,
+            visible_length,
+        } = self.previous_cursor;
+        let shift = visible_length.map_or(0, |length| self.visible_length.wrapping_sub(length));
+        cursor.leaf_start = cursor.leaf_start.wrapping_add(shift);
+        cursor.piece_start = cursor.piece_start.wrapping_add(shift);
+        if offset.wrapping_sub(cursor.leaf_start) >= cursor.leaf_length {
+            cursor = self
+                .find_next_sibling(offset)
+                .unwrap_or_else(|| self.find_leaf(offset));
+        }
+        self.previous_cursor = PreviousCursor {
+            visible_length: (offset < self.cursor.leaf_start).then_some(self.visible_length),
+            cursor: std::mem::replace(&mut self.cursor, cursor),
+        };
     }
 
-    /// Returns a cursor at the start of the leaf with `offset`. The tree's cursor must be released.
+    /// As [`Self::find_leaf`], but tries only the leaves after the cursor's that share its parent.
+    #[inline]
+    fn find_next_sibling(&self, offset: u32) -> Option<Cursor> {
+        let link = self.leaves[self.cursor.leaf as usize].parent;
+        let branch = &self.branches[link.branch as usize];
+        let lengths = &branch.visible_lengths[self.selection.get_index()];
+        let mut start = self.cursor.leaf_start;
+        let children = lengths.iter().zip(&branch.children);
+        for (&length, &leaf) in children.skip(link.slot as usize).take(MAX_SIBLING_DISTANCE) {
+            if offset.wrapping_sub(start) < length {
+                return Some(Cursor::new(leaf, start, length));
+            }
+            start += length;
+        }
+        None
+    }
+
+    /// Returns a cursor at the start of the leaf with `offset`. All edits must be published.
     #[inline]
     fn find_leaf(&self, offset: u32) -> Cursor {
         let (mut branch, mut start) = (&self.branches[self.root as usize], 0);
@@ -432,15 +490,7 @@ impl PieceTree {
                 slot += 1;
             }
             if branch.has_leaf_children {
-                let (leaf, leaf_length) = (branch.children[slot], lengths[slot]);
-                return Cursor {
-                    leaf,
-                    leaf_start: start,
-                    leaf_length,
-                    index: 0,
-                    piece_start: start,
-                    stretch: NO_STRETCH,
-                };
+                return Cursor::new(branch.children[slot], start, lengths[slot]);
             }
             branch = &self.branches[branch.children[slot] as usize];
         }

@@ -1,34 +1,28 @@
 //! Node splits. They move lengths between siblings and leave the ancestors' totals unchanged.
 
 use super::{BRANCH_CAPACITY, Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree};
-use crate::stretches::NO_STRETCH;
 
 impl PieceTree {
-    /// Splits the cursor's leaf, and moves the cursor to the start of the half that has its piece.
+    /// Splits the cursor's leaf. The next edits probably follow the cursor, so its part is the
+    /// smaller one, and the other stays nearly full.
     #[inline(never)]
     pub(super) fn split_cursor_leaf(&mut self) {
-        let Cursor {
-            mut leaf,
-            mut leaf_start,
-            leaf_length: total_length,
-            index,
-            ..
-        } = self.cursor;
-        self.release_cursor();
-        let right = self.split_leaf(leaf, LEAF_CAPACITY / 2);
-        let mut leaf_length = self.leaves[leaf as usize].sum_lengths(self.selection.get_index());
-        if index >= LEAF_CAPACITY / 2 {
-            (leaf, leaf_start, leaf_length) =
-                (right, leaf_start + leaf_length, total_length - leaf_length);
+        const MIN_PIECE_COUNT: usize = LEAF_CAPACITY / 8 + 1;
+        self.publish_edits();
+        let Cursor { leaf, index, .. } = self.cursor;
+        let max_index = usize::from(self.leaves[leaf as usize].piece_count) - MIN_PIECE_COUNT;
+        let split_index = (LEAF_CAPACITY / 2)
+            .clamp(index.saturating_sub(2), index + 3)
+            .clamp(MIN_PIECE_COUNT, max_index);
+        let right = self.split_leaf(leaf, split_index);
+        let left_length = self.leaves[leaf as usize].sum_lengths(self.selection.get_index());
+        if index < split_index {
+            self.cursor.leaf_length = left_length;
+        } else {
+            (self.cursor.leaf, self.cursor.index) = (right, index - split_index);
+            self.cursor.leaf_start += left_length;
+            self.cursor.leaf_length -= left_length;
         }
-        self.cursor = Cursor {
-            leaf,
-            leaf_start,
-            leaf_length,
-            index: 0,
-            piece_start: leaf_start,
-            stretch: NO_STRETCH,
-        };
     }
 
     /// Moves the pieces from `index` on to a new leaf, and returns its number.
@@ -41,9 +35,6 @@ impl PieceTree {
         for selection_index in 0..=usize::from(self.alternate.exists) {
             right.data.visible_lengths[selection_index][..moved.len()]
                 .swap_with_slice(&mut left.data.visible_lengths[selection_index][moved.clone()]);
-        }
-        if self.alternate.cursor.leaf == leaf {
-            self.alternate.cursor = Cursor::default();
         }
         (left.piece_count, right.piece_count) = (index as u8, moved.len() as u8);
         left.next = number;

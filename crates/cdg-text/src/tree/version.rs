@@ -8,9 +8,6 @@ use super::{LEAF_CAPACITY, LeafPieces, PieceTree, Position, list_set_bits};
 use crate::piece::Piece;
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 
-/// A larger change of version releases the cursor instead of moving it for each leaf.
-const MAX_CURSOR_UPDATE_COUNT: usize = 4;
-
 /// A leaf that a change of version may have affected.
 pub struct ChangedLeaf {
     /// The tree offset at the new version.
@@ -49,9 +46,7 @@ impl PieceTree {
                 };
             }
         });
-        if self.recount_queue.len() > MAX_CURSOR_UPDATE_COUNT
-            || self.leaves[self.cursor.leaf as usize].recount_mask != 0
-        {
+        if !self.recount_queue.is_empty() {
             self.release_cursor();
         }
         while let Some(leaf) = self.recount_queue.pop() {
@@ -62,21 +57,8 @@ impl PieceTree {
                     .map_while(|index| upcoming.data.pieces.get(index));
                 pieces.for_each(prefetch_value);
             }
-            let change = self.recount_leaf(leaf);
-            if self.cursor.leaf_length > 0 && self.is_leaf_before(leaf, self.cursor.leaf) {
-                self.cursor.leaf_start = self.cursor.leaf_start.wrapping_add(change);
-                self.cursor.piece_start = self.cursor.piece_start.wrapping_add(change);
-            }
+            self.recount_leaf(leaf);
         }
-    }
-
-    #[inline]
-    fn is_leaf_before(&self, leaf: u32, other_leaf: u32) -> bool {
-        let mut links = [leaf, other_leaf].map(|leaf| self.leaves[leaf as usize].parent);
-        while links[0].branch != links[1].branch {
-            links = links.map(|link| self.branches[link.branch as usize].parent);
-        }
-        links[0].slot < links[1].slot
     }
 
     /// Lists in order the leaves that selecting `clock` would affect.
@@ -157,9 +139,9 @@ impl PieceTree {
         }
     }
 
-    /// Recounts the pieces in the leaf's `recount_mask`. Returns the wrapping change of length.
+    /// Recounts the pieces in the leaf's `recount_mask`.
     #[inline]
-    fn recount_leaf(&mut self, number: u32) -> u32 {
+    fn recount_leaf(&mut self, number: u32) {
         let leaf = &mut self.leaves[number as usize];
         let all_pieces = u32::MAX >> (32 - leaf.piece_count);
         let piece_mask = std::mem::take(&mut leaf.recount_mask) & all_pieces;
@@ -192,6 +174,5 @@ impl PieceTree {
         let link = leaf.parent;
         self.add_to_ancestors(link, change);
         self.visible_length = self.visible_length.wrapping_add(change);
-        change
     }
 }
