@@ -9,7 +9,7 @@ use crate::clock::Clock;
 /// An actor that is unmerged after this many later actors have been merged is excluded.
 const MAX_MERGE_LAG: u32 = 64;
 /// Bounds the work for one new actor.
-const MAX_ADVANCE_COUNT: u32 = 16;
+const MAX_ADVANCE_COUNT: u32 = 2 * MAX_MERGE_LAG;
 
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct ActorBounds {
