@@ -119,6 +119,27 @@ impl BlockSource for SnapshotFile {
         self.file.read_exact_at(buffer, extent.offset).ok()
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_blocks(&self, indexes: &[usize]) {
+        use std::os::fd::AsRawFd;
+
+        let get_start = |index: usize| self.extents[index].offset as libc::off_t;
+        let get_end = |index| get_start(index) + self.extents[index].length as libc::off_t;
+        let indexes = &indexes[..indexes.partition_point(|&index| index < self.extents.len())];
+        for group in indexes.chunk_by(|&left, &right| get_end(left) == get_start(right)) {
+            let (start, end) = (get_start(group[0]), get_end(group[group.len() - 1]));
+            // SAFETY: the descriptor is open, and the call takes no pointer. A failure only costs time.
+            unsafe {
+                libc::posix_fadvise(
+                    self.file.as_raw_fd(),
+                    start,
+                    end - start,
+                    libc::POSIX_FADV_WILLNEED,
+                )
+            };
+        }
+    }
+
     fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.extents[..])
     }

@@ -75,16 +75,31 @@ impl BlockList {
     /// Returns the length at the selected version, and updates `self.lengths`.
     pub fn compute_length(&mut self, stretches: &Stretches) -> Result<u32, DecodeError> {
         if self.counted_clock.replace(stretches.get_clock()) != Some(stretches.get_clock()) {
-            let mut reader = BlockReader::default();
-            for (index, pieces) in self.resident.iter().enumerate() {
-                self.lengths[index] = if pieces.is_empty() {
-                    reader.compute_length(&self.stored, index, &stretches.counts)?
-                } else {
-                    count_visible_characters(pieces, &self.deletions, &stretches.counts)
-                };
-            }
+            self.count_blocks(&stretches.counts)?;
         }
         Ok(self.lengths.iter().sum())
+    }
+
+    fn count_blocks(&mut self, counts: &[u16]) -> Result<(), DecodeError> {
+        let (mut reader, mut unanswered) = (BlockReader::default(), Vec::new());
+        for (index, pieces) in self.resident.iter().enumerate() {
+            if !pieces.is_empty() {
+                self.lengths[index] = count_visible_characters(pieces, &self.deletions, counts);
+            } else if let Some(length) =
+                reader.evaluate_summary(&self.stored.headers[index], counts)?
+            {
+                self.lengths[index] = length;
+            } else {
+                unanswered.push(index);
+            }
+        }
+        self.stored.prefetch_parts(&unanswered, Part::Details);
+        for index in unanswered {
+            let mut deletions = DeletionLists::default();
+            let pieces = reader.decode_pieces(&self.stored, index, None, &mut deletions)?;
+            self.lengths[index] = count_visible_characters(pieces, &deletions, counts);
+        }
+        Ok(())
     }
 
     /// Returns the text at the selected version.
@@ -93,7 +108,10 @@ impl BlockList {
         // The margin covers a few non-ASCII characters, and the fixed-size copies of `copy_text`.
         let mut text = Vec::with_capacity(length + length / 64 + 32);
         let (mut reader, counts) = (BlockReader::default(), &stretches.counts);
-        for index in (0..self.lengths.len()).filter(|&index| self.lengths[index] > 0) {
+        let indexes =
+            Vec::from_iter((0..self.lengths.len()).filter(|&index| self.lengths[index] > 0));
+        self.stored.prefetch_parts(&indexes, Part::Outline);
+        for index in indexes {
             let length = match &self.resident[index][..] {
                 [] => reader.copy_visible_text(&self.stored, index, counts, &mut text)?,
                 pieces => copy_visible_characters(

@@ -28,6 +28,17 @@ pub struct StoredBlocks {
 }
 
 impl StoredBlocks {
+    fn get_source_index(&self, index: usize, part: Part) -> usize {
+        self.first_index + part as usize * self.headers.len() + index
+    }
+
+    pub fn prefetch_parts(&self, indexes: &[usize], part: Part) {
+        let indexes = indexes
+            .iter()
+            .map(|&index| self.get_source_index(index, part));
+        self.source.prefetch_blocks(&Vec::from_iter(indexes));
+    }
+
     pub fn read_part(
         &self,
         index: usize,
@@ -37,7 +48,7 @@ impl StoredBlocks {
         let checksum = self.headers[index].checksums[part as usize];
         read_verified_block(
             &*self.source,
-            self.first_index + 2 * index + part as usize,
+            self.get_source_index(index, part),
             checksum,
             buffer,
         )
@@ -221,23 +232,17 @@ impl BlockReader {
         Ok(&self.pieces)
     }
 
-    /// Returns the length of the block `index` at the version `counts`.
-    pub fn compute_length(
+    /// Returns the length of a block at the version `counts`, if its summary answers that version.
+    pub fn evaluate_summary(
         &mut self,
-        stored: &StoredBlocks,
-        index: usize,
+        header: &BlockHeader,
         counts: &[u16],
-    ) -> Result<u32, DecodeError> {
-        let header = &stored.headers[index];
-        match self.summary.compute_length(&header.summary, counts)? {
-            Some(length) if length <= header.character_count => Ok(length),
-            Some(_) => Err(DecodeError::Invalid("summary length exceeds its block")),
-            None => {
-                let mut deletions = DeletionLists::default();
-                let pieces = self.decode_pieces(stored, index, None, &mut deletions)?;
-                Ok(count_visible_characters(pieces, &deletions, counts))
-            }
+    ) -> Result<Option<u32>, DecodeError> {
+        let length = self.summary.compute_length(&header.summary, counts)?;
+        if length > Some(header.character_count) {
+            return Err(DecodeError::Invalid("summary length exceeds its block"));
         }
+        Ok(length)
     }
 
     /// Appends the text of the block `index` at the version `counts` to `output`, and returns its
@@ -249,8 +254,7 @@ impl BlockReader {
         counts: &[u16],
         output: &mut Vec<u8>,
     ) -> Result<u32, DecodeError> {
-        let header = &stored.headers[index];
-        let summary_length = self.summary.compute_length(&header.summary, counts)?;
+        let summary_length = self.evaluate_summary(&stored.headers[index], counts)?;
         let mut content = std::mem::take(&mut self.content);
         content.clear();
         let length = if summary_length.is_some() {

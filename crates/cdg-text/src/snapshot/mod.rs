@@ -1,7 +1,7 @@
 //! The stored form of a weave: a list of blocks.
 //!
 //! ```text
-//! blocks        = root stretch_block* (outline details)*
+//! blocks        = root stretch_block* outline* details*
 //! root          = version delta_count
 //!                 count (actor sequence)*                                  the invalid deltas
 //!                 count crc32*                                             the stretch blocks
@@ -118,6 +118,8 @@ fn encode_pieces(weave: &Weave) -> Result<Vec<(BlockHeader, [Bytes; 2])>, Decode
 
 pub fn encode_weave(weave: &Weave) -> Result<Vec<Bytes>, DecodeError> {
     let (headers, piece_blocks): (Vec<_>, Vec<_>) = encode_pieces(weave)?.into_iter().unzip();
+    let (outlines, details): (Vec<_>, Vec<_>) =
+        piece_blocks.into_iter().map(<(_, _)>::from).unzip();
     let stretch_blocks = encode_stretches(&weave.tree.stretches);
     let mut root = vec![FORMAT_VERSION];
     write_varint(&mut root, weave.delta_count);
@@ -141,7 +143,8 @@ pub fn encode_weave(weave: &Weave) -> Result<Vec<Bytes>, DecodeError> {
     Ok([root.into()]
         .into_iter()
         .chain(stretch_blocks)
-        .chain(piece_blocks.into_iter().flatten())
+        .chain(outlines)
+        .chain(details)
         .collect())
 }
 

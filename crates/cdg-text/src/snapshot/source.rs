@@ -9,6 +9,8 @@ pub trait BlockSource: Send + Sync {
     fn get_block_count(&self) -> usize;
     /// Replaces `buffer` by the block `index`. Returns `None` if that is absent or unreadable.
     fn read_block(&self, index: usize, buffer: &mut Vec<u8>) -> Option<()>;
+    /// Announces reads of the blocks at the ascending `indexes`, so that a disk can serve them together.
+    fn prefetch_blocks(&self, _indexes: &[usize]) {}
     /// Returns the approximate heap size.
     fn get_memory_bytes(&self) -> usize;
 }
