@@ -63,6 +63,9 @@ enum Command {
     Plot(plot::Arguments),
     #[command(hide = true)]
     QueryStore { job: String },
+    #[cfg(feature = "peers")]
+    #[command(hide = true)]
+    QueryPeer { job: String },
     #[command(hide = true)]
     StormReplica(storm::replica::Arguments),
 }
@@ -81,6 +84,8 @@ fn main() -> ExitCode {
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),
         Command::Combine(arguments) => combine::run_command(&arguments),
+        #[cfg(feature = "peers")]
+        Command::QueryPeer { job } => peers::deep_thread::run_worker(&job),
         Command::QueryStore { job } => deep_thread::run_worker(&job),
         Command::StormReplica(arguments) => storm::replica::run_worker(&arguments),
     };

@@ -20,6 +20,8 @@ use self::cases::{ANY_VERSION_SHARE, CaseGenerator, OLD_VERSION_SHARE};
 pub use self::query::run_worker;
 use self::query::{Case, Query};
 use crate::model::Model;
+#[cfg(feature = "peers")]
+use crate::peers::deep_thread::{Peer, measure_peer};
 use crate::report::{Distribution, measure_time, print_report, round_figure};
 use crate::scratch::{ScratchDirectory, copy_directory, evict_page_cache, get_directory_bytes};
 use crate::system::get_core_count;
@@ -44,6 +46,10 @@ pub struct Arguments {
     /// Copy the local store to this new directory, for a profiler or the viewer
     #[arg(long)]
     save_store: Option<PathBuf>,
+    /// Also measure these libraries, whose inputs take minutes to encode
+    #[cfg(feature = "peers")]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    peers: Vec<Peer>,
 }
 
 struct ReadCases {
@@ -124,10 +130,23 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     if !arguments.offline {
         report["synced_store"] = measure_synced_store(&arguments.target, &store, &reads)?;
     }
+    #[cfg(feature = "peers")]
+    {
+        let peers = arguments.peers.iter();
+        report["peers"] = peers
+            .map(|&peer| measure_peer(peer, &mut cases.thread))
+            .collect::<Result<_>>()?;
+    }
     let keystrokes = (0..arguments.samples.get()).map(|_| cases.draw_old_keystroke_case());
     let keystrokes = keystrokes.collect::<Result<Vec<_>>>()?;
     report["local_store"]["merge_old_keystroke"] =
         measure_processes(&store, &keystrokes, Setup::OneCore)?;
+    Store::open_existing(&store)?.remove_snapshots()?;
+    let subset = &reads.old_text[..reads.old_provenance.len()];
+    report["without_snapshots"] = json!({
+        "open_old_version": measure_processes(&store, subset, Setup::OneCore)?,
+        "open_old_version_all_cores": measure_processes(&store, subset, Setup::AllCores)?,
+    });
     print_report("deep-thread", report)
 }
 

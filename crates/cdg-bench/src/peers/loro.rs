@@ -3,9 +3,10 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cdg_delta::Run;
-use loro::{ExportMode, LoroDoc};
+use loro::{ExportMode, Frontiers, LoroDoc};
 
 use super::PeerDocument;
+use super::deep_thread::{Actor, HistoryDocument};
 
 impl PeerDocument for LoroDoc {
     fn new(peer_id: u64) -> Result<Self> {
@@ -47,13 +48,54 @@ impl PeerDocument for LoroDoc {
 pub fn merge_updates(input: &[Bytes]) -> Result<Vec<String>> {
     let document = Box::leak(Box::new(LoroDoc::default()));
     document.import_updates(&Vec::from_iter(input.iter().map(|bytes| &bytes[..])))?;
-    let value = document.get_deep_value();
-    let texts = value
-        .as_map()
-        .context("a Loro document's value is not a map")?
-        .values();
-    Ok(texts
-        .filter_map(|text| text.as_string())
-        .map(|text| text.to_string())
-        .collect())
+    document.read_texts(None)
+}
+
+impl HistoryDocument for LoroDoc {
+    fn encode_actors(actors: &[Actor<'_>]) -> Result<Vec<Vec<u8>>> {
+        super::loro_changes::encode_actors(actors)
+    }
+
+    fn with_history() -> Result<Self> {
+        PeerDocument::new(0)
+    }
+
+    fn export_state(&self) -> Result<Vec<u8>> {
+        Ok(self.export(ExportMode::Snapshot)?)
+    }
+
+    fn export_alternative(&self) -> Result<Vec<u8>> {
+        self.export_history()
+    }
+
+    fn encode_version(&self) -> Vec<u8> {
+        self.oplog_frontiers().encode()
+    }
+
+    fn encode_handshake(&self) -> Vec<u8> {
+        self.oplog_vv().encode()
+    }
+
+    fn read_text(&self, name: &str) -> String {
+        self.get_text(name).to_string()
+    }
+
+    fn read_texts(&self, version: Option<&[u8]>) -> Result<Vec<String>> {
+        if let Some(version) = version {
+            // `checkout` takes twenty times as long.
+            let version = self
+                .frontiers_to_vv(&Frontiers::decode(version)?)
+                .context("the version is unknown")?;
+            return merge_updates(&[self.export(ExportMode::updates_till(&version))?.into()]);
+        }
+        let value = self.get_deep_value();
+        let texts = value
+            .as_map()
+            .context("a Loro document's value is not a map")?
+            .values();
+        Ok(texts
+            .filter_map(|text| text.as_string())
+            .map(|text| text.to_string())
+            .collect())
+    }
 }

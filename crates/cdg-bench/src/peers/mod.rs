@@ -3,8 +3,10 @@
 //! Encoding is untimed. It performs each actor's edits on a document of that library, as an
 //! application would.
 
+pub mod deep_thread;
 pub mod diamond_types;
 pub mod loro;
+mod loro_changes;
 pub mod yrs;
 
 use anyhow::{Context, Result};
@@ -33,16 +35,15 @@ struct Names {
 }
 
 impl Names {
-    fn new(edits: &Edits) -> Self {
-        let mut files = FxHashMap::default();
-        for file in edits
-            .list_runs()
-            .filter_map(|run| run.header.operation.get_file())
-        {
-            let index = files.len();
-            files.entry(file).or_insert_with(|| index.to_string());
+    fn new<'a>(runs: impl Iterator<Item = &'a Run>) -> Self {
+        let (mut files, mut sorted_actors) = (FxHashMap::default(), Vec::new());
+        for run in runs {
+            sorted_actors.push(run.header.id.actor);
+            if let Some(file) = run.header.operation.get_file() {
+                let index = files.len();
+                files.entry(file).or_insert_with(|| index.to_string());
+            }
         }
-        let mut sorted_actors = Vec::from_iter(edits.list_runs().map(|run| run.header.id.actor));
         sorted_actors.sort_unstable();
         sorted_actors.dedup();
         Self {
@@ -65,7 +66,7 @@ impl Names {
 
 /// Returns one update for the history and one for each backlog.
 pub fn encode_updates<D: PeerDocument>(edits: &Edits) -> Result<Vec<Bytes>> {
-    let names = Names::new(edits);
+    let names = Names::new(edits.list_runs());
     let history = encode_history::<D>(&edits.history, &names)?;
     let encode_backlog = |runs: &Vec<Run>| {
         let mut document = D::new(names.get_peer_id(runs[0].header.id.actor))?;
