@@ -54,7 +54,7 @@ impl Graph {
         };
         if let (None, Some(segment)) = (known_number, segment) {
             self.add_chain(id.actor);
-            self.add_bounds(segment.get_clock(number, 0), parents);
+            self.add_bounds(segment.get_clock(number, 0));
         }
         self.extend_bounds(number, length);
         let chain = &mut self.chains[number as usize];

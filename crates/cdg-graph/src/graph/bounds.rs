@@ -8,8 +8,6 @@ use crate::clock::Clock;
 
 /// An actor that is unmerged after this many later actors have been merged is excluded.
 const MAX_MERGE_LAG: u32 = 64;
-/// Bounds the work for one new actor.
-const MAX_ADVANCE_COUNT: u32 = 2 * MAX_MERGE_LAG;
 
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct ActorBounds {
@@ -25,27 +23,23 @@ pub(super) struct ActorBounds {
 }
 
 impl Graph {
-    /// Adds the bounds of the next actor, whose first delta has `parents`, with the clock `clock`.
+    /// Adds the bounds of the next actor, whose first delta has the parents `clock`. They extend
+    /// those of a recent actor among its ancestors, by a bounded number of steps.
     #[inline(never)]
-    pub(super) fn add_bounds(&mut self, clock: Clock, parents: &[DeltaId]) {
-        // Any parents give a valid start, and a wide frontier must not cost more.
-        let numbers = parents
-            .iter()
-            .take(4)
-            .map(|parent| self.actor_numbers[&parent.actor]);
-        let (mut merged_actor_count, last_parent) =
-            numbers.fold((0, 0), |(count, last), number| {
-                (
-                    self.bounds[number as usize].merged_actor_count.max(count),
-                    number.max(last),
-                )
-            });
+    pub(super) fn add_bounds(&mut self, clock: Clock) {
+        let number = self.bounds.len() as u32;
+        let ancestor = (0..=MAX_MERGE_LAG.ilog2())
+            .filter_map(|shift| number.checked_sub(1 << shift))
+            .find(|&actor| clock.get_count(&self.labels, actor) > 0);
+        let mut merged_actor_count =
+            ancestor.map_or(0, |actor| self.bounds[actor as usize].merged_actor_count);
+        let ancestor = ancestor.unwrap_or(number);
         let candidates = self.bounds.iter_mut().skip(merged_actor_count as usize);
-        for bounds in candidates.take(MAX_ADVANCE_COUNT as usize) {
+        for bounds in candidates.take(2 * (number - ancestor) as usize) {
             if !bounds.is_excluded
                 && clock.get_count(&self.labels, merged_actor_count) < bounds.length
             {
-                if merged_actor_count + MAX_MERGE_LAG > last_parent {
+                if merged_actor_count + MAX_MERGE_LAG > ancestor {
                     break;
                 }
                 bounds.is_excluded = true;
