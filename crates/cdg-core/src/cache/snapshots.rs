@@ -19,7 +19,9 @@ use crate::{Document, Options, Result, Source};
 /// Storing a snapshot takes about as long as encoding a weave of this size.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
 /// Files share chunks, so each step of a pass over all files may decompress every chunk.
-const STEP_BYTES_PER_THREAD: usize = 12 << 20;
+const STEP_BYTES_PER_THREAD: usize = 16 << 20;
+/// A step holds the bodies of all its runs, so it does not grow with more threads than this.
+const MAX_STEP_THREAD_COUNT: usize = 8;
 /// Runs that are this many positions apart are probably in different chunks.
 const CHUNK_RUN_COUNT: u64 = 512;
 /// What a file is charged, in replayed deltas, for each chunk that it needs.
@@ -138,7 +140,7 @@ impl<S: Source> Document<S> {
         } else {
             1
         };
-        let step_bytes = (thread_count * STEP_BYTES_PER_THREAD).min(self.options.weave_cache_bytes);
+        let step_bytes = thread_count.min(MAX_STEP_THREAD_COUNT) * STEP_BYTES_PER_THREAD;
         for batch in plan_batches(&self.index, &states, step_bytes) {
             if !should_continue() {
                 return Ok(false);
