@@ -76,6 +76,13 @@ impl RunBody {
             .map_or("", |columns| &columns.text[self.text.clone()])
     }
 
+    /// Returns `N` bytes that start with the text, and its length, if its buffer has that many.
+    #[inline]
+    pub fn get_padded_text<const N: usize>(&self) -> Option<(&[u8; N], usize)> {
+        let chunk = self.columns.as_ref()?.text.as_bytes()[self.text.start..].first_chunk()?;
+        (self.text.len() <= N).then_some((chunk, self.text.len()))
+    }
+
     #[inline]
     pub(crate) fn get_tags(&self) -> &[u8] {
         let range = self.tags.start as usize..self.tags.end as usize;

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use cdg_delta::RunBody;
+
 /// Also bounds every right depth.
 pub const MAX_CONTENT_LENGTH: u32 = 4_000_000_000;
 const NON_ASCII: u8 = 0x80;
@@ -36,7 +38,7 @@ impl Content {
     }
 
     pub fn reserve_bytes(&mut self, byte_count: usize) {
-        self.bytes.reserve(byte_count);
+        self.bytes.reserve(byte_count + 32);
     }
 
     /// Appends `text` and returns its scalar range.
@@ -49,6 +51,21 @@ impl Content {
             self.append_mixed_text(text);
         }
         start..self.get_length()
+    }
+
+    /// As [`Self::append_text`], for the text of `body`. A few keystrokes are one copy of fixed size.
+    #[inline]
+    pub fn append_body(&mut self, body: &RunBody) -> Range<u32> {
+        let Some((chunk, length)) = body
+            .get_padded_text()
+            .filter(|(chunk, _)| is_ascii_chunk(chunk))
+        else {
+            return self.append_text(body.get_text());
+        };
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(chunk);
+        self.bytes.truncate(start + length);
+        start as u32..self.get_length()
     }
 
     fn append_mixed_text(&mut self, mut remaining: &str) {

@@ -86,6 +86,11 @@ impl Stretches {
         &self.stretches
     }
 
+    /// Returns whether no delta is merged.
+    pub fn is_empty(&self) -> bool {
+        self.actors.is_empty()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         64 * (self.stretches.len() + self.actors.len())
     }

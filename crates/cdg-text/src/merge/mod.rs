@@ -104,8 +104,12 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
         checked_clock: Clock::default(),
         transformer: Transformer::default(),
     };
-    let mut segment = Vec::new();
+    let (mut segment, is_new_weave) = (Vec::new(), scheduler.weave.tree.stretches.is_empty());
     for run in order {
+        if !is_new_weave && scheduler.weave.contains_run(run.0.id) {
+            continue;
+        }
+        scheduler.weave.delta_count += u64::from(run.0.count);
         if segment
             .last()
             .is_some_and(|last| !is_same_segment(last, &run))
@@ -113,7 +117,12 @@ pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
             scheduler.add_segment(&segment);
             segment.clear();
         }
-        if !scheduler.weave.contains_run(run.0.id) {
+        if segment.is_empty()
+            && scheduler.waiting.is_empty()
+            && scheduler.transformer.is_tracking(run.1)
+        {
+            scheduler.apply_in_place(&[run]);
+        } else {
             segment.push(run);
         }
     }
@@ -130,18 +139,12 @@ impl<'a> Scheduler<'a> {
     fn add_segment(&mut self, runs: &[OrderedRun<'a>]) {
         let ((first, clock), (last, _)) = (runs[0], runs[runs.len() - 1]);
         let edit_count = count_edits(runs);
-        self.weave.delta_count += runs
-            .iter()
-            .map(|(run, _)| u64::from(run.count))
-            .sum::<u64>();
-        if self.waiting.is_empty()
-            && (edit_count < MIN_FORK_EDIT_COUNT || self.transformer.is_tracking(clock))
-        {
+        if self.waiting.is_empty() && edit_count < MIN_FORK_EDIT_COUNT {
             return self.apply_in_place(runs);
         }
-        let required = self.list_included_forks(clock, edit_count);
+        let (required, is_cheap) = self.list_included_forks(clock, edit_count);
         let index = match required[..] {
-            [index] if self.is_continuation(index, clock) => index,
+            [index] if is_cheap && self.is_continuation(index, clock) => index,
             _ => {
                 self.merge_forks(&required);
                 self.checked_clock = clock;
@@ -162,12 +165,10 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Lists the waiting forks that have a delta in `clock`, the parents of `edit_count` edits.
+    /// Also returns whether that was cheap. Each actor that continues a fork adds to the cost.
     #[inline]
-    fn list_included_forks(&self, clock: Clock, edit_count: usize) -> Vec<usize> {
-        let mut indexes = Vec::new();
-        if self.waiting.is_empty() {
-            return indexes;
-        }
+    fn list_included_forks(&self, clock: Clock, edit_count: usize) -> (Vec<usize>, bool) {
+        let (mut indexes, mut changed_actor_count) = (Vec::new(), 0);
         if self.waiting.len() <= MAX_SCANNED_ACTOR_COUNT.min(4 * edit_count) {
             let is_included = |actor: ActorId, sequence| {
                 self.graph.includes(clock, DeltaId::new(actor, sequence))
@@ -180,6 +181,7 @@ impl<'a> Scheduler<'a> {
         } else {
             self.graph
                 .diff_clocks(self.checked_clock, clock, |actor, _, included_count| {
+                    changed_actor_count += 1;
                     let fork = self
                         .waiting
                         .get(&actor)
@@ -189,7 +191,7 @@ impl<'a> Scheduler<'a> {
         }
         indexes.sort_unstable();
         indexes.dedup();
-        indexes
+        (indexes, changed_actor_count <= MAX_CONTINUATION_ACTOR_COUNT)
     }
 
     /// Returns whether the file at `clock` is certainly as the fork `index` leaves it.
@@ -197,11 +199,7 @@ impl<'a> Scheduler<'a> {
         let Some((last, parent_clock)) = self.forks[index].runs.last() else {
             return false;
         };
-        // Each actor of a fork adds to the cost of `list_included_forks`.
-        let mut actor_count = 0;
-        self.graph
-            .diff_clocks(self.checked_clock, clock, |_, _, _| actor_count += 1);
-        let mut is_unchanged = actor_count <= MAX_CONTINUATION_ACTOR_COUNT;
+        let mut is_unchanged = true;
         self.graph.diff_clocks(
             parent_clock.advance_by(last.count),
             clock,
@@ -265,7 +263,7 @@ impl<'a> Scheduler<'a> {
             ..
         } = self.weave;
         for &(run, parent_clock) in runs {
-            let content = content.append_text(run.body.get_text());
+            let content = content.append_body(&run.body);
             let scalar_count = content.end - content.start;
             match self
                 .transformer

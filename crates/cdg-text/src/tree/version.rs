@@ -27,8 +27,9 @@ impl PieceTree {
             return;
         }
         self.index_touches();
-        let selection_index = self.selection.get_index();
+        let (selection_index, mut min_stretch) = (self.selection.get_index(), u32::MAX);
         self.stretches.select_version(graph, clock, |change| {
+            min_stretch = min_stretch.min(change.stretch);
             if change.is_retreat {
                 self.has_retreated = true;
             } else {
@@ -56,6 +57,17 @@ impl PieceTree {
                 let pieces = list_set_bits(upcoming.recount_mask)
                     .map_while(|index| upcoming.data.pieces.get(index));
                 pieces.for_each(prefetch_value);
+            }
+            let edited = &mut self.leaves[leaf as usize];
+            if edited.recount_mask == u32::MAX {
+                // Stretches are numbered as they are merged, and it is mostly the latest that change.
+                edited.recount_mask = edited.get_pieces().iter().rev().fold(0, |mask, piece| {
+                    let stretch = piece
+                        .get_insertion()
+                        .stretch
+                        .max(piece.get_first_deletion().stretch);
+                    mask << 1 | u32::from((stretch >= min_stretch) | (piece.later_deletions != 0))
+                });
             }
             self.recount_leaf(leaf);
         }
