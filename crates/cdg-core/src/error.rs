@@ -1,6 +1,6 @@
 //! Errors of reads, writes and ingestion.
 
-use cdg_delta::{BlobId, DecodeError, PathError};
+use cdg_delta::{BlobId, DecodeError, FileId, PathError};
 use cdg_graph::{DeltaId, GraphError};
 use serde::Serialize;
 
@@ -49,6 +49,10 @@ pub enum Error {
     OffsetInsideCharacter { offset: u64, unit: Unit },
     #[error("file {0:?} is binary")]
     BinaryFile(String),
+    #[error(
+        "the history of file {file} exceeds the limit of {limit} inserted characters: remove the file and create it again"
+    )]
+    HistoryTooLong { file: FileId, limit: u32 },
     #[error("version is not at or before the head of branch {0:?}")]
     VersionOutsideBranch(String),
     #[error("branch name is empty")]
@@ -90,7 +94,8 @@ impl Error {
             }
             Self::InvalidWrite(
                 DecodeError::LimitExceeded { .. } | DecodeError::Path(PathError::TooLong(_)),
-            ) => ErrorKind::LimitExceeded,
+            )
+            | Self::HistoryTooLong { .. } => ErrorKind::LimitExceeded,
             Self::Graph(_)
             | Self::BinaryFile(_)
             | Self::VersionOutsideBranch(_)

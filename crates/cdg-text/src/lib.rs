@@ -22,6 +22,7 @@ mod tree;
 mod view;
 mod weave;
 
+pub use content::MAX_CONTENT_LENGTH;
 pub use overlay::{MaterializedText, Overlay, TipForks};
 pub use read::{Deleter, Fragment, Span, TextChange};
 pub use snapshot::BlockSource;

@@ -78,6 +78,14 @@ impl Weave {
         })
     }
 
+    /// Returns the number of characters, deleted ones included.
+    pub fn get_character_count(&self) -> u32 {
+        match &self.deferred {
+            Some(Deferred::Snapshot(blocks)) => blocks.character_count,
+            _ => self.content.get_length(),
+        }
+    }
+
     /// Lists merged deltas that had no effect because they were out of range. Of a range of
     /// adjacent keystrokes, only the first 64 are listed.
     pub fn list_invalid_deltas(&self) -> &[DeltaId] {
@@ -106,6 +114,7 @@ impl Weave {
 
     /// Merges `runs`. Each one's ancestors on this file must be merged, or precede it in
     /// `runs`. Runs that are merged already, or are not in `graph`, are ignored.
+    /// The character count must stay within [`crate::MAX_CONTENT_LENGTH`].
     pub fn merge_runs(&mut self, graph: &Graph, runs: &[SpliceRun]) {
         merge::merge_runs(self, graph, runs);
     }

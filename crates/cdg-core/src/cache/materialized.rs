@@ -83,6 +83,9 @@ impl<S: Source> Document<S> {
                 }
             }
             let runs = self.loader.load_splice_runs(&self.index, series)?;
+            for (job, runs) in jobs.iter().zip(&runs) {
+                job.cached.check_capacity(&self.options, runs)?;
+            }
             let (index, is_parallel) =
                 (&self.index, self.options.is_parallel && batch.is_parallel());
             let outputs = map_items(

@@ -2,6 +2,7 @@
 
 mod batches;
 mod chunks;
+mod history_limit;
 mod loader;
 mod lru;
 mod materialized;

@@ -10,6 +10,7 @@ use cdg_text::Weave;
 use rustc_hash::FxHashSet;
 
 use super::batches::plan_batches;
+use super::history_limit::skip_oversized_files;
 use super::map_items;
 use super::weaves::{CachedWeave, Overflow};
 use crate::index::{FileRecord, Index, RunNumber};
@@ -151,7 +152,9 @@ impl<S: Source> Document<S> {
                     .iter()
                     .map(|&index| states[index].clone()),
             );
-            self.map_weaves(&step, clock, Overflow::SaveAll, |_, _, _, _| ())?;
+            skip_oversized_files(step, |states| {
+                self.map_weaves(states, clock, Overflow::SaveAll, |_, _, _, _| ())
+            })?;
         }
         self.save_snapshots()?;
         Ok(true)

@@ -11,6 +11,7 @@ use cdg_graph::{Clock, DeltaId};
 use cdg_text::{SpliceRun, Weave};
 
 use super::batches::plan_batches;
+use super::history_limit::skip_oversized_files;
 use super::lru::LruMap;
 use super::map_items;
 use super::snapshots::EncodedSnapshot;
@@ -66,6 +67,7 @@ impl<S: Source> Document<S> {
             .loader
             .load_splice_runs(&self.index, vec![missing_series])?
             .remove(0);
+        cached.check_capacity(&self.options, &runs)?;
         cached.merge_runs(&self.index, runs);
         let result = read(&self.index, &mut cached.weave, &mut cached.offsets);
         if cached.weave.check_intact().is_err() {
@@ -101,6 +103,9 @@ impl<S: Source> Document<S> {
             let (weaves, missing_series): (Vec<_>, Vec<_>) = weaves.collect::<Result<_>>()?;
             self.evict_weaves(options.weave_cache_bytes.saturating_sub(byte_count));
             let runs = self.loader.load_splice_runs(&self.index, missing_series)?;
+            for (cached, runs) in weaves.iter().zip(&runs) {
+                cached.check_capacity(&options, runs)?;
+            }
             let jobs = file_indexes.iter().zip(weaves).zip(runs).collect();
 
             let (index, kept_bytes) = (&self.index, AtomicUsize::new(0));
@@ -266,11 +271,12 @@ impl<S: Source> Document<S> {
     /// Lists the splices that replay treats as no-ops because they are out of range.
     pub fn list_invalid_deltas(&mut self) -> Result<Vec<DeltaId>> {
         let (clock, states) = self.list_edited_files(|_, _| true)?;
-        let mut ids = self
-            .map_weaves(&states, clock, Overflow::Save, |_, _, weave, _| {
+        let mut ids = skip_oversized_files(states, |states| {
+            self.map_weaves(states, clock, Overflow::Save, |_, _, weave, _| {
                 weave.list_invalid_deltas().to_vec()
-            })?
-            .concat();
+            })
+        })?
+        .concat();
         ids.retain(|&id| self.index.graph.contains(id));
         ids.sort_unstable();
         Ok(ids)

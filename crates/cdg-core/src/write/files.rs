@@ -31,6 +31,8 @@ pub(super) enum TreeStatus {
 pub(super) struct PendingText {
     bodies: Vec<RunBody>,
     scalar_count: u32,
+    /// The characters in the merged history and in `bodies`, deleted ones included.
+    character_count: u32,
 }
 
 fn check_path(path: &str) -> Result<()> {
@@ -295,8 +297,12 @@ impl<S: Source> Transaction<'_, S> {
         offsets: &OffsetMap,
     ) -> Result<()> {
         if count > 0 {
+            let character_count = self.pending_texts.entry(file).or_default().character_count;
+            let options = &self.document.options;
+            options.check_history_length(file, character_count, std::iter::once(&body))?;
             self.add_run(Operation::Splices { file, count }, body.clone())?;
             let pending = self.pending_texts.entry(file).or_default();
+            pending.character_count += body.get_text().chars().count() as u32;
             pending.bodies.push(body);
             pending.scalar_count = offsets.get_scalar_count() as u32;
         }
@@ -309,16 +315,21 @@ impl<S: Source> Transaction<'_, S> {
         if let (Some(pending), Unit::Scalar) = (pending, unit) {
             return Ok(OffsetMap::from_scalar_count(pending.scalar_count));
         }
-        let mut offsets =
+        let (mut offsets, character_count) =
             self.document
                 .map_weave(state, &[self.clock], |index, weave, offsets| {
-                    offsets.get_map(weave, &index.graph, self.clock, unit)
+                    let map = offsets.get_map(weave, &index.graph, self.clock, unit);
+                    (map, weave.get_character_count())
                 })?;
-        for splice in pending
-            .iter()
-            .flat_map(|pending| &pending.bodies)
-            .flat_map(RunBody::list_splices)
-        {
+        let pending = self
+            .pending_texts
+            .entry(state.entry.file)
+            .or_insert(PendingText {
+                bodies: Vec::new(),
+                scalar_count: offsets.get_scalar_count() as u32,
+                character_count,
+            });
+        for splice in pending.bodies.iter().flat_map(RunBody::list_splices) {
             offsets.apply_splice(
                 splice.offset..splice.offset + splice.delete_count,
                 splice.text,

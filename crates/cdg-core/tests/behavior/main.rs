@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod files;
+mod history_limit;
 mod ingestion;
 mod redaction;
 mod transcript;

@@ -26,7 +26,7 @@ fn generate_options(rng: &mut StdRng) -> Options {
         chunk_cache_bytes: *[0, 4096, 1 << 30].choose(rng).unwrap(),
         snapshot_interval: *[1, 8, u64::MAX].choose(rng).unwrap(),
         is_parallel: false,
-        reads_snapshots: true,
+        ..Options::default()
     }
 }
 

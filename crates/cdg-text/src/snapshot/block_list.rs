@@ -35,6 +35,8 @@ pub struct BlockList {
     pub(super) weight: usize,
     /// The number of pieces, or the like, that merges have scanned.
     pub(super) merge_cost: usize,
+    /// The number of stored and merged characters, deleted ones included.
+    pub character_count: u32,
 }
 
 impl BlockList {
@@ -51,6 +53,11 @@ impl BlockList {
             counted_clock: None,
             weight: weights.map(|weight| weight as usize).sum(),
             merge_cost: 0,
+            character_count: stored
+                .headers
+                .iter()
+                .map(|header| header.character_count)
+                .sum(),
             stored,
         }
     }

@@ -280,10 +280,9 @@ pub fn try_merge_into_blocks(
             blocks.merge_cost += costs.sum::<usize>();
         }
         let text_length = blocks.compute_length(stretches)?;
-        Ok(Some((
-            text_length,
-            blocks.content.append_text(run.body.get_text()),
-        )))
+        let content = blocks.content.append_text(run.body.get_text());
+        blocks.character_count += content.end - content.start;
+        Ok(Some((text_length, content)))
     });
     let Some((text_length, content)) = start.flatten() else {
         return false;
