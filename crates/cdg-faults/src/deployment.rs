@@ -300,7 +300,7 @@ impl Deployment {
         self.get_node_directory(slot).join("data")
     }
 
-    fn get_cluster_directory(&self) -> PathBuf {
+    pub fn get_cluster_directory(&self) -> PathBuf {
         self.directory.join("cluster")
     }
 

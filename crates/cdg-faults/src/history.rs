@@ -61,6 +61,8 @@ pub enum Action {
     Restore,
     /// The redacted texts that remain in the files of the healthy cluster's nodes.
     SearchNodes(BTreeSet<String>),
+    /// The redacted texts that remain in replicas which synced after the redaction was acknowledged.
+    SearchReplicas(BTreeSet<String>),
     /// Only counted; the checker demands the same with and without it.
     Fault {
         name: String,

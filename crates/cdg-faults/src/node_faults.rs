@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cdg_testkit::{LinkState, Signal};
+use clap::ValueEnum;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -18,7 +19,7 @@ use crate::history::{Action, Recorder};
 pub const REPLICA_COUNT: usize = 3;
 const FAULT_DURATIONS_MS: [u64; 5] = [20, 200, 600, 1500, 2500];
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum NodeFault {
     KillNode,
     TerminateNode,
@@ -36,27 +37,6 @@ enum NodeFault {
     RemoveDeadNode,
     RestoreBackup,
 }
-
-const NODE_FAULTS: [NodeFault; 15] = {
-    use NodeFault::*;
-    [
-        KillNode,
-        TerminateNode,
-        KillAllNodes,
-        PauseNode,
-        IsolateNode,
-        BlockNodeInput,
-        BlockNodeOutput,
-        CutNodeLink,
-        WipeNode,
-        RollBackNode,
-        FlipNodeBit,
-        AddNode,
-        RemoveNode,
-        RemoveDeadNode,
-        RestoreBackup,
-    ]
-};
 
 pub struct FaultInjector<'a> {
     deployment: &'a mut Deployment,
@@ -85,7 +65,7 @@ impl<'a> FaultInjector<'a> {
                 // A backup may fail while other faults are active.
                 let _ = self.create_backup();
             }
-            let fault = self.choose_item(&NODE_FAULTS);
+            let fault = self.choose_item(NodeFault::value_variants());
             let mut slot = self.choose_item(&self.deployment.list_slots());
             if self.random.random() {
                 slot = self.deployment.find_host(thread).unwrap_or(slot);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cdg_testkit::{search_files, wait_until};
+use cdg_testkit::{DEFAULT_TIMEOUT, search_files, wait_until};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -13,7 +13,7 @@ use crate::checker::{Summary, check_history};
 use crate::deployment::Deployment;
 use crate::history::{Action, Recorder, read_history};
 use crate::node_faults::{FaultInjector, REPLICA_COUNT};
-use crate::workload::Workload;
+use crate::workload::{Secret, SecretKind, Workload};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The record of a thread grows quadratically, so a long run moves to new threads in each round.
@@ -71,7 +71,34 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
     deployment.kill_all_nodes()?;
     deployment.recover_cluster()?;
     workload.read_from_new_replicas()?;
-    let secrets = workload.list_acknowledged_secrets();
+    search_nodes(
+        &deployment,
+        &recorder,
+        &workload.list_acknowledged_secrets(),
+    );
+
+    // Under load, checkpoints and other erasures remove text even if its own purge is skipped. So
+    // these are redacted one at a time on the idle cluster. The first erasure moves the others from
+    // the log to a segment.
+    let mut secrets = Vec::new();
+    for kind in [SecretKind::Text, SecretKind::Text, SecretKind::SharedBlob] {
+        secrets.push(Secret::upload(
+            &workload,
+            kind,
+            DEFAULT_TIMEOUT,
+            &mut random,
+        )?);
+    }
+    for secret in secrets {
+        secret.check_presence(&deployment.get_cluster_directory())?;
+        secret.redact_and_search()?;
+        search_nodes(&deployment, &recorder, &[secret.text]);
+    }
+    deployment.kill_all_nodes()
+}
+
+/// Records those of `secrets` that the nodes do not erase within the timeout.
+fn search_nodes(deployment: &Deployment, recorder: &Recorder, secrets: &[String]) {
     let mut stored_secrets = BTreeSet::new();
     // After a timeout, the checker reports the secrets that remain.
     let _ = wait_until("the nodes have erased all secrets", ERASURE_TIMEOUT, || {
@@ -80,12 +107,11 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
             .into_iter()
             .map(|slot| deployment.get_data_directory(slot));
         stored_secrets = directories
-            .flat_map(|directory| search_files(&directory, &secrets))
+            .flat_map(|directory| search_files(&directory, secrets))
             .collect();
         stored_secrets.is_empty().then_some(())
     });
     recorder.record_instant(None, Action::SearchNodes(stored_secrets));
-    deployment.kill_all_nodes()
 }
 
 /// Records `group_count` groups of clients of a running cluster, whose faults the caller injects.

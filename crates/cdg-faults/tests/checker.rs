@@ -455,6 +455,13 @@ fn rejects_redacted_data_that_remains() {
 }
 
 #[test]
+fn rejects_a_replica_that_keeps_a_redacted_blob() {
+    create_history()
+        .insert_before("search", json!({"search_replicas": ["key"]}))
+        .assert_violates(Promise::Erasure);
+}
+
+#[test]
 fn rejects_placeholders_without_their_redaction() {
     create_history()
         .set_result("status after redaction", "", create_status(SECOND_EDIT, 4))

@@ -84,6 +84,7 @@ impl Summary {
         match &event.action {
             Action::Fault { name, .. } => *self.faults.entry(name.clone()).or_default() += 1,
             Action::SyncBlob { .. } => self.add_count("blob_syncs", 1),
+            Action::SearchReplicas(_) => self.add_count("replica_searches", 1),
             Action::BackUp => self.add_count("backups", 1),
             Action::Call(call) => {
                 self.add_count("calls", 1);

@@ -145,6 +145,9 @@ impl<'a> StoreChecker<'a> {
             Action::SearchNodes(texts) => {
                 require!(Erasure, texts.is_empty(), "the nodes still store {texts:?}")
             }
+            Action::SearchReplicas(texts) if event.start_us > self.restore_time_us => {
+                require!(Erasure, texts.is_empty(), "replicas still store {texts:?}")
+            }
             Action::Call(call) => match &call.outcome {
                 Outcome::Result(_) if call.method == "sync" => {
                     self.complete_sync(call, event.start_us, &required)?

@@ -16,7 +16,7 @@ use super::{Thread, Workload};
 use crate::files::remove_directory;
 use crate::history::Action;
 
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const COMMAND_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn run_blob_client(
     workload: &Workload,
@@ -112,7 +112,7 @@ pub(super) fn clone_thread(
     Ok((directory, paths))
 }
 
-fn create_command(workload: &Workload, directory: &Path) -> Command {
+pub(super) fn create_command(workload: &Workload, directory: &Path) -> Command {
     let mut command = Command::new(&workload.options.binary);
     workload
         .writer_endpoint

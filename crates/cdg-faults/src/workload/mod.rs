@@ -4,6 +4,7 @@ mod access;
 mod blobs;
 mod client;
 mod edits;
+mod erasure;
 mod replica;
 
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
 use self::client::Client;
+pub use self::erasure::{Secret, SecretKind};
 use self::replica::Replica;
 use crate::RunOptions;
 use crate::files::clear_directory;
@@ -44,6 +46,18 @@ struct Thread {
     observed_versions: Mutex<Vec<Value>>,
     /// The version of each redaction, and the text that it erases.
     redactions: Mutex<Vec<(Value, String)>>,
+}
+
+impl Thread {
+    fn new(name: String, kind: ThreadKind) -> Self {
+        Self {
+            name,
+            kind,
+            character_count: AtomicU32::new(0),
+            observed_versions: Mutex::default(),
+            redactions: Mutex::default(),
+        }
+    }
 }
 
 pub struct Workload<'a> {
@@ -88,13 +102,7 @@ impl<'a> Workload<'a> {
             ("blobs", ThreadKind::Blobs),
         ];
         let threads = (0..group_count).flat_map(|group| {
-            kinds.map(|(prefix, kind)| Thread {
-                name: format!("{project}/{prefix}-{group}"),
-                kind,
-                character_count: AtomicU32::new(0),
-                observed_versions: Mutex::default(),
-                redactions: Mutex::default(),
-            })
+            kinds.map(|(prefix, kind)| Thread::new(format!("{project}/{prefix}-{group}"), kind))
         });
         let workload = Self {
             options,
@@ -145,7 +153,12 @@ impl<'a> Workload<'a> {
                         spawn_client(access::run_unauthorized_client);
                     }
                     ThreadKind::Ephemeral => spawn_client(client::run_ephemeral_client),
-                    ThreadKind::Blobs => spawn_client(blobs::run_blob_client),
+                    ThreadKind::Blobs => {
+                        spawn_client(blobs::run_blob_client);
+                        spawn_client(|workload, _, random| {
+                            erasure::run_erasure_client(workload, random)
+                        });
+                    }
                 }
             }
             let result = inject_faults();
