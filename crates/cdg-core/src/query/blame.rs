@@ -129,7 +129,7 @@ impl<S: Source> Document<S> {
         let message = index.resolve_message(message, clock);
         let states = self.tree.select_states(files.into_iter());
         Ok(self
-            .map_text_files(states, clock, Overflow::Save, |reader| {
+            .map_visible_texts(states, clock, Overflow::Save, |reader| {
                 reader.list_change_spans(message, unit)
             })?
             .concat())

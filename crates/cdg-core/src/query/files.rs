@@ -261,25 +261,31 @@ impl<S: Source> Document<S> {
         read: impl Fn(&mut FileReader<'_>) -> T + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
-        let mut states = self.tree.list_states();
+        self.map_visible_texts(self.tree.list_states(), clock, Overflow::Discard, read)
+    }
+
+    /// As [`Self::map_text_files`], for a `read` that needs only the version's text and provenance.
+    pub(super) fn map_visible_texts<T: Send>(
+        &mut self,
+        mut states: Vec<FileState>,
+        clock: Clock,
+        overflow: Overflow,
+        read: impl Fn(&mut FileReader<'_>) -> T + Sync,
+    ) -> Result<Vec<T>> {
         states.retain(|state| state.entry.blob.is_none());
-        let results = self.map_materialized_texts(
-            &states,
-            clock,
-            Overflow::Discard,
-            |index, state, text| {
+        let results =
+            self.map_materialized_texts(&states, clock, overflow, |index, state, text| {
                 read(&mut FileReader::new(
                     index,
                     state,
                     Text::Materialized(text),
                     clock,
                 ))
-            },
-        )?;
+            })?;
         let mut is_unread = results.iter().map(Option::is_none);
         states.retain(|_| is_unread.next() == Some(true));
         let mut merged_results = self
-            .map_text_files(states, clock, Overflow::Discard, read)?
+            .map_text_files(states, clock, overflow, read)?
             .into_iter();
         Ok(results
             .into_iter()

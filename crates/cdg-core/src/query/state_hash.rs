@@ -174,7 +174,7 @@ impl<S: Source> Document<S> {
                 .write_integer(entry.mode as u8);
             hasher.write_bytes(entry.blob.as_ref().map_or(&[][..], |blob| &blob.0));
         }
-        for digest in self.map_text_files(states, clock, Overflow::Save, hash_text_file)? {
+        for digest in self.map_visible_texts(states, clock, Overflow::Save, hash_text_file)? {
             hasher.write_integer(b'T').write_bytes(digest);
         }
         let mut page = self.list_messages(version, None, Some(MESSAGE_PAGE_SIZE))?;
