@@ -10,9 +10,9 @@
 //! 3. Fugue puts replacement text before the tombstones it replaces, so each region grows to the
 //!    left over text that descends from one of its deletions. It is checked and joined again.
 
-use cdg_graph::{Clock, DeltaId, Frontier, Graph};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use cdg_text::{Deleter, Fragment, Span, Weave};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::merge_sides::MergeSides;
@@ -54,6 +54,13 @@ struct EditMap<'a> {
     deletions: Vec<(u32, DeltaId)>,
     /// The causally maximal edits that touch each extent seen so far.
     latest_edits: FxHashMap<Extent, Frontier>,
+    /// The causally maximal edits of the whole file, and those of them that have seen each actor.
+    file_tips: Option<Frontier>,
+    tips_by_actor: FxHashMap<ActorId, Vec<DeltaId>>,
+    /// Overlaps that share a deletion, or an inserted character, end up in one region. So only the
+    /// first of them lists it: with 300 forks, each could be in 300 overlaps.
+    listed_deletions: FxHashSet<DeltaId>,
+    is_character_listed: Vec<bool>,
 }
 
 fn get_deleter_at(deleter: &Deleter, index: u32) -> DeltaId {
@@ -111,6 +118,10 @@ pub(super) fn find_overlaps(
         source_span_offsets: Vec::new(),
         deletions: Vec::new(),
         latest_edits: FxHashMap::default(),
+        file_tips: None,
+        tips_by_actor: FxHashMap::default(),
+        listed_deletions: FxHashSet::default(),
+        is_character_listed: vec![false; weave.get_length(graph, clock) as usize],
     };
     let mut extents = FxHashMap::<DeltaId, Extent>::default();
     let mut shared_deletions = Vec::new();
@@ -259,17 +270,35 @@ impl EditMap<'_> {
 
     /// Returns the overlap of `deletion` with the concurrent text in its `extent`.
     fn check_insertions(&mut self, deletion: DeltaId, extent: Extent) -> Option<Overlap> {
-        let mut sides = vec![deletion];
-        for (_, span) in self.list_spans(extent.start, extent.end) {
+        let (mut sides, mut offsets) = (vec![deletion], Vec::new());
+        for (offset, span) in self.list_spans(extent.start, extent.end) {
             let origin_count = if span.is_typed { span.length } else { 1 };
             let origins = (0..origin_count).map_while(|index| get_origin_at(&span, index));
             sides.extend(origins.take_while(|&origin| !self.graph.is_ancestor(deletion, origin)));
+            offsets.extend((offset as usize..).take(sides.len() - 1 - offsets.len()));
         }
-        (sides.len() > 1 && !self.is_cleared(extent, &sides)).then(|| Overlap {
+        if sides.len() == 1 || self.is_cleared(extent, &sides) {
+            return None;
+        }
+        let mut overlap = self.create_overlap(extent, &[deletion]);
+        for (&origin, offset) in sides[1..].iter().zip(offsets) {
+            if !std::mem::replace(&mut self.is_character_listed[offset], true) {
+                overlap.sides.push(origin);
+            }
+        }
+        Some(overlap)
+    }
+
+    fn create_overlap(&mut self, extent: Extent, deletions: &[DeltaId]) -> Overlap {
+        let deletions = deletions.iter().copied();
+        let deletions: Vec<_> = deletions
+            .filter(|&id| self.listed_deletions.insert(id))
+            .collect();
+        Overlap {
             extent,
-            sides,
-            deletions: vec![deletion],
-        })
+            sides: deletions.clone(),
+            deletions,
+        }
     }
 
     fn check_shared_deletion(
@@ -296,11 +325,7 @@ impl EditMap<'_> {
                 };
             }
             if !self.is_cleared(extent, &sides) {
-                overlaps.push(Overlap {
-                    extent,
-                    deletions: sides.clone(),
-                    sides,
-                });
+                overlaps.push(self.create_overlap(extent, &sides));
             }
         }
     }
@@ -341,22 +366,50 @@ impl EditMap<'_> {
         if has_common_descendant(self.graph, sides, self.resolutions) {
             return true;
         }
+        if !self.has_descendant_in_file(sides) {
+            return false;
+        }
         if !self.latest_edits.contains_key(&extent) {
-            let deletions = &self.deletions[self
-                .deletions
-                .partition_point(|(offset, _)| *offset < extent.start)..];
-            let deletions = deletions
-                .iter()
-                .take_while(|(offset, _)| *offset <= extent.end)
-                .map(|(_, id)| *id);
-            let spans = self.list_spans(extent.start.saturating_sub(1), extent.end + 1);
-            let mut edits = deletions
-                .chain(spans.filter_map(|(_, span)| get_origin_at(&span, span.length - 1)))
-                .collect();
-            retain_latest(&mut edits);
             self.latest_edits
-                .insert(extent, self.graph.reduce_frontier(&edits));
+                .insert(extent, self.find_latest_edits(extent));
         }
         has_common_descendant(self.graph, sides, &self.latest_edits[&extent])
+    }
+
+    /// Returns whether any edit of the file descends from all `sides`. For unrelated forks this is
+    /// much faster than listing the edits of an extent.
+    fn has_descendant_in_file(&mut self, sides: &[DeltaId]) -> bool {
+        let (graph, actor) = (self.graph, sides[0].actor);
+        let whole_file = Extent {
+            start: 0,
+            end: u32::MAX - 1,
+        };
+        let file_tips = self
+            .file_tips
+            .take()
+            .unwrap_or_else(|| self.find_latest_edits(whole_file));
+        let tips = self.file_tips.insert(file_tips).iter().copied();
+        let tips = tips.filter(|&tip| graph.is_ancestor(DeltaId::new(actor, 0), tip));
+        let tips = self
+            .tips_by_actor
+            .entry(actor)
+            .or_insert_with(|| tips.collect());
+        has_common_descendant(graph, sides, tips)
+    }
+
+    fn find_latest_edits(&self, extent: Extent) -> Frontier {
+        let start = self
+            .deletions
+            .partition_point(|(offset, _)| *offset < extent.start);
+        let deletions = self.deletions[start..]
+            .iter()
+            .take_while(|(offset, _)| *offset <= extent.end)
+            .map(|(_, id)| *id);
+        let spans = self.list_spans(extent.start.saturating_sub(1), extent.end + 1);
+        let mut edits = deletions
+            .chain(spans.filter_map(|(_, span)| get_origin_at(&span, span.length - 1)))
+            .collect();
+        retain_latest(&mut edits);
+        self.graph.reduce_frontier(&edits)
     }
 }
