@@ -179,6 +179,7 @@ impl<S: Source> Document<S> {
     }
 
     fn cache_text(&mut self, state: &FileState, clock: Clock, text: MaterializedText) {
+        self.prepared.cancel_steps(&self.index);
         let (byte_count, base) = (text.get_memory_bytes(), state.base);
         self.texts.insert(
             state.entry.file,

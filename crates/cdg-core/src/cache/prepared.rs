@@ -20,9 +20,18 @@ pub(crate) struct PreparedMerges {
     byte_count: usize,
     /// The files with an overlay whose weaves are still to be loaded, each with one of its splices.
     unloaded_files: Vec<(FileId, DeltaId)>,
+    /// No step starts before this run position.
+    min_position: u64,
 }
 
 impl PreparedMerges {
+    /// Cancels the steps for the known runs. Once reads have begun, steps would repeat their work.
+    pub fn cancel_steps(&mut self, index: &Index) {
+        let last_series = index.runs.get_last_number();
+        self.min_position = last_series.map_or(0, |series| index.runs[series].get_end_position());
+        self.unloaded_files.clear();
+    }
+
     pub fn take_overlay(&mut self, file: FileId) -> Overlay {
         let overlay = self.overlays.remove(&file).unwrap_or_default();
         self.byte_count -= overlay.get_memory_bytes();
@@ -65,6 +74,7 @@ impl<S: Source> Document<S> {
     /// patches, or else loads one of their files. Returns the position of the next step, or `None`
     /// if none is worthwhile.
     pub fn prepare_merges(&mut self, position: u64) -> Result<Option<u64>> {
+        let position = position.max(self.prepared.min_position);
         let step = plan_step(&self.index, position);
         if step.delta_count >= MIN_STEP_DELTA_COUNT
             && self.prepared.byte_count < self.options.patch_cache_bytes

@@ -221,7 +221,9 @@ impl<S: Source> Document<S> {
         if missing_series.len() == missing_count {
             cached.merged_series_count = series_count;
             cached.deferral_count = 0;
-            self.prepared.take_overlay(cached.file);
+            if self.prepared.take_overlay(cached.file).get_memory_bytes() > 0 {
+                self.prepared.cancel_steps(&self.index);
+            }
         } else {
             cached.deferral_count += 1;
         }
