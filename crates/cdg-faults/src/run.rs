@@ -79,9 +79,12 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
 
     // Under load, checkpoints and other erasures remove text even if its own purge is skipped. So
     // these are redacted one at a time on the idle cluster. The first erasure moves the others from
-    // the log to a segment.
+    // the log to a segment. A compaction can hide one skipped purge, but not two consecutive ones.
     let mut secrets = Vec::new();
-    for kind in [SecretKind::Text, SecretKind::Text, SecretKind::SharedBlob] {
+    for kind in [SecretKind::Text; 3]
+        .into_iter()
+        .chain([SecretKind::SharedBlob; 2])
+    {
         secrets.push(Secret::upload(
             &workload,
             kind,
