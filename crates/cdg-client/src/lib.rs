@@ -35,7 +35,10 @@ pub use cdg_core::ErrorKind;
 pub use error::Error;
 pub use maintenance::{SnapshotWorker, StateHashReporter};
 pub use replica::{Replica, get_default_author};
-pub use store::{ActorState, Batch, Commit, Counts, Listener, Store, StoreError, Upload};
+pub use store::{
+    ActorState, Batch, Commit, Counts, Listener, Store, StoreError, Upload, register_vfs,
+    reserve_checksum_bytes,
+};
 pub use verify::{VerifyReport, verify_store};
 
 /// Every read of a thread's state and history.

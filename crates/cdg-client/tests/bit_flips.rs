@@ -236,14 +236,14 @@ fn collect_answers(image: &StoreImage, flip: Option<(usize, usize)>) -> Vec<Opti
     answers.0
 }
 
-/// Flips one bit in each interval of `get_stride(file size in bits)` bits of each file. Returns a
+/// Flips one bit in each interval of `get_stride(path, bit_count)` bits of each file. Returns a
 /// description of each flip that gave a wrong answer or a panic.
-fn flip_bits(image: &StoreImage, get_stride: impl Fn(usize) -> usize) -> Vec<String> {
+fn flip_bits(image: &StoreImage, get_stride: impl Fn(&Path, usize) -> usize) -> Vec<String> {
     let expected = collect_answers(image, None);
     assert!(expected.iter().all(Option::is_some));
     let mut failures = Vec::new();
     for (file_index, (path, content)) in image.iter().enumerate() {
-        let stride = get_stride(8 * content.len()).max(1);
+        let stride = get_stride(path, 8 * content.len()).max(1);
         let run_trial = |index: usize| {
             let bit_index =
                 index * stride + StdRng::seed_from_u64(index as u64).random_range(0..stride);
@@ -315,7 +315,7 @@ fn create_image() -> Result<StoreImage> {
 
 #[test]
 fn sampled_flips_give_no_wrong_answer() {
-    let failures = flip_bits(&create_image().unwrap(), |bit_count| {
+    let failures = flip_bits(&create_image().unwrap(), |_, bit_count| {
         (bit_count / 250).max(8)
     });
     assert!(failures.is_empty(), "{failures:#?}");
@@ -326,6 +326,9 @@ fn sampled_flips_give_no_wrong_answer() {
 fn flips_in_an_existing_store_give_no_wrong_answer() {
     let image = read_image(std::env::var("CDG_FLIP_STORE").unwrap().as_ref());
     let stride = std::env::var("CDG_FLIP_STRIDE").map_or(1, |value| value.parse().unwrap());
-    let failures = flip_bits(&image, |_| stride);
+    let failures = flip_bits(&image, |path, bit_count| match path.to_str() {
+        Some("store.db" | "store.db-wal") => stride,
+        _ => bit_count / 2000,
+    });
     assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -49,6 +49,8 @@ pub enum Error {
     Database(#[from] rusqlite::Error),
     #[error("the capture database has format version {0}, which needs a later release of cdg")]
     UnsupportedDatabase(u32),
+    #[error("the spool file {0:?} does not match its checksum")]
+    CorruptSpoolFile(PathBuf),
     #[error("the file index in the capture database is corrupt")]
     CorruptIndex(#[from] cdg_delta::DecodeError),
     #[error(transparent)]

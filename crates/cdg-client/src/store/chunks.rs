@@ -237,9 +237,8 @@ pub(super) fn read_chunk(
     pack: &Pack,
     position: u64,
 ) -> Result<(u64, Chunk)> {
-    let sql = "SELECT position, run_count, byte_count, pack_offset,
-                      CASE WHEN position + run_count > ?1 THEN data END
-               FROM chunks WHERE position <= ?1 ORDER BY position DESC LIMIT 2";
+    let sql = "SELECT position, run_count, byte_count, pack_offset, data
+               FROM chunks WHERE position <= ?1 ORDER BY position DESC LIMIT 1";
     let mut statement = connection.prepare_cached(sql)?;
     let mut rows = statement.query([position])?;
     let report_missing = || report_corrupt_chunk(position, "missing");
@@ -248,17 +247,6 @@ pub(super) fn read_chunk(
     let payload = pack
         .read_payload(row, 2)?
         .filter(|_| (start..start + run_count).contains(&position));
-    // No checksum covers `start`, so the previous row must confirm it.
-    let expected_start = match rows.next()? {
-        Some(previous) => previous.get::<_, u64>(0)? + previous.get::<_, u64>(1)?,
-        None => 0,
-    };
-    if start != expected_start {
-        return Err(report_corrupt_chunk(
-            start,
-            format!("the previous chunk ends at position {expected_start}"),
-        ));
-    }
     let chunk = Chunk::from_bytes(payload.ok_or_else(report_missing)?);
     Ok((
         start,

@@ -15,8 +15,10 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::error::{IoContext, Result, StoreError};
-use super::vfs::{PAGE_BYTES, register_vfs};
+use super::vfs::register_vfs;
 
+/// A keystroke rewrites five pages, and large payloads are in the pack file, so pages are small.
+pub(super) const PAGE_BYTES: usize = 1024;
 /// The log size at which a commit copies the log into the database.
 const CHECKPOINT_BYTES: usize = 4 << 20;
 /// Bounds waits on SQLite's own locks, which only recovery, closing and erasure contend for.

@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
 
 use super::commit_number::CommitNumber;
-use super::connections::{ConnectionPool, open_connection, set_checkpoint_on_close};
+use super::connections::{ConnectionPool, PAGE_BYTES, open_connection, set_checkpoint_on_close};
 use super::error::{IoContext, Result, StoreError};
 use super::lock::{FileGuard, LockableFile};
 use super::sync_path;
-use super::vfs::{PAGE_BYTES, reserve_checksum_bytes};
+use super::vfs::reserve_checksum_bytes;
 
 const DATABASE_FILE: &str = "store.db";
 const LOG_FILE: &str = "store.db-wal";

@@ -45,6 +45,7 @@ pub use actors::{ActorState, Counts, Upload};
 pub use commit::{Batch, Commit};
 pub use error::StoreError;
 pub use listeners::Listener;
+pub use vfs::{register_vfs, reserve_checksum_bytes};
 
 use database::Database;
 use error::{IoContext, Result};

@@ -17,13 +17,11 @@ use std::{ptr, slice};
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
-/// A keystroke rewrites five pages, and large payloads are in the pack file, so pages are small.
-pub(super) const PAGE_BYTES: usize = 1024;
+const MIN_PAGE_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = 4;
 const DATABASE_HEADER_BYTES: usize = 100;
 const LOG_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
-const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 const NAME: &CStr = c"cdg-checksums";
 const BASE_NAME: &CStr = c"unix";
 
@@ -62,27 +60,29 @@ impl FileState {
         if offset + buffer.len() <= DATABASE_HEADER_BYTES {
             return result;
         }
-        check_intact(buffer.len() == PAGE_BYTES && result != Err(ffi::SQLITE_IOERR_SHORT_READ))?;
+        check_intact(is_page(buffer) && result != Err(ffi::SQLITE_IOERR_SHORT_READ))?;
         result?;
         check_intact(buffer.ends_with(&compute_page_checksum(buffer, offset)))
     }
 
     fn write_database(&self, bytes: &[u8], offset: usize) -> IoResult {
-        let mut page: [u8; PAGE_BYTES] = bytes.try_into().or(Err(ffi::SQLITE_MISUSE))?;
-        page[PAGE_BYTES - CHECKSUM_BYTES..].copy_from_slice(&compute_page_checksum(bytes, offset));
+        check_intact(is_page(bytes))?;
+        let content = &bytes[..bytes.len() - CHECKSUM_BYTES];
+        let page = [content, &compute_page_checksum(bytes, offset)].concat();
         self.write_unchanged(&page, offset)
     }
 
     fn read_log(&self, buffer: &mut [u8], offset: usize) -> IoResult {
         // SQLite itself verifies the log header and whole frames.
-        if buffer.len() != PAGE_BYTES || offset >= self.uncommitted_offset {
+        if !is_page(buffer) || offset >= self.uncommitted_offset {
             return self.read_unverified(buffer, offset);
         }
         // A frame's checksum continues the one at the end of the previous header.
         let is_first = offset == LOG_HEADER_BYTES + FRAME_HEADER_BYTES;
-        let bytes = &mut [0; 8 + PAGE_BYTES + FRAME_BYTES][usize::from(is_first) * PAGE_BYTES..];
-        self.read_unverified(bytes, offset + PAGE_BYTES - bytes.len())?;
-        let (header, page) = bytes[bytes.len() - FRAME_BYTES..].split_at(FRAME_HEADER_BYTES);
+        let frame_start = 8 + if is_first { 0 } else { buffer.len() };
+        let bytes = &mut vec![0; frame_start + FRAME_HEADER_BYTES + buffer.len()];
+        self.read_unverified(bytes, offset - FRAME_HEADER_BYTES - frame_start)?;
+        let (header, page) = bytes[frame_start..].split_at(FRAME_HEADER_BYTES);
         let word_pairs = header[..8]
             .chunks_exact(8)
             .chain(page.chunks_exact(8))
@@ -108,6 +108,10 @@ impl FileState {
     }
 }
 
+fn is_page(bytes: &[u8]) -> bool {
+    bytes.len() >= MIN_PAGE_BYTES && bytes.len().is_power_of_two()
+}
+
 fn read_word_pair(bytes: &[u8]) -> [u32; 2] {
     [0, 1].map(|index| u32::from_ne_bytes(bytes.as_chunks().0[index]))
 }
@@ -115,7 +119,7 @@ fn read_word_pair(bytes: &[u8]) -> [u32; 2] {
 fn compute_page_checksum(page: &[u8], offset: usize) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&(offset as u64).to_le_bytes());
-    hasher.update(&page[..PAGE_BYTES - CHECKSUM_BYTES]);
+    hasher.update(&page[..page.len() - CHECKSUM_BYTES]);
     hasher.finalize().to_le_bytes()
 }
 
@@ -225,8 +229,9 @@ unsafe extern "C" fn get_characteristics(file: *mut sqlite3_file) -> c_int {
     }
 }
 
-/// Registers the VFS on the first call, and returns its name.
-pub(super) fn register_vfs() -> &'static CStr {
+/// Registers the VFS on the first call, and returns its name. A database that is created through
+/// it needs [`reserve_checksum_bytes`].
+pub fn register_vfs() -> &'static CStr {
     static REGISTRATION: Once = Once::new();
     // SAFETY: the base VFS is built in, and the new one is never freed.
     REGISTRATION.call_once(|| unsafe {
@@ -257,7 +262,7 @@ fn convert_code(code: c_int) -> rusqlite::Error {
 }
 
 /// Makes an empty database leave room for the checksum in each page.
-pub(super) fn reserve_checksum_bytes(connection: &Connection) -> rusqlite::Result<()> {
+pub fn reserve_checksum_bytes(connection: &Connection) -> rusqlite::Result<()> {
     let mut byte_count = CHECKSUM_BYTES as c_int;
     // SAFETY: this operation takes an integer.
     unsafe { control_file(connection, ffi::SQLITE_FCNTL_RESERVE_BYTES, &mut byte_count) }

@@ -7,9 +7,10 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use cdg_client::{register_vfs, reserve_checksum_bytes};
 use rusqlite::config::DbConfig;
 use rusqlite::{
-    Connection, OptionalExtension, Params, Row, Transaction, TransactionBehavior, params,
+    Connection, OpenFlags, OptionalExtension, Params, Row, Transaction, TransactionBehavior, params,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -92,11 +93,15 @@ impl Drop for Database {
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
-        let connection = Connection::open(path)?;
+        let connection =
+            Connection::open_with_flags_and_vfs(path, OpenFlags::default(), register_vfs())?;
         connection.busy_timeout(Duration::from_secs(20))?;
         let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         match version {
-            0 => connection.execute_batch(SCHEMA)?,
+            0 => {
+                reserve_checksum_bytes(&connection)?;
+                connection.execute_batch(SCHEMA)?;
+            }
             1 => {}
             _ => return Err(Error::UnsupportedDatabase(version)),
         }
@@ -320,6 +325,33 @@ impl Database {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reports_a_flipped_bit_in_spooled_text() {
+        for repeat_count in [1, 1 << 20] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("capture.sqlite");
+            let database = Database::open(&path).unwrap();
+            let observation = Observation::Changes {
+                precedes_hook: false,
+            };
+            database
+                .append_entry(0, &observation, &"prompt".repeat(repeat_count), &[])
+                .unwrap();
+            // This removes nothing, and moves the log into the database file.
+            database.remove_entries(0).unwrap();
+            drop(database);
+            for entry in std::fs::read_dir(directory.path()).unwrap() {
+                let path = entry.unwrap().path();
+                let mut bytes = std::fs::read(&path).unwrap();
+                if let Some(offset) = bytes.windows(6).position(|bytes| bytes == b"prompt") {
+                    bytes[offset] ^= 1;
+                    std::fs::write(path, bytes).unwrap();
+                }
+            }
+            assert!(Database::open(&path).unwrap().read_text(1).is_err());
+        }
+    }
 
     #[test]
     fn refuses_a_database_of_a_later_release() {

@@ -1,7 +1,8 @@
 //! Large spooled values are files beside the database. In the database, each would be written
 //! twice, one page at a time: to the write-ahead log, and by the checkpoint.
 //!
-//! A spool column holds either the value as a blob, or the name of its file as text.
+//! A spool column holds either the value as a blob, or the name of its file as text:
+//! `spool-SEQUENCE-NONCE-CRC32`.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -9,12 +10,16 @@ use std::path::PathBuf;
 
 use rusqlite::types::{ToSqlOutput, ValueRef};
 
-use crate::error::{IoContext, Result};
+use crate::error::{Error, IoContext, Result};
 
 const MAX_INLINE_BYTES: usize = 1 << 20;
 
 pub struct LargeValues {
     pub directory: PathBuf,
+}
+
+fn format_checksum(bytes: &[u8]) -> String {
+    format!("{:08x}", crc32fast::hash(bytes))
 }
 
 impl LargeValues {
@@ -23,7 +28,8 @@ impl LargeValues {
         if bytes.len() <= MAX_INLINE_BYTES {
             return Ok(bytes.into());
         }
-        let name = format!("spool-{sequence}-{:016x}", rand::random::<u64>());
+        let checksum = format_checksum(bytes);
+        let name = format!("spool-{sequence}-{:016x}-{checksum}", rand::random::<u64>());
         let path = self.directory.join(&name);
         let write = || {
             let mut file = File::create_new(&path)?;
@@ -40,7 +46,11 @@ impl LargeValues {
             return Ok(value.as_blob().map_err(rusqlite::Error::from)?.to_vec());
         };
         let path = self.directory.join(name);
-        fs::read(&path).add_context("read", &path)
+        let bytes = fs::read(&path).add_context("read", &path)?;
+        if !name.ends_with(&format_checksum(&bytes)) {
+            return Err(Error::CorruptSpoolFile(path));
+        }
+        Ok(bytes)
     }
 
     /// Removes the files of the entries up to `sequence`, including those of aborted transactions.
