@@ -1,10 +1,12 @@
 //! The bytes that a client sends, through the decoder and into a running host.
 
 use bytes::BytesMut;
+use cdg_delta::RunHeader;
 use cdg_graph::ActorId;
 use cdg_protocol::Cursor;
 use cdg_protocol::wire::{
-    ClientEncoder, ClientFrame, EncodedBlob, Request, ServerDecoder, StateHashReport, Upload,
+    BlobKind, BlobReceipt, ClientEncoder, ClientFrame, EncodedBlob, Request, Response, RunDigest,
+    ServerDecoder, ServerFrame, StateHashReport, Upload,
 };
 
 use crate::node::SimulatedNode;
@@ -18,6 +20,24 @@ fn create_open_frame() -> ClientFrame {
     }
 }
 
+/// Returns the receipt that a node issues, after `put_request`, for the blobs of `header`.
+fn request_receipt(put_request: Request, header: &RunHeader) -> BlobReceipt {
+    let certify_request = Request::CertifyBlobs {
+        project: "a".into(),
+        ids: header.list_blobs().to_vec(),
+        kind: BlobKind::from_header(header),
+    };
+    let frames =
+        [put_request, certify_request].map(|request| ClientFrame::Request { id: 1, request });
+    match SimulatedNode::create(1, 1).serve_frames(frames).pop() {
+        Some(ServerFrame::Response {
+            result: Ok(Response::Receipts(receipts)),
+            ..
+        }) => receipts.into_iter().flatten().collect(),
+        frame => panic!("expected receipts, got {frame:?}"),
+    }
+}
+
 pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
     let mut frames = vec![
         ClientFrame::Hello { token: "t".into() },
@@ -25,16 +45,37 @@ pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
         ClientFrame::Offer(vec![(ActorId(1), 1)]),
         ClientFrame::Subscribe(true),
     ];
-    for runs in create_sample().runs.chunks(4) {
-        frames.push(ClientFrame::Upload(Box::new(
-            Upload::from_runs(runs.to_vec()).unwrap(),
-        )));
-    }
+    let sample = create_sample();
+    let blobs = sample
+        .blobs
+        .iter()
+        .map(|(_, content)| EncodedBlob::compress(content));
     let request = Request::PutBlobs {
         project: "a".into(),
-        blobs: vec![EncodedBlob::compress(b"blob")],
+        blobs: blobs.collect(),
     };
-    frames.push(ClientFrame::Request { id: 1, request });
+    frames.push(ClientFrame::Request {
+        id: 1,
+        request: request.clone(),
+    });
+    // Each upload starts with its only run that names blobs.
+    for runs in sample
+        .runs
+        .chunk_by(|_, run| run.header.list_blobs().is_empty())
+    {
+        frames.push(ClientFrame::BlobReceipt(request_receipt(
+            request.clone(),
+            &runs[0].header,
+        )));
+        for runs in runs.chunks(4) {
+            frames.push(ClientFrame::Upload(
+                Upload::from_runs(runs.to_vec()).unwrap().into(),
+            ));
+        }
+    }
+    frames.push(ClientFrame::Digest(RunDigest::compute(
+        sample.runs[..1].to_vec(),
+    )));
     frames.push(ClientFrame::StateHash(StateHashReport {
         key: [1; 16],
         hash: [2; 16],

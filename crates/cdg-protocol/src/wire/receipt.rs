@@ -17,7 +17,7 @@ pub enum BlobKind {
 
 impl BlobKind {
     /// Returns the kind of the blobs that `header` names.
-    pub(crate) fn from_header(header: &RunHeader) -> Self {
+    pub fn from_header(header: &RunHeader) -> Self {
         match header.operation {
             Operation::Import { .. } => Self::ManifestPart,
             _ => Self::File,
