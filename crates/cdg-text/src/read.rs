@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
+use cdg_delta::DecodeError;
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::Weave;
 use crate::content::{Content, convert_to_string};
-use crate::piece::{Piece, Stamp};
+use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::snapshot::BlockList;
 use crate::stretches::{BASE_STRETCH, Stretches};
-use crate::tree::PieceTree;
+use crate::tree::{ChangedLeaf, PieceTree};
 use crate::view::Slice;
 
 /// Adjacent characters and the deltas that inserted them.
@@ -132,7 +133,13 @@ impl Weave {
         mut visit: impl FnMut(Fragment<'_>),
     ) {
         self.select_version(graph, clock);
-        self.visit_piece_fragments(0, self.tree.list_pieces(), &mut visit);
+        visit_piece_fragments(
+            &self.tree.stretches,
+            &self.tree.deletions,
+            0,
+            self.tree.list_pieces(),
+            &mut visit,
+        );
     }
 
     /// As [`Self::visit_fragments`], but may skip text that is far from the characters that the
@@ -146,6 +153,26 @@ impl Weave {
         is_boundary: impl Fn(Span) -> bool,
         mut visit: impl FnMut(Fragment<'_>),
     ) {
+        let result =
+            self.map_changed_blocks(graph, base, clock, |blocks, stretches, _, indexes| {
+                let indexes =
+                    blocks.expand_blocks(&indexes, &stretches.counts, |piece, range| {
+                        is_boundary(get_span(stretches, Slice::from_piece(piece, range)))
+                    })?;
+                for (offset, pieces) in blocks.list_blocks(indexes) {
+                    visit_piece_fragments(
+                        stretches,
+                        &blocks.deletions,
+                        offset,
+                        pieces.iter(),
+                        &mut visit,
+                    );
+                }
+                Ok(())
+            });
+        if result.is_some() {
+            return;
+        }
         self.select_version(graph, clock);
         let changed_leaves = self.tree.list_changed_leaves(graph, base);
         let leaves = self
@@ -154,103 +181,64 @@ impl Weave {
                 is_boundary(get_span(&tree.stretches, Slice::from_piece(piece, range)))
             });
         for (leaf, offset) in leaves {
-            self.visit_piece_fragments(offset, self.tree.list_leaf_pieces(leaf), &mut visit);
+            visit_piece_fragments(
+                &self.tree.stretches,
+                &self.tree.deletions,
+                offset,
+                self.tree.list_leaf_pieces(leaf),
+                &mut visit,
+            );
         }
     }
 
-    fn visit_piece_fragments<'a>(
-        &self,
-        mut offset: u32,
-        pieces: impl Iterator<Item = &'a Piece>,
-        visit: &mut impl FnMut(Fragment<'_>),
-    ) {
-        let stretches = &self.tree.stretches;
-        let mut deleters = Vec::new();
-        for piece in pieces {
-            let inserted_length = piece.get_inserted_length(&stretches.counts);
-            let mut start = 0;
-            while start < inserted_length {
-                // A fragment ends where the version cuts a deletion of one character for each delta.
-                let mut length = inserted_length - start;
-                deleters.clear();
-                for deletion in self.tree.deletions.list_deletions(piece) {
-                    let Stamp {
-                        stretch,
-                        index,
-                        step,
-                    } = deletion.shift_by(start);
-                    let count = stretches.counts[stretch as usize];
-                    if index < count {
-                        deleters.push(Deleter {
-                            id: stretches.get_delta(stretch, index),
-                            step: step.into(),
-                        });
-                    }
-                    match step {
-                        1 if index < count => length = length.min(count - index),
-                        -1 if index >= count => {
-                            length = length.min((index - count).saturating_add(1))
-                        }
-                        _ => {}
-                    }
-                }
-                let span = get_span(stretches, Slice::from_piece(piece, start..start + length));
-                visit(Fragment {
-                    offset,
-                    span,
-                    deleters: &deleters,
-                });
-                if deleters.is_empty() {
-                    offset += span.length;
-                }
-                start += length;
-            }
-        }
+    /// Calls `read` with the snapshot's blocks at `to`, the counts of `from`, and the blocks that
+    /// differ. Returns `None` if the tree must be used instead.
+    fn map_changed_blocks<T>(
+        &mut self,
+        graph: &Graph,
+        from: Clock,
+        to: Clock,
+        read: impl FnOnce(&mut BlockList, &Stretches, &[u16], Vec<usize>) -> Result<T, DecodeError>,
+    ) -> Option<T> {
+        let from_counts =
+            self.map_blocks(graph, from, |_, stretches| Ok(stretches.counts.clone()))?;
+        self.map_blocks(graph, to, |blocks, stretches| {
+            let indexes = blocks.load_changed_blocks(stretches, &from_counts)?;
+            indexes
+                .map(|indexes| read(blocks, stretches, &from_counts, indexes))
+                .transpose()
+        })?
     }
 
     /// Returns the changes that turn the text at `from` into the text at `to`.
     pub fn diff_versions(&mut self, graph: &Graph, from: Clock, to: Clock) -> Vec<TextChange> {
-        self.select_version(graph, from);
-        let changed_leaves = self.tree.select_version_with_changes(graph, to);
-        let mut changes: Vec<(u32, u32, Vec<u8>)> = Vec::new();
-        let mut change_end = None;
-        for leaf in changed_leaves {
-            let mut offset = leaf.start;
-            for (piece, old, new) in leaf.pieces {
-                let mut bounds = [old.start, old.end, new.start, new.end];
-                bounds.sort_unstable();
-                for (start, length) in bounds
-                    .windows(2)
-                    .map(|pair| (pair[0], u32::from(pair[1] - pair[0])))
-                {
-                    let (was_visible, is_visible) = (old.contains(&start), new.contains(&start));
-                    let end = offset + if is_visible { length } else { 0 };
-                    if was_visible != is_visible && length > 0 {
-                        if change_end.replace(end) != Some(offset) {
-                            changes.push((offset - 1, 0, Vec::new()));
-                        }
-                        let (_, delete_count, text) =
-                            changes.last_mut().expect("a change was pushed");
-                        if is_visible {
-                            self.content.copy_text(
-                                piece.content_start + u32::from(start),
-                                length,
-                                text,
-                            );
-                        } else {
-                            *delete_count += length;
-                        }
-                    }
-                    offset = end;
-                }
-            }
+        let changes = self.map_changed_blocks(
+            graph,
+            from,
+            to,
+            |blocks, stretches, from_counts, indexes| {
+                let compare_piece = |piece: &Piece| {
+                    let [old, new] = [from_counts, &stretches.counts]
+                        .map(|counts| blocks.deletions.get_visible_range(piece, counts));
+                    (*piece, old, new)
+                };
+                let leaves = blocks
+                    .list_blocks(indexes)
+                    .map(|(offset, pieces)| ChangedLeaf {
+                        start: offset + 1,
+                        pieces: pieces.iter().map(compare_piece).collect(),
+                    });
+                Ok(collect_changes(leaves, &blocks.content))
+            },
+        );
+        if let Some(changes) = changes {
+            return changes;
         }
-        let convert_change = |(offset, delete_count, text)| TextChange {
-            offset,
-            delete_count,
-            text: convert_to_string(text),
-        };
-        changes.into_iter().map(convert_change).collect()
+        self.select_version(graph, from);
+        collect_changes(
+            self.tree.select_version_with_changes(graph, to),
+            &self.content,
+        )
     }
 
     /// Follows characters, each given as a version and an offset, to the version `to`. Returns for
@@ -282,4 +270,92 @@ impl Weave {
         };
         characters.into_iter().map(map_character).collect()
     }
+}
+
+fn visit_piece_fragments<'a>(
+    stretches: &Stretches,
+    deletions: &DeletionLists,
+    mut offset: u32,
+    pieces: impl Iterator<Item = &'a Piece>,
+    visit: &mut impl FnMut(Fragment<'_>),
+) {
+    let mut deleters = Vec::new();
+    for piece in pieces {
+        let inserted_length = piece.get_inserted_length(&stretches.counts);
+        let mut start = 0;
+        while start < inserted_length {
+            // A fragment ends where the version cuts a deletion of one character for each delta.
+            let mut length = inserted_length - start;
+            deleters.clear();
+            for deletion in deletions.list_deletions(piece) {
+                let Stamp {
+                    stretch,
+                    index,
+                    step,
+                } = deletion.shift_by(start);
+                let count = stretches.counts[stretch as usize];
+                if index < count {
+                    deleters.push(Deleter {
+                        id: stretches.get_delta(stretch, index),
+                        step: step.into(),
+                    });
+                }
+                match step {
+                    1 if index < count => length = length.min(count - index),
+                    -1 if index >= count => length = length.min((index - count).saturating_add(1)),
+                    _ => {}
+                }
+            }
+            let span = get_span(stretches, Slice::from_piece(piece, start..start + length));
+            visit(Fragment {
+                offset,
+                span,
+                deleters: &deleters,
+            });
+            if deleters.is_empty() {
+                offset += span.length;
+            }
+            start += length;
+        }
+    }
+}
+
+fn collect_changes(
+    changed_leaves: impl IntoIterator<Item = ChangedLeaf>,
+    content: &Content,
+) -> Vec<TextChange> {
+    let mut changes: Vec<(u32, u32, Vec<u8>)> = Vec::new();
+    let mut change_end = None;
+    for leaf in changed_leaves {
+        let mut offset = leaf.start;
+        for (piece, old, new) in leaf.pieces {
+            let mut bounds = [old.start, old.end, new.start, new.end];
+            bounds.sort_unstable();
+            for (start, length) in bounds
+                .windows(2)
+                .map(|pair| (pair[0], u32::from(pair[1] - pair[0])))
+            {
+                let (was_visible, is_visible) = (old.contains(&start), new.contains(&start));
+                let end = offset + if is_visible { length } else { 0 };
+                if was_visible != is_visible && length > 0 {
+                    if change_end.replace(end) != Some(offset) {
+                        changes.push((offset - 1, 0, Vec::new()));
+                    }
+                    let (_, delete_count, text) = changes.last_mut().expect("a change was pushed");
+                    if is_visible {
+                        content.copy_text(piece.content_start + u32::from(start), length, text);
+                    } else {
+                        *delete_count += length;
+                    }
+                }
+                offset = end;
+            }
+        }
+    }
+    let convert_change = |(offset, delete_count, text)| TextChange {
+        offset,
+        delete_count,
+        text: convert_to_string(text),
+    };
+    changes.into_iter().map(convert_change).collect()
 }

@@ -26,15 +26,15 @@ pub struct BlockList {
     /// For each block, the pieces that replace the stored ones. Empty until a merge needs them.
     pub(super) resident: Vec<Vec<Piece>>,
     /// The text and the later deletions of the resident pieces.
-    pub(super) content: Content,
-    pub(super) deletions: DeletionLists,
+    pub content: Content,
+    pub deletions: DeletionLists,
     /// The visible length of each block at `counted_clock`.
     pub(super) lengths: Vec<u32>,
     pub(super) counted_clock: Option<Clock>,
     /// The weight of the stored blocks, which measures the cost of building a tree.
     pub(super) weight: usize,
-    /// The number of pieces, or the like, that merges have scanned.
-    pub(super) merge_cost: usize,
+    /// The number of pieces, or the like, that merges and differences have scanned.
+    pub(super) scan_cost: usize,
     /// The number of stored and merged characters, deleted ones included.
     pub character_count: u32,
 }
@@ -52,7 +52,7 @@ impl BlockList {
             lengths: vec![0; stored.headers.len()],
             counted_clock: None,
             weight: weights.map(|weight| weight as usize).sum(),
-            merge_cost: 0,
+            scan_cost: 0,
             character_count: stored
                 .headers
                 .iter()

@@ -27,13 +27,25 @@ type Position = (usize, usize);
 
 impl BlockList {
     /// Returns whether merging `edit_count` edits here is likely faster than building a tree.
-    fn can_merge_edits(&self, edit_count: usize) -> bool {
+    pub(super) fn can_merge_edits(&self, edit_count: usize) -> bool {
         let edit_cost = self.weight.min(MEAN_BLOCK_WEIGHT as usize);
-        self.merge_cost + edit_count * edit_cost < self.weight * TREE_COST_FACTOR
+        self.scan_cost + edit_count * edit_cost < self.weight * TREE_COST_FACTOR
+    }
+
+    /// Returns the cost of counting all blocks at another version.
+    pub(super) fn estimate_count_cost(&self) -> usize {
+        self.resident
+            .iter()
+            .map(|pieces| pieces.len().max(SUMMARY_COST))
+            .sum()
     }
 
     /// Makes `block` resident, and returns its pieces.
-    fn load_pieces(&mut self, block: usize, counts: &[u16]) -> Result<&[Piece], DecodeError> {
+    pub(super) fn load_pieces(
+        &mut self,
+        block: usize,
+        counts: &[u16],
+    ) -> Result<&[Piece], DecodeError> {
         if self.resident[block].is_empty() {
             let mut reader = BlockReader::default();
             let pieces = reader.decode_pieces(
@@ -75,7 +87,7 @@ impl BlockList {
             let range = self.deletions.get_visible_range(piece, counts);
             let Some(remaining_offset) = offset.checked_sub((range.end - range.start).into())
             else {
-                self.merge_cost += block / 4 + index;
+                self.scan_cost += block / 4 + index;
                 return Ok(((block, index), range.start + offset as u16..range.end));
             };
             offset = remaining_offset;
@@ -118,7 +130,7 @@ impl BlockList {
                 self.split_piece((block, index), range.start);
             }
             index += 1;
-            self.merge_cost += 1;
+            self.scan_cost += 1;
         }
         Ok(())
     }
@@ -134,7 +146,7 @@ impl BlockList {
             let pieces = self.load_pieces(block, counts)?;
             let distance = pieces[start..].iter().position(&is_match);
             let index = distance.map_or(pieces.len(), |distance| start + distance);
-            self.merge_cost += index - start;
+            self.scan_cost += index - start;
             if distance.is_some() || block + 1 == self.resident.len() {
                 return Ok((block, index));
             }
@@ -273,11 +285,7 @@ pub fn try_merge_into_blocks(
             return Ok(None);
         }
         if blocks.counted_clock != Some(parent_clock) {
-            let costs = blocks
-                .resident
-                .iter()
-                .map(|pieces| pieces.len().max(SUMMARY_COST));
-            blocks.merge_cost += costs.sum::<usize>();
+            blocks.scan_cost += blocks.estimate_count_cost();
         }
         let text_length = blocks.compute_length(stretches)?;
         let content = blocks.content.append_text(run.body.get_text());

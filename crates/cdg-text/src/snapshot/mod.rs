@@ -19,6 +19,7 @@
 mod block;
 mod block_list;
 mod block_reader;
+mod changes;
 mod column;
 mod edit;
 mod source;

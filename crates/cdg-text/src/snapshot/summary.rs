@@ -27,6 +27,8 @@ use crate::stretches::NO_STRETCH;
 /// Testing more pairs of deletions takes longer than decoding the block.
 const MAX_PAIR_COUNT: usize = if cfg!(test) { 3 } else { 4096 };
 
+const OUT_OF_RANGE: DecodeError = DecodeError::Invalid("summary entry is out of range");
+
 #[derive(Clone, Copy)]
 struct Entry {
     stretch: u32,
@@ -154,13 +156,34 @@ impl SummaryReader {
         Ok(&self.entries[0])
     }
 
+    /// Returns whether the two `versions` differ within the range of an entry.
+    pub fn is_changed(
+        &mut self,
+        summary: &[u8],
+        versions: [&[u16]; 2],
+    ) -> Result<bool, DecodeError> {
+        read_table(&mut Reader::new(summary), &mut self.entries)?;
+        list_rows(&self.entries).try_fold(
+            false,
+            |is_changed, [stretch, first_index, index_span, _]| {
+                let [Some(&left), Some(&right)] =
+                    versions.map(|counts| counts.get(stretch as usize))
+                else {
+                    return Err(OUT_OF_RANGE);
+                };
+                let [left, right] =
+                    [left, right].map(|count| u32::from(count).saturating_sub(first_index));
+                Ok(is_changed | (left != right && left.min(right) <= index_span))
+            },
+        )
+    }
+
     /// Returns the visible length at the version `counts`, or `None` if that needs the pieces.
     pub fn compute_length(
         &mut self,
         summary: &[u8],
         counts: &[u16],
     ) -> Result<Option<u32>, DecodeError> {
-        const OUT_OF_RANGE: DecodeError = DecodeError::Invalid("summary entry is out of range");
         let mut reader = Reader::new(summary);
         let entry_count = read_table(&mut reader, &mut self.entries)?;
         let (mut length, mut is_exact) = (0u32, !reader.is_empty());

@@ -11,7 +11,7 @@ use rand::prelude::*;
 
 use super::History;
 use crate::weave::Deferred;
-use crate::{BlockSource, SpliceRun, Weave};
+use crate::{BlockSource, Fragment, Span, SpliceRun, Weave};
 
 pub fn decode_blocks(blocks: Vec<Bytes>) -> Result<Weave, DecodeError> {
     Weave::decode_snapshot(Box::new(blocks), true)
@@ -47,6 +47,55 @@ fn merges_into_blocks_match_the_model() {
     assert!(
         treeless_count > 8000,
         "{treeless_count} merges needed no tree"
+    );
+}
+
+#[test]
+fn changed_fragments_reach_a_boundary_on_both_sides() {
+    let mut treeless_count = 0;
+    for seed in 0..200 {
+        let mut history = History::generate(seed, 40);
+        let clock = history.graph.get_clock(&history.ids).unwrap();
+        let base = history
+            .graph
+            .get_clock(&history.ids[..history.ids.len() - 5])
+            .unwrap();
+        let graph = &history.graph;
+        let is_new = |id: DeltaId| !graph.includes(base, id);
+        let is_boundary = |span: Span| span.origin.is_none_or(|id| id.sequence % 3 == 0);
+        let describe_fragment =
+            |fragment: Fragment<'_>| (fragment.offset, fragment.span, fragment.deleters.to_vec());
+        let mut weave = decode_blocks(encode_first_runs(&history, 40)).unwrap();
+        let (mut visited, mut all) = (Vec::new(), Vec::new());
+        weave.visit_changed_fragments(graph, clock, base, is_boundary, |fragment| {
+            visited.push(describe_fragment(fragment))
+        });
+        treeless_count += usize::from(weave.deferred.is_some());
+        weave.visit_fragments(graph, clock, |fragment| {
+            all.push(describe_fragment(fragment))
+        });
+
+        let is_limit = |index: &usize| all[*index].2.is_empty() && is_boundary(all[*index].1);
+        for (index, (_, span, deleters)) in all.iter().enumerate() {
+            if span.origin.is_some_and(is_new) || deleters.iter().any(|deleter| is_new(deleter.id))
+            {
+                let first = (0..index).rfind(is_limit).unwrap_or(0);
+                let last = (index + 1..all.len())
+                    .find(is_limit)
+                    .unwrap_or(all.len() - 1);
+                let expected = &all[first..=last];
+                assert!(
+                    visited
+                        .windows(expected.len())
+                        .any(|actual| actual == expected),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+    assert!(
+        treeless_count > 100,
+        "{treeless_count} visits needed no tree"
     );
 }
 

@@ -23,6 +23,7 @@ pub use self::builder::TreeBuilder;
 use self::deletion_skips::DeletionSkips;
 pub use self::search::OrderKey;
 use self::search::Summary;
+pub use self::version::ChangedLeaf;
 use crate::piece::{DeletionLists, Piece};
 use crate::prefetch::prefetch_value;
 use crate::stretches::{NO_STRETCH, Stretches};
