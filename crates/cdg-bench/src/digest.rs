@@ -34,16 +34,15 @@ impl FileDigest {
             compute_hash((span.delta.actor, span.message)).wrapping_add(span.delta.sequence.into());
         let index_sum = count * count.saturating_sub(1) / 2;
         let mut sum = first_value.wrapping_mul(first_weight * count + index_sum);
-        if span.is_typed && count > 1 {
-            // The sum of squared indexes is index_sum x (2 count - 1) / 3, and 3 divides a factor.
-            let square_sum = match 2 * count - 1 {
-                factor if factor % 3 == 0 => index_sum.wrapping_mul(factor / 3),
-                factor => (index_sum / 3).wrapping_mul(factor),
-            };
-            sum = sum
-                .wrapping_add(first_weight.wrapping_mul(index_sum))
-                .wrapping_add(square_sum);
-        }
+        // The sum of squared indexes is index_sum x (2 count - 1) / 3. The division is exact, so it is
+        // a multiplication by the modular inverse.
+        let square_sum = index_sum
+            .wrapping_mul((2 * count).wrapping_sub(1))
+            .wrapping_mul(0xaaaa_aaaa_aaaa_aaab);
+        let typed_sum = first_weight
+            .wrapping_mul(index_sum)
+            .wrapping_add(square_sum);
+        sum = sum.wrapping_add(u64::from(span.is_typed) * typed_sum);
         self.provenance = self.provenance.wrapping_add(sum);
         self.length += count;
     }

@@ -149,6 +149,8 @@ impl StormInput {
         for chunk in groups[2..].iter().flatten() {
             document.add_chunk(chunk.clone())?;
         }
+        // Replicas read through overlays. The expected results come from full merges, so each checks the other.
+        document.list_invalid_deltas()?;
         let version = document.get_head(MAIN_BRANCH)?;
         let description = Description {
             parameters,
