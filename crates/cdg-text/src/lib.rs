@@ -10,6 +10,7 @@
 //! recounts the B-tree leaves that those stretches touched.
 
 mod content;
+mod group_index;
 mod merge;
 mod overlay;
 mod piece;

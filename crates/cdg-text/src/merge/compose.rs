@@ -7,12 +7,11 @@
 use cdg_graph::DeltaId;
 
 use super::edits::EditTarget;
+use crate::group_index::GroupIndex;
 use crate::piece::{MAX_PIECE_LENGTH, Piece, Stamp};
 use crate::stretches::{BASE_STRETCH, MAX_STRETCH_LENGTH, RESERVED_STRETCH_COUNT, Stretch};
 
 const GROUP_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
-/// A seek skips this many groups at a time, with one vectorized sum.
-const SEEK_STRIDE: usize = if cfg!(test) { 2 } else { 16 };
 /// A run continues the previous stretch while that has added fewer pieces. The threshold rises with
 /// each stretch, which keeps their number small enough to pack.
 const MIN_STRETCH_PIECE_COUNT: usize = if cfg!(test) { 3 } else { 32 };
@@ -50,9 +49,6 @@ impl Group {
 /// The last visited entry.
 #[derive(Clone, Copy, Default)]
 struct Cursor {
-    /// The index in `group_order`.
-    rank: usize,
-    group_start: u32,
     index: usize,
     entry_start: u32,
 }
@@ -63,9 +59,7 @@ pub struct Composer {
     pieces: Vec<Piece>,
     next_pieces: Vec<u32>,
     groups: Vec<Group>,
-    /// The number and the visible length of each group, in document order.
-    group_order: Vec<u32>,
-    group_lengths: Vec<u32>,
+    index: GroupIndex,
     cursor: Cursor,
     text_length: u32,
     pub stretches: Vec<Stretch>,
@@ -83,14 +77,9 @@ impl Composer {
         self.groups.clear();
         self.groups.push(Group::EMPTY);
         self.groups[0].insert_entry(0, 0, 1);
-        for (list, value) in [
-            (&mut self.next_pieces, 0),
-            (&mut self.group_order, 0),
-            (&mut self.group_lengths, 1),
-        ] {
-            list.clear();
-            list.push(value);
-        }
+        self.index.reset(1);
+        self.next_pieces.clear();
+        self.next_pieces.push(0);
         self.stretches.clear();
         (self.cursor, self.file_length) = (Cursor::default(), file_length);
         (self.text_length, self.placeholder_length) = (0, 0);
@@ -149,14 +138,12 @@ impl Composer {
     fn seek_offset(&mut self, offset: u32) -> (usize, u16) {
         loop {
             let Cursor {
-                rank,
-                group_start,
                 mut index,
                 mut entry_start,
             } = self.cursor;
-            let number = self.group_order[rank] as usize;
+            let number = self.index.get_current_number();
             let group = &self.groups[number];
-            if offset.wrapping_sub(group_start) >= self.group_lengths[rank] {
+            if offset.wrapping_sub(self.index.start) >= self.index.lengths[self.index.rank] {
                 self.seek_group(offset);
             } else if group.count + 2 > GROUP_CAPACITY {
                 self.split_group();
@@ -176,40 +163,16 @@ impl Composer {
     }
 
     fn seek_group(&mut self, offset: u32) {
-        let (lengths, mut rank, mut start) = (
-            &self.group_lengths[..],
-            self.cursor.rank,
-            self.cursor.group_start,
-        );
-        while start > offset {
-            let stride = lengths[..rank].last_chunk::<SEEK_STRIDE>();
-            (rank, start) = stride.map_or((0, 0), |stride| {
-                (rank - SEEK_STRIDE, start - stride.iter().sum::<u32>())
-            });
-        }
-        while let Some(stride) = lengths[rank..].first_chunk::<SEEK_STRIDE>()
-            && let end = start + stride.iter().sum::<u32>()
-            && end <= offset
-        {
-            (rank, start) = (rank + SEEK_STRIDE, end);
-        }
-        while start + lengths[rank] <= offset {
-            start += lengths[rank];
-            rank += 1;
-        }
-        self.cursor = Cursor {
-            rank,
-            group_start: start,
-            index: 0,
-            entry_start: start,
-        };
+        self.index.seek_offset(offset);
+        self.rewind_cursor();
+    }
+
+    fn rewind_cursor(&mut self) {
+        (self.cursor.index, self.cursor.entry_start) = (0, self.index.start);
     }
 
     fn split_group(&mut self) {
-        let Cursor {
-            rank, group_start, ..
-        } = self.cursor;
-        let left = &mut self.groups[self.group_order[rank] as usize];
+        let left = &mut self.groups[self.index.get_current_number()];
         let mut right = left.clone();
         left.count = GROUP_CAPACITY / 2;
         right.move_entries(left.count, 0);
@@ -217,11 +180,9 @@ impl Composer {
             .iter()
             .map(|&length| u32::from(length))
             .sum();
-        self.group_lengths[rank] -= moved_length;
-        self.group_lengths.insert(rank + 1, moved_length);
-        self.group_order.insert(rank + 1, self.groups.len() as u32);
+        self.index.split_current(self.groups.len(), moved_length);
         self.groups.push(right);
-        (self.cursor.index, self.cursor.entry_start) = (0, group_start);
+        self.rewind_cursor();
     }
 }
 
@@ -280,7 +241,7 @@ impl EditTarget for Composer {
                 self.groups[group].lengths[suffix_index] = suffix_length;
             }
             self.pieces[number as usize].set_first_deletion(deletion);
-            self.group_lengths[self.cursor.rank] -= u32::from(length);
+            self.index.lengths[self.index.rank] -= u32::from(length);
             deletion = deletion.shift_by(length);
             count -= u32::from(length);
         }
@@ -306,7 +267,7 @@ impl EditTarget for Composer {
             self.groups[group].insert_entry(index + 1, number, piece.length);
             (self.cursor.index, self.cursor.entry_start) = (index + 1, offset + 1);
         }
-        self.group_lengths[self.cursor.rank] += u32::from(piece.length);
+        self.index.lengths[self.index.rank] += u32::from(piece.length);
         self.text_length += u32::from(piece.length);
     }
 }

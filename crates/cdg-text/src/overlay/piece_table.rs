@@ -3,9 +3,9 @@
 //! The entries are in small groups. A search is one vectorized comparison with a group's offsets,
 //! and a splice is one copy of fixed size, however many entries it removes.
 
+use crate::group_index::GroupIndex;
+
 const GROUP_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
-/// A seek skips this many groups at a time, with one vectorized sum.
-const SEEK_STRIDE: usize = if cfg!(test) { 2 } else { 16 };
 
 /// Bounds the initial length, and separately the total of all insertions.
 pub const MAX_LENGTH: u32 = 1 << 27;
@@ -101,12 +101,7 @@ impl Group {
 #[derive(Default)]
 pub struct PieceTable {
     groups: Vec<Group>,
-    /// The number and the length of each group, in document order.
-    group_order: Vec<u32>,
-    group_lengths: Vec<u32>,
-    /// The last edited group's index in `group_order`, and its offset.
-    rank: usize,
-    group_start: u32,
+    index: GroupIndex,
 }
 
 impl PieceTable {
@@ -117,15 +112,11 @@ impl PieceTable {
         group.count = 1;
         self.groups.clear();
         self.groups.push(group);
-        self.group_order.clear();
-        self.group_order.push(0);
-        self.group_lengths.clear();
-        self.group_lengths.push(MAX_LENGTH);
-        (self.rank, self.group_start) = (0, 0);
+        self.index.reset(MAX_LENGTH);
     }
 
     pub fn count_entries(&self) -> usize {
-        let groups = self.group_order.iter();
+        let groups = self.index.numbers.iter();
         groups
             .map(|&number| self.groups[number as usize].count)
             .sum()
@@ -134,7 +125,7 @@ impl PieceTable {
     /// Visits the length and the source end of each entry, in order.
     #[inline(always)]
     pub fn visit_entries(&self, mut visit: impl FnMut(u32, SourcePosition)) {
-        for &number in &self.group_order {
+        for &number in &self.index.numbers {
             let (group, mut start) = (&self.groups[number as usize], 0);
             for (&end, &source_end) in group.ends[..group.count].iter().zip(&group.source_ends) {
                 visit((end - start) as u32, source_end);
@@ -148,14 +139,14 @@ impl PieceTable {
     pub fn apply_splices(&mut self, splices: &mut [Splice]) {
         let mut index = 0;
         while let Some(splice) = splices.get_mut(index) {
-            self.seek_group(splice.offset - 1);
-            let (group_start, mut length) = (self.group_start, self.group_lengths[self.rank]);
+            self.index.seek_offset(splice.offset - 1);
+            let (group_start, mut length) = (self.index.start, self.index.lengths[self.index.rank]);
             let available_count = group_start + length - splice.offset;
             if splice.delete_count > available_count {
                 self.delete_after_group(splice.delete_count - available_count);
                 splice.delete_count = available_count;
             }
-            let group = &mut self.groups[self.group_order[self.rank] as usize];
+            let group = &mut self.groups[self.index.get_current_number()];
             while let Some(splice) = splices.get_mut(index)
                 && (splice.offset > group_start)
                     & (splice.offset + splice.delete_count <= group_start + length)
@@ -173,49 +164,26 @@ impl PieceTable {
                 );
                 length = length + splice.insert_count - splice.delete_count;
             }
-            self.group_lengths[self.rank] = length;
+            self.index.lengths[self.index.rank] = length;
             if group.count + 2 >= GROUP_CAPACITY {
                 self.split_group();
             }
         }
     }
 
-    /// Makes the group with the character at `offset` current.
-    #[inline(always)]
-    fn seek_group(&mut self, offset: u32) {
-        let (lengths, mut rank, mut start) = (&self.group_lengths[..], self.rank, self.group_start);
-        while start > offset {
-            let stride = lengths[..rank].last_chunk::<SEEK_STRIDE>();
-            (rank, start) = stride.map_or((0, 0), |stride| {
-                (rank - SEEK_STRIDE, start - stride.iter().sum::<u32>())
-            });
-        }
-        while let Some(stride) = lengths[rank..].first_chunk::<SEEK_STRIDE>()
-            && let end = start + stride.iter().sum::<u32>()
-            && end <= offset
-        {
-            (rank, start) = (rank + SEEK_STRIDE, end);
-        }
-        while start + lengths[rank] <= offset {
-            start += lengths[rank];
-            rank += 1;
-        }
-        (self.rank, self.group_start) = (rank, start);
-    }
-
     /// Deletes the `count` characters that follow the current group.
     #[inline(always)]
     fn delete_after_group(&mut self, mut count: u32) {
-        let mut rank = self.rank + 1;
-        while count >= self.group_lengths[rank] {
-            count -= self.group_lengths[rank];
+        let mut rank = self.index.rank + 1;
+        while count >= self.index.lengths[rank] {
+            count -= self.index.lengths[rank];
             rank += 1;
         }
-        let group = &mut self.groups[self.group_order[rank] as usize];
+        let group = &mut self.groups[self.index.numbers[rank] as usize];
         group.move_entries(group.count_ends_below(count as i32 + 1), 0, -(count as i32));
-        self.group_lengths[rank] -= count;
-        self.group_lengths.drain(self.rank + 1..rank);
-        self.group_order.drain(self.rank + 1..rank);
+        self.index.lengths[rank] -= count;
+        self.index.lengths.drain(self.index.rank + 1..rank);
+        self.index.numbers.drain(self.index.rank + 1..rank);
     }
 
     #[inline(always)]
@@ -224,7 +192,7 @@ impl PieceTable {
         let number = self.groups.len();
         self.groups.push(Group::EMPTY);
         let (right, others) = self.groups.split_last_mut().expect("a group was pushed");
-        let left = &mut others[self.group_order[self.rank] as usize];
+        let left = &mut others[self.index.get_current_number()];
         let left_length = left.ends[HALF - 1];
         for index in 0..HALF {
             right.ends[index] =
@@ -233,9 +201,7 @@ impl PieceTable {
         right.source_ends[..HALF].copy_from_slice(&left.source_ends[HALF..GROUP_CAPACITY]);
         (left.count, right.count) = (HALF, left.count - HALF);
         right.ends[right.count..][..2].fill(UNUSED_END);
-        let length = std::mem::replace(&mut self.group_lengths[self.rank], left_length as u32);
-        self.group_lengths
-            .insert(self.rank + 1, length - left_length as u32);
-        self.group_order.insert(self.rank + 1, number as u32);
+        self.index
+            .split_current(number, right.ends[right.count - 1] as u32);
     }
 }

@@ -3,15 +3,16 @@
 //! A location is a character index: the number of preceding characters, visible or not.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
-use cdg_graph::Graph;
+use cdg_graph::{ActorId, Graph};
 
 use super::bit_set::BitSet;
 use super::patch::Patch;
 use crate::merge::{Successor, place_piece};
 use crate::piece::Piece;
 use crate::sort::sort_by_point;
-use crate::tree::{PieceTree, Position};
+use crate::tree::{PieceTree, Position, Scanner};
 
 /// The changes whose cache misses overlap.
 const BATCH_CHANGE_COUNT: usize = if cfg!(test) { 3 } else { 32 };
@@ -22,7 +23,8 @@ const MIN_PREFETCH_LEAF_COUNT: usize = if cfg!(test) { 2 } else { 1024 };
 #[derive(Clone)]
 pub struct Insertion {
     pub character_index: u32,
-    /// The depths of the subtree's root.
+    /// The depths of the subtree's root. Inside a piece, all roots at one character index have the same
+    /// right depth, so it is given as 0.
     right_depth: u32,
     left_depth: u32,
     pub patch: u32,
@@ -80,10 +82,50 @@ impl Resolution {
         self.piece_starts[ordinal] + u32::from(offset)
     }
 
+    /// The piece at `position` is not the last.
+    #[inline]
+    fn get_piece_length(&self, position: Position) -> u32 {
+        let next = Position {
+            index: position.index + 1,
+            ..position
+        };
+        self.get_character_index(next, 0) - self.get_character_index(position, 0)
+    }
+
+    /// Returns the character index and the depths of a subtree whose left neighbor is the first of
+    /// the characters `visible` of the piece at `left`.
+    #[inline(always)]
+    fn place_insertion(
+        &self,
+        tree: &mut PieceTree,
+        left: Position,
+        visible: Range<u16>,
+        actor: ActorId,
+    ) -> (u32, u32, u32) {
+        let next_index = self.get_character_index(left, visible.start + 1);
+        // This usual case of `place_piece` needs no access to the piece.
+        if visible.len() > 1 {
+            return (next_index, 0, 1);
+        }
+        let mut root = Piece::default();
+        match place_piece(tree, left, visible.start + 1, &mut root, actor) {
+            Successor::SamePiece => (next_index, 0, root.left_depth),
+            Successor::NextPiece => (next_index, root.right_depth, root.left_depth),
+            Successor::Concurrent(successor) => (
+                self.get_character_index(successor, 0),
+                root.right_depth,
+                root.left_depth,
+            ),
+        }
+    }
+
     fn resolve_patch(&mut self, tree: &mut PieceTree, patch: &Patch, number: u32) {
-        let actor = patch.fork.start.actor;
+        let mut scanner = Scanner::new(tree);
+        // Single keystrokes at random offsets each have a leaf of their own.
+        let is_sparse = patch.spans.len() < patch.changes.len();
         for ([previous, change], change_index) in patch.changes.array_windows().zip(1..) {
-            if change_index % BATCH_CHANGE_COUNT == 1
+            if is_sparse
+                && change_index % BATCH_CHANGE_COUNT == 1
                 && tree.get_leaf_count() >= MIN_PREFETCH_LEAF_COUNT
             {
                 let batch = patch.changes[change_index..]
@@ -92,24 +134,23 @@ impl Resolution {
                 tree.prefetch_offsets(batch.map(|change| change.offset - 1));
             }
             if change.span_end > previous.span_end {
-                let (left, range) = tree.seek_character(change.offset - 1);
-                let mut root = Piece::default();
-                let character_index =
-                    match place_piece(tree, left, range.start + 1, &mut root, actor) {
-                        Successor::Concurrent(successor) => self.get_character_index(successor, 0),
-                        _ => self.get_character_index(left, range.start + 1),
-                    };
+                let (left, range) = scanner.seek_character(tree, change.offset - 1, |piece| {
+                    self.get_piece_length(piece)
+                });
+                let (character_index, right_depth, left_depth) =
+                    self.place_insertion(tree, left, range, patch.fork.start.actor);
                 self.insertions.push(Insertion {
                     character_index,
-                    right_depth: root.right_depth,
-                    left_depth: root.left_depth,
+                    right_depth,
+                    left_depth,
                     patch: number,
                     change: change_index as u32,
                 });
             }
             let mut offsets = change.offset..change.offset + change.delete_count;
             while !offsets.is_empty() {
-                let (position, range) = tree.seek_character(offsets.start);
+                let (position, range) = scanner
+                    .seek_character(tree, offsets.start, |piece| self.get_piece_length(piece));
                 let length = offsets.len().min(range.len()) as u32;
                 let start = self.get_character_index(position, range.start);
                 self.deleted.insert_range(start..start + length);
