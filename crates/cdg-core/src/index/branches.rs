@@ -10,14 +10,17 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::MAIN_BRANCH;
 
-/// The clock of a head with more tips is derived from that of the previous head.
-const MAX_JOINED_TIP_COUNT: usize = 2;
+/// A head's clock extends the previous one's, until one in this many tips has been covered. Its
+/// label would otherwise share ever fewer nodes with those of new deltas, and joins would slow down.
+const TIPS_PER_COVERED_TIP: usize = 16;
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 struct Branch {
     /// As of the last read.
     head: Frontier,
     clock: Clock,
+    /// The number of tips that have left the head since `clock` was joined from all of them.
+    dropped_tip_count: usize,
     /// The deltas since then, without those that are direct parents of others.
     additions: FxHashMap<ActorId, u32>,
     /// The tips of `head` that are direct parents of the deltas since then.
@@ -47,6 +50,7 @@ impl Branch {
             Vec::from_iter(additions.map(|(actor, sequence)| DeltaId::new(actor, sequence)));
         let new_tips = graph.reduce_frontier(&additions);
         let covered_tips = Vec::from_iter(std::mem::take(&mut self.covered_tips));
+        let total_tip_count = self.head.len() + new_tips.len();
         self.head = self.head.replace_tips(&covered_tips, &new_tips);
         let new_clock = graph.get_clock(&new_tips).expect("the tips were ingested");
         if std::mem::take(&mut self.has_foreign_parent) && self.head.len() > new_tips.len() {
@@ -55,7 +59,9 @@ impl Branch {
             };
             self.head = self.head.iter().copied().filter(is_tip).collect();
         }
-        self.clock = if self.head.len() <= MAX_JOINED_TIP_COUNT.max(new_tips.len()) {
+        self.dropped_tip_count += total_tip_count - self.head.len();
+        self.clock = if self.head.len() <= self.dropped_tip_count * TIPS_PER_COVERED_TIP + 2 {
+            self.dropped_tip_count = 0;
             graph.get_clock(&self.head).expect("the tips were ingested")
         } else {
             graph.join_clocks(new_clock, self.clock)

@@ -45,6 +45,21 @@ fn overlap_covers_both_replacements_until_an_edit_touches_it() {
 }
 
 #[test]
+fn many_nested_replacements_are_one_conflict_until_an_edit_touches_all() {
+    let mut fixture = Fixture::with_text(&"x".repeat(100));
+    let base = fixture.get_head();
+    let mut messages: Vec<_> = (0..40)
+        .map(|index| fixture.edit_at(&base, (10 + index, 80 - 2 * index, "y")))
+        .collect();
+    messages.sort();
+    fixture.edit_head((0, 1, "z"));
+    assert_eq!(list_ranges(&mut fixture), [(10, 40)]);
+    assert_eq!(list_conflicts(&mut fixture)[0].messages, messages);
+    fixture.edit_head((49, 1, "z"));
+    assert_eq!(list_ranges(&mut fixture), []);
+}
+
+#[test]
 fn insertion_conflicts_only_inside_a_deletion() {
     for (offset, expected_ranges) in [(1, vec![]), (2, vec![(1, 1)]), (4, vec![])] {
         let mut fixture = Fixture::with_text("abcde");

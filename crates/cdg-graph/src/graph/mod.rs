@@ -8,6 +8,7 @@
 mod append;
 mod bounds;
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -406,22 +407,28 @@ impl Graph {
     /// Drops each of `ids` that is an ancestor of another one. Unknown IDs are kept.
     pub fn reduce_frontier(&self, ids: &[DeltaId]) -> Frontier {
         let mut candidates: SmallVec<[_; 4]> =
-            ids.iter().map(|&id| (self.locate_delta(id), id)).collect();
-        candidates.sort_unstable_by_key(|(location, _)| {
-            std::cmp::Reverse(location.map(|location| location.depth))
+            ids.iter().map(|&id| (self.find_segment(id), id)).collect();
+        candidates.sort_unstable_by_key(|&(_, id)| Reverse(id));
+        candidates.dedup_by(|earlier, later| later.0.is_some() && later.1.actor == earlier.1.actor);
+        candidates.sort_unstable_by_key(|(found, id)| {
+            Reverse(found.map(|(_, segment)| segment.get_depth(id.sequence)))
         });
-        let mut kept_clocks = SmallVec::<[Clock; 4]>::new();
-        candidates.retain(|(location, _)| {
-            let Some(Location { clock, .. }) = *location else {
+        let (mut kept_clocks, mut latest_parent_group) = (SmallVec::<[Clock; 4]>::new(), 0);
+        candidates.retain(|&mut (found, id)| {
+            let Some((actor, segment)) = found else {
                 return true;
             };
-            let chain = &self.chains[clock.own.actor as usize];
-            let is_kept = (chain.is_tip && chain.length == clock.own.count)
+            let chain = &self.chains[actor as usize];
+            let is_kept = (chain.is_tip && chain.length == id.sequence + 1)
+                || segment.group > latest_parent_group
                 || kept_clocks
                     .iter()
                     .rev()
-                    .all(|&kept| kept.get_count(&self.labels, clock.own.actor) < clock.own.count);
-            kept_clocks.extend(is_kept.then_some(clock));
+                    .all(|kept| kept.get_count(&self.labels, actor) <= id.sequence);
+            if is_kept {
+                kept_clocks.push(segment.get_clock(actor, id.sequence + 1));
+                latest_parent_group = segment.latest_parent_group.max(latest_parent_group);
+            }
             is_kept
         });
         candidates.into_iter().map(|(_, id)| id).collect()

@@ -10,11 +10,14 @@
 //! 3. Fugue puts replacement text before the tombstones it replaces, so each region grows to the
 //!    left over text that descends from one of its deletions. It is checked and joined again.
 
+mod insertions;
+
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use cdg_text::{Deleter, Fragment, Span, Weave};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use self::insertions::find_insertion_overlaps;
 use super::merge_sides::MergeSides;
 
 /// Up to this many deletions at one offset cost less to keep than to deduplicate.
@@ -60,7 +63,6 @@ struct EditMap<'a> {
     /// Overlaps that share a deletion, or an inserted character, end up in one region. So only the
     /// first of them lists it: with 300 forks, each could be in 300 overlaps.
     listed_deletions: FxHashSet<DeltaId>,
-    is_character_listed: Vec<bool>,
 }
 
 fn get_deleter_at(deleter: &Deleter, index: u32) -> DeltaId {
@@ -121,7 +123,6 @@ pub(super) fn find_overlaps(
         file_tips: None,
         tips_by_actor: FxHashMap::default(),
         listed_deletions: FxHashSet::default(),
-        is_character_listed: vec![false; weave.get_length(graph, clock) as usize],
     };
     let mut extents = FxHashMap::<DeltaId, Extent>::default();
     let mut shared_deletions = Vec::new();
@@ -183,16 +184,9 @@ pub(super) fn find_overlaps(
         .filter(|(_, extent)| extent.start < extent.end)
         .collect();
 
-    let mut candidates: Vec<_> = extents
-        .iter()
-        .filter(|&(&deletion, &extent)| edits.may_have_new_insertions(deletion, extent))
-        .collect();
-    // In text order, consecutive searches for spans hit the same cache lines.
-    candidates.sort_unstable_by_key(|(_, extent)| extent.start);
-    let mut overlaps: Vec<_> = candidates
-        .into_iter()
-        .filter_map(|(&deletion, &extent)| edits.check_insertions(deletion, extent))
-        .collect();
+    let mut deletions: Vec<_> = extents.iter().map(|(&id, &extent)| (id, extent)).collect();
+    deletions.sort_unstable_by_key(|(_, extent)| extent.start);
+    let mut overlaps = find_insertion_overlaps(&mut edits, &deletions);
     for shared in &shared_deletions {
         edits.check_shared_deletion(shared, &extents, &mut overlaps);
     }
@@ -230,16 +224,6 @@ impl EditMap<'_> {
         }
     }
 
-    /// Returns false if the target of the merge has both `deletion` and all text in its `extent`.
-    fn may_have_new_insertions(&self, deletion: DeltaId, extent: Extent) -> bool {
-        let offsets = &self.source_span_offsets;
-        let next_offset = offsets.get(offsets.partition_point(|&offset| offset < extent.start));
-        next_offset.is_some_and(|&offset| offset < extent.end)
-            || self
-                .merge
-                .is_none_or(|merge| !self.graph.includes(merge.target, deletion))
-    }
-
     fn add_deletions(&mut self, offset: u32, deletions: &mut Vec<DeltaId>) {
         if deletions.len() > MAX_UNSORTED_DELETION_COUNT {
             retain_latest(deletions);
@@ -249,7 +233,11 @@ impl EditMap<'_> {
     }
 
     /// Lists the visible spans, clipped to `start..end`, each after its offset.
-    fn list_spans(&self, start: u32, end: u32) -> impl DoubleEndedIterator<Item = (u32, Span)> {
+    fn list_spans(
+        &self,
+        start: u32,
+        end: u32,
+    ) -> impl DoubleEndedIterator<Item = (u32, Span)> + ExactSizeIterator {
         let spans = &self.visible_spans[..self
             .visible_spans
             .partition_point(|(offset, _)| *offset < end)];
@@ -266,27 +254,6 @@ impl EditMap<'_> {
                 },
             )
         })
-    }
-
-    /// Returns the overlap of `deletion` with the concurrent text in its `extent`.
-    fn check_insertions(&mut self, deletion: DeltaId, extent: Extent) -> Option<Overlap> {
-        let (mut sides, mut offsets) = (vec![deletion], Vec::new());
-        for (offset, span) in self.list_spans(extent.start, extent.end) {
-            let origin_count = if span.is_typed { span.length } else { 1 };
-            let origins = (0..origin_count).map_while(|index| get_origin_at(&span, index));
-            sides.extend(origins.take_while(|&origin| !self.graph.is_ancestor(deletion, origin)));
-            offsets.extend((offset as usize..).take(sides.len() - 1 - offsets.len()));
-        }
-        if sides.len() == 1 || self.is_cleared(extent, &sides) {
-            return None;
-        }
-        let mut overlap = self.create_overlap(extent, &[deletion]);
-        for (&origin, offset) in sides[1..].iter().zip(offsets) {
-            if !std::mem::replace(&mut self.is_character_listed[offset], true) {
-                overlap.sides.push(origin);
-            }
-        }
-        Some(overlap)
     }
 
     fn create_overlap(&mut self, extent: Extent, deletions: &[DeltaId]) -> Overlap {
@@ -335,13 +302,16 @@ impl EditMap<'_> {
         region.deletions.sort_unstable();
         region.deletions.dedup_by_key(|id| id.actor);
         let is_replacement = |span: &Span, index| {
-            let clock =
-                get_origin_at(span, index).and_then(|origin| self.graph.get_delta_clock(origin));
-            clock.is_some_and(|clock| {
-                region
+            get_origin_at(span, index).is_some_and(|origin| {
+                // The search starts at the deletion of the text's own actor, which is the likely one.
+                let own_index = region
                     .deletions
+                    .partition_point(|id| id.actor < origin.actor);
+                let (before, after) = region.deletions.split_at(own_index);
+                after
                     .iter()
-                    .any(|&deletion| self.graph.includes(clock, deletion))
+                    .chain(before)
+                    .any(|&deletion| self.graph.is_ancestor(deletion, origin))
             })
         };
         for (offset, span) in self.list_spans(0, region.extent.start).rev() {
@@ -363,17 +333,18 @@ impl EditMap<'_> {
             // No delta of either version descends from sides that the merge joins.
             return !merge.joins_deltas(self.graph, sides);
         }
-        if has_common_descendant(self.graph, sides, self.resolutions) {
-            return true;
-        }
-        if !self.has_descendant_in_file(sides) {
-            return false;
-        }
+        has_common_descendant(self.graph, sides, self.resolutions)
+            || (self.has_descendant_in_file(sides)
+                && has_common_descendant(self.graph, sides, self.get_latest_edits(extent)))
+    }
+
+    /// Returns the causally maximal edits that touch `extent`.
+    fn get_latest_edits(&mut self, extent: Extent) -> &Frontier {
         if !self.latest_edits.contains_key(&extent) {
             self.latest_edits
                 .insert(extent, self.find_latest_edits(extent));
         }
-        has_common_descendant(self.graph, sides, &self.latest_edits[&extent])
+        &self.latest_edits[&extent]
     }
 
     /// Returns whether any edit of the file descends from all `sides`. For unrelated forks this is
