@@ -75,15 +75,15 @@ impl PatchBuilder {
         runs: &[SpliceRun],
     ) -> Option<Patch> {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the CPU supports AVX2.
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
+            // SAFETY: the CPU supports both features.
             return unsafe { self.build_with_avx2(fork, previous, runs) };
         }
         self.build_with_any_target(fork, previous, runs)
     }
 
     #[cfg(target_arch = "x86_64")]
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,popcnt")]
     fn build_with_avx2(
         &mut self,
         fork: Fork,
