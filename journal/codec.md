@@ -19,6 +19,8 @@
 paid on the save path. Decoding is 6% of a replica's storm time, so LZ4 would save 3% of that for 49% more bytes. Larger chunks would
 make reading one file decompress more of the others.
 
+Once the merge no longer dominated rejoin time, level 9 became worthwhile for the text of long backlogs ([overlay.md](overlay.md)).
+
 The workload repeats slices of two traces, which favours large chunks more than real text would.
 
 **Immutable runs.** Joining keystrokes into longer runs after they are saved would shrink live histories, but then a duplicate could

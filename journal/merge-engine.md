@@ -66,7 +66,7 @@ the more important number ([storm-downloads.md](storm-downloads.md)). Packing al
 
 The rest is the kernel, mostly clearing pages. The bounds are estimates and sum to 0.3 s. The measured 1.2 to 1.7 s is four to five
 times that, and the profile is flat. A composer that keeps no tombstones would save an estimated quarter on the first read, but the
-next edit or snapshot would have to compose again, so I did not build it.
+next edit or snapshot would have to compose again, so I did not build it at first. It became the [overlay](overlay.md), and saved half.
 
 ## The miss: C1 and C2
 
