@@ -1,6 +1,6 @@
 //! A store, the document over it, and one writer.
 //!
-//! The store is the truth: the document ingests a run only after the store has committed it,
+//! The store is authoritative: the document ingests a run only after the store has committed it,
 //! whether this replica, the sync driver or another process wrote it. So a failed save leaves
 //! nothing to roll back.
 
@@ -177,14 +177,14 @@ impl Replica {
     }
 
     /// As [`Replica::write`], with a batch for metadata and blobs that commit with the writes.
-    pub fn write_with<T, E: From<Error>>(
+    pub fn write_batch<T, E: From<Error>>(
         &mut self,
         build: impl FnOnce(&mut Transaction, &mut Batch) -> Result<T, E>,
     ) -> Result<T, E> {
         Ok(self.write_batch_at(None, get_time_ms(), build)?.0)
     }
 
-    /// Combines [`Replica::write_at`] and [`Replica::write_with`], for deltas made at the Unix
+    /// Combines [`Replica::write_at`] and [`Replica::write_batch`], for deltas made at the Unix
     /// time `time_ms`.
     pub fn write_batch_at<T, E: From<Error>>(
         &mut self,

@@ -80,7 +80,7 @@ fn single_keystrokes_stay_addressable_after_repacking() {
 fn a_failed_transaction_saves_neither_deltas_nor_metadata() {
     let (_directory, mut replica) = create_replica();
     let head = replica.get_head().unwrap();
-    let result = replica.write_with(|transaction, batch| {
+    let result = replica.write_batch(|transaction, batch| {
         batch.metadata.push(("key".into(), Some(Vec::new())));
         transaction.edit_file(PATH, &[(0, 0, "text")], Unit::Scalar)?;
         transaction.remove_file("missing").map_err(Error::from)

@@ -50,7 +50,8 @@ pub enum Error {
     #[error("file {0:?} is binary")]
     BinaryFile(String),
     #[error(
-        "the history of file {file} exceeds the limit of {limit} inserted characters: remove the file and create it again"
+        "the history of file {file} exceeds the limit of {limit} inserted characters: \
+         remove the file and create it again"
     )]
     HistoryTooLong { file: FileId, limit: u32 },
     #[error("version is not at or before the head of branch {0:?}")]

@@ -217,11 +217,6 @@ impl Chunk {
         runs.map(|run| run.validate_body().map(|()| run)).collect()
     }
 
-    /// Returns a hash of everything except the text. A redaction does not change it.
-    pub fn get_structure_digest(&self) -> [u8; 32] {
-        blake3::hash(&self.bytes[..self.text_start as usize]).into()
-    }
-
     /// Returns the chunk with `ranges` replaced by placeholders, or `None` if nothing changes.
     pub fn redact(&self, ranges: &[TextRange]) -> Result<Option<Self>, DecodeError> {
         let mut ranges = ranges.to_vec();

@@ -1,8 +1,8 @@
 //! Deltas and their columnar encoding.
 //!
 //! Deltas exist only as [`Run`]s: consecutive deltas of one actor with one cause and one target.
-//! A saved run is immutable, except that a redaction replaces some of its text. Runs travel and
-//! rest in self-contained [`Chunk`]s; live connections use the smaller [`StreamEncoder`] form.
+//! A saved run is immutable, except that a redaction replaces some of its text. Runs are sent and
+//! stored in self-contained [`Chunk`]s; live connections use the smaller [`StreamEncoder`] form.
 
 pub mod binary;
 mod body;

@@ -185,7 +185,7 @@ fn damaged_chunks_are_rejected_or_valid() {
 }
 
 #[test]
-fn redaction_keeps_the_structure_digest() {
+fn redaction_replaces_only_text() {
     let mut run = generate_runs(1, 1).remove(0);
     run.header.operation = Operation::Message {
         role: Role::User,
@@ -204,8 +204,8 @@ fn redaction_keeps_the_structure_digest() {
         "key=******;"
     );
     assert_eq!(
-        redacted.get_structure_digest(),
-        chunk.get_structure_digest()
+        redacted.decode_runs().unwrap()[0].header,
+        chunk.decode_runs().unwrap()[0].header
     );
     assert_eq!(redacted.redact(&ranges), Ok(None));
 }

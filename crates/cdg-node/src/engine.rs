@@ -1,7 +1,7 @@
 //! Passes outputs between the host, the replication state and the storage of one open directory.
 //!
 //! Ordering invariants:
-//! - The host hears of an applied batch only after the store shows it.
+//! - The host is notified of an applied batch only after reads of the store return it.
 //! - A checkpoint starts only when replication has no output left, so the frozen memtable, the
 //!   log position and the replication state describe the same instant.
 

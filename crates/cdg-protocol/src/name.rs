@@ -60,6 +60,6 @@ pub fn get_project_shard(project: &str, shard_count: u32) -> ShardId {
 }
 
 fn hash_to_shard(name: &str, shard_count: u32) -> ShardId {
-    let [a, b, c, d, ..] = *blake3::hash(name.as_bytes()).as_bytes();
-    u32::from_le_bytes([a, b, c, d]) % shard_count
+    let hash = blake3::hash(name.as_bytes());
+    u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]) % shard_count
 }

@@ -1,6 +1,8 @@
 //! A search for text in stored files.
 //!
 //! It relies on no file format, so it also finds copies in free pages and in unreferenced files.
+//! It does not decode the LZ4 blocks of snapshots. LZ4 stores text literally unless four of its
+//! bytes repeat earlier ones, so a test should search for text that is unlike the rest of the file.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -102,7 +102,8 @@ impl ThreadView {
                 "redaction_count": document.get_redaction_count(),
             }),
             Query::ListFiles { version } => {
-                json!({ "paths": Vec::from_iter(document.list_files(&version)?.into_iter().map(|entry| entry.path)) })
+                let files = document.list_files(&version)?.into_iter();
+                json!({ "paths": Vec::from_iter(files.map(|entry| entry.path)) })
             }
             Query::ReadFile { version, path } => match document.find_file(&version, &path)? {
                 None => json!({ "kind": "missing", "text": "" }),

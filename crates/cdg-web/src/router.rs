@@ -77,7 +77,8 @@ pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
 
 async fn add_security_headers(response: Response) -> impl IntoResponse {
     // Trusted Types make the browser refuse any assignment of a string as markup.
-    let policy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+    let policy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; \
+        require-trusted-types-for 'script'";
     (
         [
             (CONTENT_SECURITY_POLICY, policy),

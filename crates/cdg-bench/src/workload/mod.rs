@@ -66,7 +66,8 @@ pub struct BacklogArguments {
     #[arg(long)]
     replicas: Option<std::num::NonZeroUsize>,
     /// Deltas that each replica saves offline
-    #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(i64::from(MIN_FORK_DELTA_COUNT)..))]
+    #[arg(long, default_value_t = 50_000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(MIN_FORK_DELTA_COUNT)..))]
     pub deltas: u32,
 }
 

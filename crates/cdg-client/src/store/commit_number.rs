@@ -33,7 +33,7 @@ impl CommitNumber {
 
     /// Returns the number of the last commit. Fails if the database file is newer than its log.
     pub fn read_checked(connection: &Connection) -> Result<Self> {
-        // A checkpoint writes the header first. Reading it first excludes a false alarm.
+        // A checkpoint writes the header first. Reading it first prevents a false positive.
         let header = read_file_header(connection)?;
         let file_fields =
             FIELDS.map(|(_, offset)| i32::from_be_bytes(header.as_chunks().0[offset / 4]));

@@ -115,7 +115,7 @@ fn open_read_only_connection(path: &Path) -> Result<Connection> {
             .append(true)
             .create(true)
             .open(&index_path)
-            .describe("create", &index_path)?;
+            .add_context("create", &index_path)?;
     }
     let encoded_path = percent_encode(path.as_os_str().as_bytes(), NON_ALPHANUMERIC);
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY

@@ -56,9 +56,10 @@ impl Database {
             ));
         }
         let temporary_path = directory.join("store.db.new");
-        File::create(&temporary_path).describe("create", &temporary_path)?;
-        let connection =
-            open_connection(&std::path::absolute(&temporary_path).describe("resolve", directory)?)?;
+        File::create(&temporary_path).add_context("create", &temporary_path)?;
+        let connection = open_connection(
+            &std::path::absolute(&temporary_path).add_context("resolve", directory)?,
+        )?;
         connection.pragma_update(None, "page_size", PAGE_BYTES)?;
         reserve_checksum_bytes(&connection)?;
         connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
@@ -67,10 +68,10 @@ impl Database {
         connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
         connection.execute_batch("COMMIT; PRAGMA journal_mode = WAL")?;
         connection.close().map_err(|(_, error)| error)?;
-        sync_path(&temporary_path).describe("sync", &temporary_path)?;
+        sync_path(&temporary_path).add_context("sync", &temporary_path)?;
         fs::rename(&temporary_path, directory.join(DATABASE_FILE))
-            .describe("rename", &temporary_path)?;
-        sync_path(directory).describe("sync", directory)
+            .add_context("rename", &temporary_path)?;
+        sync_path(directory).add_context("sync", directory)
     }
 
     /// Opens the database, and returns it with the name of its thread.
@@ -147,7 +148,7 @@ impl Database {
         if let Err(error) = self.sync_log() {
             // The kernel may have dropped the dirty pages, so a retry could report a false success.
             self.has_sync_failed.store(true, Ordering::SeqCst);
-            return Err(error).describe("sync", &self.directory.join(LOG_FILE));
+            return Err(error).add_context("sync", &self.directory.join(LOG_FILE));
         }
         *synced_count = covered_count;
         Ok(Some(covered_commit))

@@ -156,7 +156,7 @@ impl Store {
             // ones. Both must precede the zeroing of the old extents.
             if connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))? {
                 let timeout = std::io::ErrorKind::TimedOut.into();
-                return Err(timeout).describe("wait for the readers of", self.get_directory());
+                return Err(timeout).add_context("wait for the readers of", self.get_directory());
             }
             let sql = "SELECT pack_offset, byte_count FROM chunks WHERE pack_offset NOTNULL
                        UNION ALL SELECT pack_offset, byte_count FROM blobs WHERE pack_offset NOTNULL

@@ -100,11 +100,11 @@ impl From<rusqlite::Error> for StoreError {
 
 /// Adds the failed operation and its path to an I/O error.
 pub(super) trait IoContext<T> {
-    fn describe(self, operation: &'static str, path: &Path) -> Result<T>;
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
 }
 
 impl<T> IoContext<T> for io::Result<T> {
-    fn describe(self, operation: &'static str, path: &Path) -> Result<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
         self.map_err(|cause| StoreError::Io {
             operation,
             path: path.to_owned(),

@@ -30,7 +30,7 @@ impl LockableFile {
             .append(true)
             .create(true)
             .open(&path)
-            .describe("open", &path)?;
+            .add_context("open", &path)?;
         Ok(Self {
             file,
             path,
@@ -43,7 +43,7 @@ impl LockableFile {
         loop {
             match self.file.lock() {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                result => break result.describe("lock", &self.path)?,
+                result => break result.add_context("lock", &self.path)?,
             }
         }
         Ok(FileGuard {

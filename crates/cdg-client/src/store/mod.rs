@@ -72,7 +72,7 @@ impl Store {
     /// Opens the store of `thread` in `directory`, and creates it on first use.
     pub fn open(directory: &Path, thread: &str) -> Result<Self> {
         if !Database::exists(directory) {
-            create_directory_durably(directory).describe("create", directory)?;
+            create_directory_durably(directory).add_context("create", directory)?;
             Database::create(directory, thread)?;
         }
         let store = Self::open_existing(directory)?;
@@ -91,9 +91,9 @@ impl Store {
         if !Database::exists(directory) {
             return Err(StoreError::NotFound(directory.to_owned()));
         }
-        let directory = std::path::absolute(directory).describe("resolve", directory)?;
+        let directory = std::path::absolute(directory).add_context("resolve", directory)?;
         let watermark = Watermark::open(&directory)?;
-        // It is read first, so that a concurrent save cannot cause a false alarm.
+        // It is read first, so that a concurrent save is not mistaken for a rollback.
         let saved = watermark.read_bounds();
         let (database, thread) = Database::open(&directory)?;
         if saved.is_some_and(|saved| database.get_last_commit().is_before(saved.commit)) {

@@ -59,12 +59,17 @@ impl Pack {
         self.0
             .file
             .read_exact_at(&mut bytes, offset)
-            .describe("read", &self.0.path)?;
+            .add_context("read", &self.0.path)?;
         Ok(Some(bytes.into()))
     }
 
     fn get_length(&self) -> Result<u64> {
-        Ok(self.0.file.metadata().describe("stat", &self.0.path)?.len())
+        Ok(self
+            .0
+            .file
+            .metadata()
+            .add_context("stat", &self.0.path)?
+            .len())
     }
 }
 
@@ -84,8 +89,8 @@ impl PackWriter<'_> {
         if let Err(error) = write_all() {
             // Give the space back, so that smaller saves still fit on a full disk.
             file.set_len(self.initial_length)
-                .describe("truncate", path)?;
-            return Err(error).describe("append to", path);
+                .add_context("truncate", path)?;
+            return Err(error).add_context("append to", path);
         }
         Ok(self.initial_length)
     }
@@ -108,6 +113,6 @@ impl PackWriter<'_> {
             file.set_len(offset.min(self.initial_length))?;
             file.sync_data()
         };
-        erase().describe("erase unused bytes of", &self.pack.path)
+        erase().add_context("erase unused bytes of", &self.pack.path)
     }
 }

@@ -201,7 +201,7 @@ impl Store {
                 let file = File::options().write(true).open(&path);
                 return file
                     .and_then(|file| suffix.write_to(&file))
-                    .describe("append to", &path);
+                    .add_context("append to", &path);
             }
         }
         let suffix = encode(HEADER_BYTES, vec![None; blocks.len()]);
@@ -214,9 +214,9 @@ impl Store {
             .and_then(|()| fs::rename(&output_path, &path));
         if result.is_err() && output_path.exists() {
             // A partial cache file must not take the space that saves need.
-            fs::remove_file(&output_path).describe("remove", &output_path)?;
+            fs::remove_file(&output_path).add_context("remove", &output_path)?;
         }
-        result.describe("write", &path)
+        result.add_context("write", &path)
     }
 
     /// Returns the names of all snapshot files, valid or not.
@@ -226,7 +226,7 @@ impl Store {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries
                 .and_then(Iterator::collect::<io::Result<Vec<_>>>)
-                .describe("list", &directory)?,
+                .add_context("list", &directory)?,
         };
         let names = entries
             .iter()
@@ -242,7 +242,7 @@ impl Store {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result
                 .and_then(|()| super::sync_path(self.get_directory()))
-                .describe("remove", &directory),
+                .add_context("remove", &directory),
         }
     }
 

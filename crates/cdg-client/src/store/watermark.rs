@@ -38,7 +38,7 @@ impl Watermark {
             .truncate(false)
             .open(&path);
         Ok(Self {
-            file: file.describe("open", &path)?,
+            file: file.add_context("open", &path)?,
             path,
             stored_position: AtomicU64::new(0),
         })

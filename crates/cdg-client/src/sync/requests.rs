@@ -15,7 +15,7 @@ use super::{ServerConfig, SyncError};
 
 const MIN_RETRY_DELAY_MS: u32 = 50;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
-/// A node that answers no ping for this long is given up, and another is tried.
+/// If a node answers no ping for this long, the request goes to another node.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// More consecutive redirects than this are a loop between nodes with old routes.
 const MAX_REDIRECT_COUNT: u32 = 3;

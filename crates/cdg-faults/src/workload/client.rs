@@ -160,12 +160,13 @@ impl<'a> Client<'a> {
             PauseClient => {
                 let duration = Duration::from_millis(random.random_range(0..2500));
                 self.record_fault(step, replica.store);
-                let result = replica.call_with("sync", json!({"timeout_ms": 3000}), |pid| {
-                    std::thread::sleep(duration / 1000);
-                    send_signal(pid, Signal::Stop);
-                    std::thread::sleep(duration);
-                    send_signal(pid, Signal::Continue);
-                });
+                let result =
+                    replica.call_with_interference("sync", json!({"timeout_ms": 3000}), |pid| {
+                        std::thread::sleep(duration / 1000);
+                        send_signal(pid, Signal::Stop);
+                        std::thread::sleep(duration);
+                        send_signal(pid, Signal::Continue);
+                    });
                 allow_error("unavailable", result)?;
             }
             CutClientNetwork | BlockClientResponses => {

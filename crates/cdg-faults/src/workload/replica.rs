@@ -68,11 +68,11 @@ impl<'a> Replica<'a> {
     }
 
     pub fn call(&mut self, method: &str, params: Value) -> Result<Value> {
-        self.call_with(method, params, |_| {})
+        self.call_with_interference(method, params, |_| {})
     }
 
     /// Runs `interfere` with the PID between sending the request and reading the response.
-    pub fn call_with(
+    pub fn call_with_interference(
         &mut self,
         method: &str,
         params: Value,

@@ -3,7 +3,7 @@
 use cdg_delta::{BlobId, Operation, RunHeader};
 use rustc_hash::FxHashMap;
 
-use super::blobs::{get_batch, list_manifest_blobs};
+use super::blobs::{get_first_batch, list_manifest_blobs};
 use super::{ReplicaStore, SyncError};
 use crate::wire::{BlobKind, BlobReceipt, EncodedBlob, Request, Response, TARGET_BLOB_BATCH_BYTES};
 
@@ -74,7 +74,10 @@ impl BlobUpload {
         else {
             return Ok(None);
         };
-        let (ids, kind) = (get_batch(&self.queues[step as usize]), step.get_blob_kind());
+        let (ids, kind) = (
+            get_first_batch(&self.queues[step as usize]),
+            step.get_blob_kind(),
+        );
         let mut id_count = ids.len();
         let request = match step {
             Step::Redact => Request::RedactBlobs { project, ids },

@@ -16,7 +16,7 @@ use crate::wire::{
 };
 
 /// Returns the IDs for one request: the last of `ids`, in reverse order.
-pub fn get_batch(ids: &[BlobId]) -> Vec<BlobId> {
+pub fn get_first_batch(ids: &[BlobId]) -> Vec<BlobId> {
     ids.iter().rev().take(MAX_ITEM_COUNT).copied().collect()
 }
 
@@ -74,7 +74,7 @@ impl BlobDownload {
     }
 
     fn create_request(&self, project: String) -> Option<(Request, Transfer)> {
-        let ids = get_batch(&self.missing);
+        let ids = get_first_batch(&self.missing);
         (!ids.is_empty()).then_some((Request::GetBlobs { project, ids }, Transfer::Download))
     }
 

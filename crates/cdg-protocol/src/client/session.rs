@@ -148,7 +148,8 @@ impl Session {
                 }
                 ServerFrame::StateHashMismatch => {
                     status.hash_mismatch_count += 1;
-                    let message = "this replica's state hash differs from another replica's at the same version: run `cdg verify` on both";
+                    let message = "this replica's state hash differs from another replica's at \
+                        the same version: run `cdg verify` on both";
                     return Err(SyncError::Corrupt(message.into()).into());
                 }
                 entry => self.inbox.add_entry(entry)?,

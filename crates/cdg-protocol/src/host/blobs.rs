@@ -1,4 +1,4 @@
-//! Reads of a project's blobs.
+//! Reads and writes of a project's blobs.
 
 use cdg_delta::{BlobId, ManifestEntry, decode_manifest_part};
 use rustc_hash::FxHashSet;
@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use super::keys::{build_blob_key, build_blob_marker_key, build_redacted_blob_key};
 use super::requests::Outcome;
 use crate::ShardId;
-use crate::store::{ReadError, ShardReader};
+use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{
     BlobContent, BlobKind, BlobReceipt, EncodedBlob, MAX_ITEM_COUNT, Response,
     TARGET_BLOB_BATCH_BYTES,
@@ -15,17 +15,25 @@ use crate::wire::{
 /// The parts of about a million files.
 const MAX_COMPLETE_PART_COUNT: usize = 4096;
 
-pub const STORED_MARKER: u8 = 0;
-pub const REDACTED_MARKER: u8 = 1;
+const STORED_MARKER: u8 = 0;
+const REDACTED_MARKER: u8 = 1;
 
 /// Reads the blobs of one project. Markers answer existence checks without reading contents.
 pub struct BlobReader<'a> {
-    pub reader: &'a mut dyn ShardReader,
-    pub shard: ShardId,
-    pub project: &'a str,
+    reader: &'a mut dyn ShardReader,
+    shard: ShardId,
+    project: &'a str,
 }
 
-impl BlobReader<'_> {
+impl<'a> BlobReader<'a> {
+    pub fn new(reader: &'a mut dyn ShardReader, shard: ShardId, project: &'a str) -> Self {
+        Self {
+            reader,
+            shard,
+            project,
+        }
+    }
+
     fn read_marker(&mut self, id: &BlobId) -> Result<Option<u8>, ReadError> {
         let marker = self
             .reader
@@ -33,7 +41,7 @@ impl BlobReader<'_> {
         Ok(marker.and_then(|marker| marker.first().copied()))
     }
 
-    pub fn has_marker(&mut self, id: &BlobId) -> Result<bool, ReadError> {
+    fn has_marker(&mut self, id: &BlobId) -> Result<bool, ReadError> {
         Ok(self.read_marker(id)?.is_some())
     }
 
@@ -46,6 +54,24 @@ impl BlobReader<'_> {
         }
         let byte_count = size_of_val(&missing[..]);
         Ok(Outcome::Reply(Response::MissingBlobs(missing), byte_count))
+    }
+
+    /// Adds to `batch` those of `blobs` that are neither stored nor redacted.
+    pub fn write_missing(
+        &mut self,
+        batch: &mut WriteBatch,
+        blobs: Vec<EncodedBlob>,
+    ) -> Result<(), ReadError> {
+        for blob in blobs {
+            if !self.has_marker(&blob.id)? {
+                batch.put(build_blob_key(self.project, &blob.id), blob.compressed);
+                batch.put(
+                    build_blob_marker_key(self.project, &blob.id),
+                    vec![STORED_MARKER],
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Answers a prefix of `ids`. `complete_parts` caches the checks of manifest parts.
@@ -122,5 +148,15 @@ impl BlobReader<'_> {
             }
         }
         Ok(Outcome::Reply(Response::Blobs(contents), byte_count))
+    }
+}
+
+/// Adds to `batch` the erasure of the blobs `ids`, with markers that refuse later uploads of them.
+pub fn write_blob_erasure(batch: &mut WriteBatch, project: &str, ids: &[BlobId]) {
+    batch.purge = true;
+    for id in ids {
+        batch.delete(build_blob_key(project, id));
+        batch.put(build_blob_marker_key(project, id), vec![REDACTED_MARKER]);
+        batch.put(build_redacted_blob_key(project, id), Vec::new());
     }
 }

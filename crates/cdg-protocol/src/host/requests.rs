@@ -1,8 +1,7 @@
 //! Requests outside a session: blobs, thread lists and thread deletion.
 
-use super::blobs::{BlobReader, REDACTED_MARKER, STORED_MARKER};
+use super::blobs::{BlobReader, write_blob_erasure};
 use super::catalog::{self, ThreadStatus};
-use super::keys::{build_blob_key, build_blob_marker_key, build_redacted_blob_key};
 use super::sessions::create_deletion_refusal;
 use super::shards::{Completion, ConfirmedRead};
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
@@ -161,21 +160,11 @@ impl Host {
                 return Ok(Outcome::Reply(response, byte_count));
             }
             Request::FindMissingBlobs { project, ids } => {
-                return Ok(BlobReader {
-                    reader,
-                    shard,
-                    project: &project,
-                }
-                .find_missing(ids)?);
+                return Ok(BlobReader::new(reader, shard, &project).find_missing(ids)?);
             }
             Request::CertifyBlobs { project, ids, kind } => {
                 let complete_parts = &mut self.shards[shard as usize].complete_parts;
-                return Ok(BlobReader {
-                    reader,
-                    shard,
-                    project: &project,
-                }
-                .issue_receipts(
+                return Ok(BlobReader::new(reader, shard, &project).issue_receipts(
                     &self.config.receipt_key,
                     kind,
                     &ids,
@@ -183,47 +172,19 @@ impl Host {
                 )?);
             }
             Request::GetBlobs { project, ids } => {
-                return Ok(BlobReader {
-                    reader,
-                    shard,
-                    project: &project,
-                }
-                .read_contents(&ids)?);
+                return Ok(BlobReader::new(reader, shard, &project).read_contents(&ids)?);
             }
             Request::ListRedactedBlobs { project, start } => {
-                return Ok(BlobReader {
-                    reader,
-                    shard,
-                    project: &project,
-                }
-                .list_redacted(&start)?);
+                return Ok(BlobReader::new(reader, shard, &project).list_redacted(&start)?);
             }
             Request::PutBlobs { project, blobs } => {
                 self.shards[shard as usize].check_no_pending_erasure()?;
                 self.check_bulk_capacity()?;
-                let mut stored = BlobReader {
-                    reader,
-                    shard,
-                    project: &project,
-                };
-                for blob in blobs {
-                    if !stored.has_marker(&blob.id)? {
-                        batch.put(build_blob_key(&project, &blob.id), blob.compressed);
-                        batch.put(
-                            build_blob_marker_key(&project, &blob.id),
-                            vec![STORED_MARKER],
-                        );
-                    }
-                }
+                BlobReader::new(reader, shard, &project).write_missing(&mut batch, blobs)?;
             }
             Request::RedactBlobs { project, ids } => {
                 self.check_bulk_capacity()?;
-                batch.purge = true;
-                for id in &ids {
-                    batch.delete(build_blob_key(&project, id));
-                    batch.put(build_blob_marker_key(&project, id), vec![REDACTED_MARKER]);
-                    batch.put(build_redacted_blob_key(&project, id), Vec::new());
-                }
+                write_blob_erasure(&mut batch, &project, &ids);
             }
             Request::DeleteThread { thread } => {
                 if catalog::read_status(reader, shard, &thread)? == ThreadStatus::Absent {

@@ -37,8 +37,8 @@ mod tag {
     pub const RESUME: u8 = 12;
     pub const STATE_HASH: u8 = 13;
     pub const REQUEST: u8 = 14;
-    pub const DIGEST: u8 = 30;
-    pub const BLOB_RECEIPT: u8 = 31;
+    pub const DIGEST: u8 = 15;
+    pub const BLOB_RECEIPT: u8 = 16;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,14 +18,16 @@ mod redactions;
 mod request;
 mod server_frame;
 mod upload;
+mod uploaders;
 
 pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder, StateHashReport};
 pub use digest::RunDigest;
 pub use receipt::{BlobKind, BlobReceipt};
 pub use redactions::Redactions;
 pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
-pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, Uploaders};
+pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame};
 pub use upload::Upload;
+pub use uploaders::Uploaders;
 
 pub(crate) use framing::{read_shared_bytes, write_list};
 pub(crate) use upload::{DeltaRanges, read_ranges, write_ranges};

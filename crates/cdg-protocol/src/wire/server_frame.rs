@@ -1,22 +1,19 @@
 //! Frames from a node to a client. A body is the variant's fields in order.
 //!
 //! ```text
-//! cursor   = signed(offset change since the previous cursor) hash
-//! uploader = varint(number) [bytes(name), if the number is new]
+//! cursor = signed(offset change since the previous cursor) hash
 //! ```
 
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cdg_delta::binary::{Reader, write_signed, write_varint};
-use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
 use cdg_delta::{Chunk, DecodeError, Run, StreamDecoder, StreamEncoder};
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::framing::{
     read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
 };
+use super::uploaders::{NameDecoder, NameEncoder, Uploaders};
 use super::{MAX_FRAME_BYTES, MAX_OFFER_COUNT, Redactions, Response};
 use crate::{Cursor, Refusal};
 
@@ -39,9 +36,9 @@ mod tag {
     pub const CREDIT_REQUEST: u8 = 12;
     pub const PONG: u8 = 13;
     pub const STATE_HASH_MISMATCH: u8 = 14;
-    pub const DIGEST_MISMATCH: u8 = 30;
     pub const RESPONSE: u8 = 15;
     pub const RECALL: u8 = 16;
+    pub const DIGEST_MISMATCH: u8 = 17;
 }
 
 /// How a client should reconnect if its host fails.
@@ -60,7 +57,7 @@ pub enum ServerFrame {
     Opened(FailoverHint),
     /// The quorum-confirmed log lacks a prefix that the client has seen. The last frame.
     CursorMismatch,
-    /// The length of each offered actor in the committed log that ends at `cursor`.
+    /// The length of each offered actor in the committed log.
     Inventory {
         lengths: Vec<u32>,
     },
@@ -119,75 +116,6 @@ pub enum ServerFrame {
         id: u64,
         result: Result<Response, Refusal>,
     },
-}
-
-/// The authenticated uploader of each run of a chunk, run-length encoded.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Uploaders(SmallVec<[(Arc<str>, u32); 1]>);
-
-impl Uploaders {
-    pub(crate) fn push_runs(&mut self, uploader: &Arc<str>, run_count: u32) {
-        match self.0.last_mut() {
-            Some((last_uploader, count)) if last_uploader == uploader => *count += run_count,
-            _ => self.0.push((uploader.clone(), run_count)),
-        }
-    }
-
-    /// Yields the uploader of each run in order.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<str>> {
-        self.0
-            .iter()
-            .flat_map(|(uploader, count)| std::iter::repeat_n(uploader, *count as usize))
-    }
-
-    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        let mut encoder = NameEncoder::default();
-        write_list(output, &self.0, |output, (uploader, count)| {
-            encoder.write_name(output, uploader);
-            write_varint(output, (*count).into());
-        });
-    }
-
-    pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let mut decoder = NameDecoder::default();
-        let read_span =
-            |reader: &mut Reader<'_>| Ok((decoder.read_name(reader)?, reader.read_u32()?));
-        reader
-            .read_list("uploader count", MAX_CHUNK_RUN_COUNT, read_span)
-            .map(Self)
-    }
-}
-
-/// Writes each user name once. Its size is bounded by the number of users with a token.
-#[derive(Default)]
-struct NameEncoder(FxHashMap<Arc<str>, u64>);
-
-impl NameEncoder {
-    fn write_name(&mut self, output: &mut Vec<u8>, name: &Arc<str>) {
-        if let Some(&number) = self.0.get(name) {
-            return write_varint(output, number);
-        }
-        let number = self.0.len() as u64;
-        self.0.insert(name.clone(), number);
-        write_varint(output, number);
-        write_str(output, name);
-    }
-}
-
-#[derive(Default)]
-struct NameDecoder(Vec<Arc<str>>);
-
-impl NameDecoder {
-    fn read_name(&mut self, reader: &mut Reader<'_>) -> Result<Arc<str>, DecodeError> {
-        let number = reader.read_u32()? as usize;
-        if number == self.0.len() {
-            self.0.push(reader.read_str()?.into());
-        }
-        self.0
-            .get(number)
-            .cloned()
-            .ok_or(DecodeError::Invalid("unknown uploader number"))
-    }
 }
 
 /// Encodes the frames that a node sends on one connection.

@@ -233,7 +233,10 @@ impl Group {
     }
 
     pub fn handle_checkpoint_persisted(&mut self, context: &mut Context, id: u64) {
-        let is_durable = |transfer: &mut Transfer| matches!(transfer.stage, Stage::Copied { checkpoint_id: Some(required) } if required <= id);
+        let is_durable = |transfer: &mut Transfer| match transfer.stage {
+            Stage::Copied { checkpoint_id } => checkpoint_id.is_some_and(|required| required <= id),
+            _ => false,
+        };
         if let Some(transfer) = self.transfer.take_if(is_durable) {
             tracing::debug!(group = self.id, "finished a shard transfer");
             context.metrics.transfer_count += 1;

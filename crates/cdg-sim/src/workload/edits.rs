@@ -78,6 +78,17 @@ pub(super) fn create_random_commit(
             &text,
         );
     }
+    create_file_or_message(random, document, writer, existing_path)
+}
+
+/// Renames the text file at `existing_path`, creates a file, or appends a message.
+fn create_file_or_message(
+    random: &mut StdRng,
+    document: &mut Document<MemorySource>,
+    writer: &mut Writer,
+    existing_path: Option<&str>,
+) -> Result<Commit, Violation> {
+    let head = document.get_head(writer.get_branch())?;
     let path = format!("file{}", random.random_range(0..PATH_COUNT));
     let is_path_free = document.find_file(&head, &path)?.is_none();
     let mut transaction = document.begin_transaction(writer, None, TIME_MS)?;

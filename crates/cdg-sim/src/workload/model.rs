@@ -1,4 +1,4 @@
-//! What clients have written to and heard about one thread, kept outside the system under test.
+//! What clients have written to and received from one thread, kept outside the system under test.
 //!
 //! Every inserted character is a distinct Unicode scalar. The visible characters and their origins
 //! therefore follow from the set of deltas alone, without a second merge algorithm.

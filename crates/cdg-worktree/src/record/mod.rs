@@ -38,7 +38,8 @@ use attribution::Attribution;
 use state::RecorderState;
 
 pub const IMPORT_AUTHOR: &str = "git";
-const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; move it out of the directory, sync, and repeat the edit";
+const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; \
+    move it out of the directory, sync, and repeat the edit";
 /// Changes with no known cause share one `system` message for each interval of this length.
 const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
 

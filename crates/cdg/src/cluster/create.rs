@@ -38,7 +38,8 @@ pub struct RestoreArguments {
 #[derive(clap::Args)]
 pub struct ShardArguments {
     /// Number of shards of a new cluster; it cannot be changed later
-    #[arg(long, default_value_t = DEFAULT_SHARD_COUNT, value_parser = clap::value_parser!(u32).range(1..=MAX_SHARD_COUNT))]
+    #[arg(long, default_value_t = DEFAULT_SHARD_COUNT)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=MAX_SHARD_COUNT))]
     shards: u32,
 }
 

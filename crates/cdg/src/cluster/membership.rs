@@ -145,7 +145,8 @@ pub fn force_recovery(arguments: RecoverArguments) -> Result<()> {
         .collect();
     ensure!(
         arguments.accept_data_loss,
-        "recovery without the unreachable nodes {unreachable:?} loses acknowledged deltas if a running node has an old or empty disk; \
+        "recovery without the unreachable nodes {unreachable:?} loses acknowledged deltas \
+         if a running node has an old or empty disk; \
          start those nodes, or repeat with --accept-data-loss"
     );
     repeat_until(

@@ -75,7 +75,8 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
         .count();
     let healthy_count = report.shards.iter().filter(|shard| shard.healthy).count();
     println!(
-        "The cluster is {summary}. Of {} shards, {hosted_count} have a host and {healthy_count} have every replica caught up.\n",
+        "The cluster is {summary}. Of {} shards, {hosted_count} have a host \
+         and {healthy_count} have every replica caught up.\n",
         report.shards.len()
     );
     let rows = report.nodes.into_iter().map(|node| {

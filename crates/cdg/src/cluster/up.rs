@@ -115,7 +115,8 @@ fn prepare_directory(path: &Path, arguments: &Arguments) -> Result<ClusterDirect
     let node_count = members.len();
     ensure!(
         requested_count.is_none_or(|count| count == node_count),
-        "{path} holds a cluster of {node_count} nodes; change its size with `cdg cluster add-node` or `remove-node`"
+        "{path} holds a cluster of {node_count} nodes; \
+         change its size with `cdg cluster add-node` or `remove-node`"
     );
     ensure!(
         members.iter().all(|member| member.address.is_loopback()),

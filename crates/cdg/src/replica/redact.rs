@@ -96,7 +96,10 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(|driver| driver.sync(Duration::from_millis(arguments.timeout_ms)))
             .transpose()
     };
-    sync().context("failed to download the latest deltas, which may hold further occurrences; nothing was redacted")?;
+    sync().context(
+        "failed to download the latest deltas, which may hold further occurrences; \
+         nothing was redacted",
+    )?;
 
     let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
     let head = replica.switch_branch(&arguments.branch)?;

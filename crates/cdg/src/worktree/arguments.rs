@@ -10,7 +10,8 @@ use serde::Serialize;
 #[derive(clap::Args)]
 pub struct LinkArguments {
     /// Base URL of the viewer in printed links
-    #[arg(long, env = "CDG_WEB_URL", value_name = "URL", default_value_t = format!("http://{}", cdg_web::DEFAULT_ADDRESS))]
+    #[arg(long, env = "CDG_WEB_URL", value_name = "URL")]
+    #[arg(default_value_t = format!("http://{}", cdg_web::DEFAULT_ADDRESS))]
     pub web_url: String,
 }
 

@@ -56,7 +56,7 @@ fn write_blob_operations(store: &Path) {
         scalar_count: Some(content.len() as u32),
     };
     let mut replica = Replica::open(store, THREAD, "joelle").unwrap();
-    let import = replica.write_with(|transaction, batch| {
+    let import = replica.write_batch(|transaction, batch| {
         batch.blobs.push((blob, content.into()));
         transaction
             .import_tree("commit", vec![entry])

@@ -186,7 +186,7 @@ fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
             scalar_count: Some(SECRET.len() as u32),
         };
         let mut library = Replica::open(directory.path(), &thread, "joelle").unwrap();
-        let result = library.write_with(|transaction, batch| {
+        let result = library.write_batch(|transaction, batch| {
             batch.blobs.push((blob, SECRET.into()));
             Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry])?)
         });

@@ -124,65 +124,7 @@ pub(super) fn find_overlaps(
         tips_by_actor: FxHashMap::default(),
         listed_deletions: FxHashSet::default(),
     };
-    let mut extents = FxHashMap::<DeltaId, Extent>::default();
-    let mut shared_deletions = Vec::new();
-    let (mut offset, mut gap_deletions) = (0, Vec::new());
-    let mut deleters = Vec::new();
-    let add_fragment = |fragment: Fragment<'_>| {
-        deleters.clear();
-        deleters.extend(
-            fragment
-                .deleters
-                .iter()
-                .filter(|deleter| merge.is_none_or(|merge| merge.is_exclusive(graph, deleter.id))),
-        );
-        let length = fragment.span.length;
-        if fragment.offset != offset {
-            edits.add_deletions(offset, &mut gap_deletions);
-            offset = fragment.offset;
-        }
-        if fragment.deleters.is_empty() {
-            edits.add_visible_span(offset, fragment.span);
-        } else if deleters.len() > 1 {
-            shared_deletions.push(SharedDeletion {
-                offset,
-                length,
-                deleters: SmallVec::from_slice(&deleters),
-            });
-        }
-        for deleter in &deleters {
-            // With a step, each delta deleted one character, so its extent is a point.
-            if deleter.step == 0 {
-                extents
-                    .entry(deleter.id)
-                    .or_insert(Extent {
-                        start: offset,
-                        end: offset,
-                    })
-                    .end = offset;
-            }
-            gap_deletions.push(deleter.id.max(get_deleter_at(deleter, length - 1)));
-        }
-    };
-    match merge {
-        None => weave.visit_fragments(graph, clock, add_fragment),
-        Some(merge) => {
-            // Text that every exclusive delta saw, and that is still visible, is in none of their extents.
-            let roots = merge.list_exclusive_roots(graph);
-            let is_boundary = |span: Span| {
-                span.origin.is_none_or(|origin| {
-                    roots.iter().all(|&root| graph.is_ancestor(origin, root))
-                        && !merge.is_exclusive(graph, origin)
-                })
-            };
-            weave.visit_changed_fragments(graph, clock, merge.target, is_boundary, add_fragment);
-        }
-    }
-    edits.add_deletions(offset, &mut gap_deletions);
-    let extents: FxHashMap<_, _> = extents
-        .into_iter()
-        .filter(|(_, extent)| extent.start < extent.end)
-        .collect();
+    let (extents, shared_deletions) = edits.scan_fragments(weave, clock);
 
     let mut deletions: Vec<_> = extents.iter().map(|(&id, &extent)| (id, extent)).collect();
     deletions.sort_unstable_by_key(|(_, extent)| extent.start);
@@ -215,6 +157,81 @@ fn join_overlaps(mut overlaps: Vec<Overlap>) -> Vec<Overlap> {
 }
 
 impl EditMap<'_> {
+    /// Adds the edits of `weave` at `clock`. Returns the extent of each deletion, unless it is a
+    /// point, and the tombstones with several deleters.
+    fn scan_fragments(
+        &mut self,
+        weave: &mut Weave,
+        clock: Clock,
+    ) -> (FxHashMap<DeltaId, Extent>, Vec<SharedDeletion>) {
+        let (graph, merge) = (self.graph, self.merge);
+        let mut extents = FxHashMap::<DeltaId, Extent>::default();
+        let mut shared_deletions = Vec::new();
+        let (mut offset, mut gap_deletions) = (0, Vec::new());
+        let mut deleters = Vec::new();
+        let add_fragment =
+            |fragment: Fragment<'_>| {
+                deleters.clear();
+                deleters.extend(fragment.deleters.iter().filter(|deleter| {
+                    merge.is_none_or(|merge| merge.is_exclusive(graph, deleter.id))
+                }));
+                let length = fragment.span.length;
+                if fragment.offset != offset {
+                    self.add_deletions(offset, &mut gap_deletions);
+                    offset = fragment.offset;
+                }
+                if fragment.deleters.is_empty() {
+                    self.add_visible_span(offset, fragment.span);
+                } else if deleters.len() > 1 {
+                    shared_deletions.push(SharedDeletion {
+                        offset,
+                        length,
+                        deleters: SmallVec::from_slice(&deleters),
+                    });
+                }
+                for deleter in &deleters {
+                    // With a step, each delta deleted one character, so its extent is a point.
+                    if deleter.step == 0 {
+                        extents
+                            .entry(deleter.id)
+                            .or_insert(Extent {
+                                start: offset,
+                                end: offset,
+                            })
+                            .end = offset;
+                    }
+                    gap_deletions.push(deleter.id.max(get_deleter_at(deleter, length - 1)));
+                }
+            };
+        match merge {
+            None => weave.visit_fragments(graph, clock, add_fragment),
+            Some(merge) => {
+                // Text that every exclusive delta saw, and that is still visible, is in none of their extents.
+                let roots = merge.list_exclusive_roots(graph);
+                let is_boundary = |span: Span| {
+                    span.origin.is_none_or(|origin| {
+                        roots.iter().all(|&root| graph.is_ancestor(origin, root))
+                            && !merge.is_exclusive(graph, origin)
+                    })
+                };
+                weave.visit_changed_fragments(
+                    graph,
+                    clock,
+                    merge.target,
+                    is_boundary,
+                    add_fragment,
+                );
+            }
+        }
+        self.add_deletions(offset, &mut gap_deletions);
+        let extents: FxHashMap<_, _> = extents
+            .into_iter()
+            .filter(|(_, extent)| extent.start < extent.end)
+            .collect();
+
+        (extents, shared_deletions)
+    }
+
     fn add_visible_span(&mut self, offset: u32, span: Span) {
         self.visible_spans.push((offset, span));
         if let Some((merge, origin)) = self.merge.zip(get_origin_at(&span, span.length - 1))
