@@ -72,7 +72,7 @@ impl EditTarget for TreeWriter<'_> {
     #[inline(always)]
     fn insert_piece(&mut self, offset: u32, mut piece: Piece) {
         let (position, piece_offset) = self.tree.seek_for_edit(offset);
-        match place_piece(
+        match position_piece(
             self.tree,
             position,
             piece_offset + 1,
@@ -94,14 +94,14 @@ pub enum Successor {
     Concurrent(Position),
 }
 
-/// Sets the depths of `piece` by the Fugue rule and finds its place. Its left neighbor is the last
+/// Sets the depths of `piece` by the Fugue rule and finds its position. Its left neighbor is the last
 /// of the first `left_length` characters of the piece at `left`.
 ///
 /// The characters inserted directly after one left neighbor all have the same `right_depth`, and
 /// follow it with their subtrees. So the neighbor has a right child at the selected version exactly
 /// if the next inserted character has that depth, and `piece` then becomes that one's left child.
 #[inline(always)]
-pub fn place_piece(
+pub fn position_piece(
     tree: &mut PieceTree,
     left: Position,
     left_length: u16,
@@ -116,27 +116,27 @@ pub fn place_piece(
             piece.left_depth = 1;
             return Successor::SamePiece;
         }
-        return place_beside_typing(tree, left, piece, actor);
+        return position_beside_typing(tree, left, piece, actor);
     }
     let next = tree.get_piece(tree.get_next_position(left));
     let has_children = next.right_depth == piece.right_depth;
     if has_children & !next.is_inserted(&tree.stretches.counts) {
-        return Successor::Concurrent(place_among_concurrent(tree, left, piece, actor).1);
+        return Successor::Concurrent(position_among_concurrent(tree, left, piece, actor).1);
     }
     piece.set_left_depth(next);
     Successor::NextPiece
 }
 
-/// Places `piece` when the rest of the piece at `left` is concurrent with it. That rest is the
+/// Positions `piece` when the rest of the piece at `left` is concurrent with it. That rest is the
 /// left neighbor's first child, but has no entry of its own in the tree.
 #[cold]
-fn place_beside_typing(
+fn position_beside_typing(
     tree: &mut PieceTree,
     left: Position,
     piece: &mut Piece,
     actor: ActorId,
 ) -> Successor {
-    let (predecessor, successor) = place_among_concurrent(tree, left, piece, actor);
+    let (predecessor, successor) = position_among_concurrent(tree, left, piece, actor);
     let typing_actor = tree.summarize_piece(tree.get_piece(left)).min_key.actor;
     if predecessor == left && piece.left_depth == 0 && actor < typing_actor {
         Successor::SamePiece
@@ -145,10 +145,10 @@ fn place_beside_typing(
     }
 }
 
-/// Places `piece` among the concurrent insertions after `left`. Returns the root of the preceding
+/// Positions `piece` among the concurrent insertions after `left`. Returns the root of the preceding
 /// subtree, or `left`, and the piece that follows `piece`.
 #[inline(never)]
-fn place_among_concurrent(
+fn position_among_concurrent(
     tree: &mut PieceTree,
     left: Position,
     piece: &mut Piece,

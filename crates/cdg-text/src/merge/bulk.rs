@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use super::OrderedRun;
-use super::apply::{Successor, place_piece};
+use super::apply::{Successor, position_piece};
 use super::composed::{Change, ComposedFork};
 use super::resolved::{Deletion, ForkPieces, Point, ResolvedForks, Subtree};
 use crate::Weave;
@@ -92,7 +92,8 @@ impl Resolver {
         let mut root = root.expect("an insertion has a root");
         let (position, visible_range) = tree.seek_character(offset);
         let actor = tree.summarize_piece(&root).min_key.actor;
-        let point = match place_piece(tree, position, visible_range.start + 1, &mut root, actor) {
+        let point = match position_piece(tree, position, visible_range.start + 1, &mut root, actor)
+        {
             Successor::SamePiece => self.get_point(position, visible_range.start + 1),
             Successor::NextPiece => self.get_point(tree.get_next_position(position), 0),
             Successor::Concurrent(successor) => self.get_point(successor, 0),

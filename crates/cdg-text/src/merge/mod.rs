@@ -17,7 +17,7 @@ mod transform;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
-pub use self::apply::{Successor, TreeWriter, place_piece};
+pub use self::apply::{Successor, TreeWriter, position_piece};
 use self::bulk::Resolver;
 use self::compose::Composer;
 use self::composed::ComposedFork;

@@ -9,7 +9,7 @@ use cdg_graph::{ActorId, Graph};
 
 use super::bit_set::BitSet;
 use super::patch::Patch;
-use crate::merge::{Successor, place_piece};
+use crate::merge::{Successor, position_piece};
 use crate::piece::Piece;
 use crate::sort::sort_by_point;
 use crate::tree::{PieceTree, Position, Scanner};
@@ -103,12 +103,12 @@ impl Resolution {
         actor: ActorId,
     ) -> (u32, u32, u32) {
         let next_index = self.get_character_index(left, visible.start + 1);
-        // This usual case of `place_piece` needs no access to the piece.
+        // This usual case of `position_piece` needs no access to the piece.
         if visible.len() > 1 {
             return (next_index, 0, 1);
         }
         let mut root = Piece::default();
-        match place_piece(tree, left, visible.start + 1, &mut root, actor) {
+        match position_piece(tree, left, visible.start + 1, &mut root, actor) {
             Successor::SamePiece => (next_index, 0, root.left_depth),
             Successor::NextPiece => (next_index, root.right_depth, root.left_depth),
             Successor::Concurrent(successor) => (

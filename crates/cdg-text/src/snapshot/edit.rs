@@ -154,7 +154,7 @@ impl BlockList {
         }
     }
 
-    /// Inserts `piece` where [`crate::merge::place_piece`] would put it in a tree.
+    /// Inserts `piece` where [`crate::merge::position_piece`] would put it in a tree.
     fn insert_piece(
         &mut self,
         offset: u32,

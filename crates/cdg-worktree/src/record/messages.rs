@@ -287,7 +287,7 @@ impl MessageWriter<'_, '_> {
                     .iter()
                     .all(|(_, message)| *message != open_call.message)
         });
-        // The agent's internal helpers, which no call starts, raise only the stop event.
+        // The agent's internal subagents, which no call starts, raise only the stop event.
         let first = calls
             .next()
             .filter(|_| !matches!(self.event.kind, EventKind::Stop))?;
