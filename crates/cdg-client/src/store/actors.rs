@@ -109,7 +109,7 @@ impl<'a> ActorTable<'a> {
     }
 
     /// Extends the actor's prefix by the run. Returns false for a run that is already stored.
-    pub fn add_run(&mut self, header: &RunHeader) -> Result<bool> {
+    pub fn add_run(&mut self, header: &RunHeader, has_checked_dependencies: bool) -> Result<bool> {
         let length = self.get_state(header.id.actor)?.length;
         if header.get_end_sequence() <= length {
             return Ok(false);
@@ -117,6 +117,18 @@ impl<'a> ActorTable<'a> {
         if header.id.sequence < length {
             return Err(StoreError::ConflictingRun(header.id));
         }
+        if !has_checked_dependencies {
+            self.check_dependencies(header)?;
+        }
+        self.get_state(header.id.actor)?.length = header.get_end_sequence();
+        if length == 0 {
+            self.new_actor_indexes
+                .insert(header.id.actor, self.new_actor_indexes.len());
+        }
+        Ok(true)
+    }
+
+    fn check_dependencies(&mut self, header: &RunHeader) -> Result<()> {
         for dependency in header.list_dependencies() {
             if dependency.sequence >= self.get_state(dependency.actor)?.length {
                 return Err(StoreError::MissingDependency {
@@ -125,12 +137,7 @@ impl<'a> ActorTable<'a> {
                 });
             }
         }
-        self.get_state(header.id.actor)?.length = header.get_end_sequence();
-        if length == 0 {
-            self.new_actor_indexes
-                .insert(header.id.actor, self.new_actor_indexes.len());
-        }
-        Ok(true)
+        Ok(())
     }
 
     /// Acknowledges `id` and its actor's earlier deltas, as far as they are stored.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, limits};
+use cdg_delta::{BlobId, Chunk, RunHeader, limits};
 use cdg_graph::DeltaId;
 use rusqlite::Connection;
 
@@ -65,6 +65,8 @@ struct PreparedBatch<'a> {
     blob_pack_offset: Option<u64>,
     /// The skipped runs that differ from the stored, unacknowledged ones.
     different_runs: BTreeSet<DeltaId>,
+    /// A store never loses a run, so the check holds in later transactions.
+    has_checked_dependencies: bool,
 }
 
 impl Store {
@@ -78,7 +80,16 @@ impl Store {
     /// Applies `batch` atomically. It is visible at once and survives the death of the process,
     /// but survives power loss only after [`Store::flush`]. After an error nothing has changed.
     pub fn commit_unsynced(&self, batch: Batch) -> Result<Commit> {
-        let mut prepared = PreparedBatch::new(batch, &self.shared.pack)?;
+        self.commit_with_headers(batch, Vec::new())
+    }
+
+    /// As [`Store::commit_unsynced`], given the decoded `headers` of any number of leading chunks.
+    pub(super) fn commit_with_headers(
+        &self,
+        batch: Batch,
+        headers: Vec<Vec<RunHeader>>,
+    ) -> Result<Commit> {
+        let mut prepared = PreparedBatch::new(batch, headers, &self.shared.pack)?;
         let pack_writer = self.write_to_pack(&mut prepared)?;
         let mut redactions = Redactions::default();
         let commit = self.shared.database.write(|connection| {
@@ -120,14 +131,23 @@ impl Store {
 }
 
 impl<'a> PreparedBatch<'a> {
-    fn new(mut batch: Batch, pack: &'a Pack) -> Result<Self> {
+    fn new(mut batch: Batch, headers: Vec<Vec<RunHeader>>, pack: &'a Pack) -> Result<Self> {
         let mut blob_sizes = batch.blobs.iter().map(|(_, content)| content.len());
         if let Some(byte_count) = blob_sizes.find(|&size| size > limits::MAX_BLOB_BYTES) {
             return Err(StoreError::BlobTooLarge(byte_count));
         }
         batch.blobs.sort_unstable_by_key(|(id, _)| id.0);
         batch.blobs.dedup_by_key(|(id, _)| *id);
-        let chunks: Result<Vec<_>, _> = batch.chunks.drain(..).map(DecodedChunk::new).collect();
+        let mut headers = headers.into_iter();
+        let decode_chunk = |chunk| match headers.next() {
+            Some(headers) => Ok(DecodedChunk {
+                chunk,
+                headers,
+                pack_offset: None,
+            }),
+            None => DecodedChunk::new(chunk),
+        };
+        let chunks: Result<Vec<_>, _> = batch.chunks.drain(..).map(decode_chunk).collect();
         let chunks = chunks
             .and_then(join_small_chunks)
             .map_err(StoreError::InvalidChunk)?;
@@ -137,6 +157,7 @@ impl<'a> PreparedBatch<'a> {
             chunks,
             blob_pack_offset: None,
             different_runs: BTreeSet::new(),
+            has_checked_dependencies: false,
         })
     }
 
@@ -165,7 +186,7 @@ impl<'a> PreparedBatch<'a> {
             let mut mask = Vec::with_capacity(decoded.headers.len());
             let mut has_pending_duplicate = false;
             for header in &decoded.headers {
-                let is_new = actors.add_run(header)?;
+                let is_new = actors.add_run(header, self.has_checked_dependencies)?;
                 has_pending_duplicate |= !is_new && actors.was_pending(header.get_last_id());
                 mask.push(is_new);
             }
@@ -185,6 +206,7 @@ impl<'a> PreparedBatch<'a> {
         }
         let different = compare_pending_runs(connection, self.pack, pending_duplicates)?;
         self.different_runs.extend(different);
+        self.has_checked_dependencies = true;
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
-use cdg_delta::{BlobId, Chunk, Run};
+use cdg_delta::{BlobId, Chunk, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::DeltaRange;
 use cdg_protocol::client::{self, Progress, ReplicaStore, SyncState};
@@ -31,6 +31,7 @@ impl Store {
     fn commit_with_state(
         &self,
         batch: &Batch,
+        mut headers: Vec<Vec<RunHeader>>,
         update: impl Fn(&mut SyncState) -> Result<()>,
     ) -> Result<u64> {
         loop {
@@ -42,7 +43,7 @@ impl Store {
             batch
                 .metadata
                 .push((STATE_KEY.into(), Some(state.to_bytes())));
-            match self.commit_unsynced(batch) {
+            match self.commit_with_headers(batch, std::mem::take(&mut headers)) {
                 Err(StoreError::MetadataChanged(_)) => {}
                 result => return Ok(result?.new_delta_count),
             }
@@ -88,8 +89,11 @@ impl ReplicaStore for Store {
 
     fn commit_progress(&mut self, progress: Progress) -> Result<u64> {
         let mut batch = Batch::default();
+        let mut headers = Vec::new();
         for download in progress.downloads {
-            batch.chunks.push(download.payload.into_chunk().0);
+            let (chunk, chunk_headers) = download.payload.into_chunk();
+            batch.chunks.push(chunk);
+            headers.push(chunk_headers);
             for (DeltaRange { actor, start, end }, uploader) in download.uploaders {
                 batch.uploads.push(Upload {
                     actor,
@@ -103,7 +107,7 @@ impl ReplicaStore for Store {
                 .acknowledged
                 .extend(length.checked_sub(1).map(|last| DeltaId::new(actor, last)));
         }
-        self.commit_with_state(&batch, |state| {
+        self.commit_with_state(&batch, headers, |state| {
             state
                 .merge(&progress.state)
                 .then_some(())
@@ -116,7 +120,7 @@ impl ReplicaStore for Store {
             should_reset_acknowledgements: true,
             ..Batch::default()
         };
-        self.commit_with_state(&batch, |state| {
+        self.commit_with_state(&batch, Vec::new(), |state| {
             state.reset();
             Ok(())
         })?;
