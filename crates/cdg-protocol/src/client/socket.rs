@@ -65,7 +65,9 @@ pub struct Socket {
     is_connected: bool,
     /// The error that closed the socket. It is reported after the buffered frames.
     error: Option<SyncError>,
+    /// The start of the next frame.
     input: BytesMut,
+    frames: VecDeque<ServerFrame>,
     output: Vec<u8>,
     encoder: ClientEncoder,
     decoder: ClientDecoder,
@@ -92,6 +94,7 @@ impl Socket {
             is_connected: false,
             error: None,
             input: BytesMut::new(),
+            frames: VecDeque::new(),
             output: Vec::new(),
             encoder: ClientEncoder::default(),
             decoder: ClientDecoder::default(),
@@ -118,9 +121,18 @@ impl Socket {
         (self.is_connected, self.has_new_input) = (true, true);
     }
 
+    /// Splits frames off at once. A buffer that held a whole window would be copied as it grew, and
+    /// the allocator would reuse little of it.
     pub fn handle_bytes(&mut self, bytes: &[u8]) {
-        self.input.extend_from_slice(bytes);
         self.has_new_input = true;
+        self.input.extend_from_slice(bytes);
+        while self.error.is_none() {
+            match self.decoder.decode_frame(&mut self.input) {
+                Ok(Some(frame)) => self.frames.push_back(frame),
+                Ok(None) => break,
+                Err(error) => self.error = Some(SyncError::from_protocol_violation(error)),
+            }
+        }
     }
 
     pub fn handle_closed(&mut self, error: SyncError) {
@@ -140,11 +152,7 @@ impl Socket {
     /// fast as the client consumes frames.
     pub fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
         loop {
-            match self
-                .decoder
-                .decode_frame(&mut self.input)
-                .map_err(SyncError::from_protocol_violation)?
-            {
+            match self.frames.pop_front() {
                 Some(ServerFrame::Pong) => {
                     self.idle_ping_interval_ms =
                         (2 * self.idle_ping_interval_ms).min(MAX_IDLE_PING_INTERVAL_MS);
