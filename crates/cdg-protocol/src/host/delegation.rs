@@ -11,9 +11,9 @@ use crate::wire::ServerFrame;
 
 /// The followers count from 1.
 const HOST_INDEX: usize = 0;
-const BALANCE_INTERVAL_MS: u64 = 100;
+const BALANCE_INTERVAL_MS: u64 = 20;
 /// A move costs a few round trips, so a session keeps its source for at least this long.
-const MIN_ASSIGNMENT_MS: u64 = 700;
+const MIN_ASSIGNMENT_MS: u64 = 200;
 /// Sessions move while one source has 1.5 times the downloads of another, plus this many.
 const BALANCE_TOLERANCE: usize = 2;
 
