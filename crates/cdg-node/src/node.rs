@@ -162,6 +162,11 @@ impl Node {
         }
     }
 
+    /// See [`cdg_protocol::host::Host::replace_bulk_quota`].
+    pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
+        self.engine.host.replace_bulk_quota(byte_count)
+    }
+
     /// Processes the inputs so far, and the timers that are due at the monotonic time `now`.
     /// Returns whether work is left, in which case the driver must not wait for input.
     pub fn advance(&mut self, now: Duration) -> bool {

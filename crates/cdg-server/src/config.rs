@@ -71,6 +71,9 @@ pub struct Limits {
     pub max_frames_per_second: NonZeroU32,
     /// Memory for large frames that are being received or wait for the node thread.
     pub receive_buffer_mib: NonZeroU32,
+    /// The most bytes of large downloads that may be queued on the node's link. The window adapts
+    /// below this. With 1, live edits are faster during a storm, and the storm takes longer.
+    pub bulk_window_mib: NonZeroU32,
     /// Memory for each viewer process, which serves one thread.
     pub viewer_memory_mib: NonZeroU32,
     // The defaults of the remaining limits are those of `HostConfig`.
@@ -92,6 +95,7 @@ impl Default for Limits {
             max_http_connections: create_limit(1_024),
             max_frames_per_second: create_limit(200_000),
             receive_buffer_mib: create_limit(256),
+            bulk_window_mib: create_limit(64),
             viewer_memory_mib: create_limit(4096),
             backlog_mib: None,
             thread_cache_mib: None,

@@ -15,6 +15,7 @@ use cdg_protocol::{Identity, Refusal};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use crate::bulk_pacer::Echo;
 use crate::client::Outbox;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
@@ -40,6 +41,7 @@ pub(crate) enum Event {
         _permit: OwnedSemaphorePermit,
     },
     PeerDisconnected(NodeId),
+    Echo(Echo),
     JobFinished(JobResult),
     Request {
         request: ShardRequest,

@@ -14,6 +14,7 @@ pub mod admin;
 mod authenticator;
 pub mod backup;
 mod budget;
+mod bulk_pacer;
 mod certificates;
 mod client;
 pub mod config;

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::ServerError;
+use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
 use crate::inbox::{Event, Inbox, ShardReply};
@@ -35,6 +36,8 @@ struct NodeThread {
     outboxes_to_wake: Vec<Arc<Outbox>>,
     replies: FxHashMap<u64, ShardReply>,
     request_count: u64,
+    start_time: Instant,
+    bulk_pacer: BulkPacer,
 }
 
 /// Runs `node` until [`Event::Stop`] or a fatal error, which the returned channel reports.
@@ -43,6 +46,7 @@ pub(crate) fn spawn_node_thread(
     inbox: Arc<Inbox>,
     counters: Arc<Counters>,
     peers: PeerLinks,
+    bulk_pacer: BulkPacer,
     client_runtime: Handle,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
     let job_queues = JobKind::ALL
@@ -65,6 +69,8 @@ pub(crate) fn spawn_node_thread(
         outboxes_to_wake: Vec::new(),
         replies: FxHashMap::default(),
         request_count: 0,
+        start_time: Instant::now(),
+        bulk_pacer,
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", || {
@@ -105,7 +111,7 @@ fn spawn_thread(name: &str, function: impl FnOnce() + Send + 'static) -> Result<
 
 impl NodeThread {
     fn run_event_loop(mut self) -> Result<(), NodeError> {
-        let start_time = Instant::now();
+        let start_time = self.start_time;
         let mut events = Vec::new();
         let mut timeout = Duration::ZERO;
         let mut pacer = TurnPacer::default();
@@ -117,7 +123,7 @@ impl NodeThread {
                     return Ok(());
                 }
             }
-            let has_more_work = self.node.advance(start_time.elapsed());
+            let has_more_work = self.advance_node();
             timeout = if has_more_work {
                 Duration::ZERO
             } else {
@@ -127,6 +133,7 @@ impl NodeThread {
                 self.handle_output(output)?;
             }
             self.wake_writers();
+            self.send_probe();
             let turn_duration = turn_start_time.elapsed();
             self.counters
                 .turn_durations
@@ -136,6 +143,31 @@ impl NodeThread {
                 thread::sleep(pacer.record_turn(start_time.elapsed()));
             }
         }
+    }
+
+    /// Returns whether the node has work left.
+    fn advance_node(&mut self) -> bool {
+        self.node
+            .replace_bulk_quota(self.bulk_pacer.get_available_bytes(self.get_time_us()));
+        let has_more_work = self.node.advance(self.start_time.elapsed());
+        self.bulk_pacer
+            .record_sent_bytes(self.node.replace_bulk_quota(0));
+        has_more_work
+    }
+
+    fn send_probe(&mut self) {
+        let Some((probe, peers)) = self.bulk_pacer.poll_probe(self.get_time_us()) else {
+            return;
+        };
+        for peer in peers {
+            if let Some(address) = self.node.get_address(peer) {
+                self.peers.send_probe(peer, address, probe);
+            }
+        }
+    }
+
+    fn get_time_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
     }
 
     fn handle_event(&mut self, event: Event) -> ControlFlow<()> {
@@ -166,6 +198,7 @@ impl NodeThread {
                 }
             }
             Event::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
+            Event::Echo(echo) => self.bulk_pacer.handle_echo(self.get_time_us(), &echo),
             Event::JobFinished(result) => self.node.handle_job_result(result),
             Event::Request { request, reply } => {
                 self.request_count += 1;
@@ -188,6 +221,7 @@ impl NodeThread {
                 }
             }
             NodeOutput::SendPacket { peer, lane, packet } => {
+                self.bulk_pacer.record_contact(peer);
                 if let Some(address) = self.node.get_address(peer) {
                     self.peers.send_packet(peer, address, lane, packet);
                 }

@@ -12,8 +12,9 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::admin::{AdminClient, AdminService};
 use crate::authenticator::Authenticator;
+use crate::bulk_pacer::BulkPacer;
 use crate::client::{ClientContext, ReceiveBudgets, serve_clients};
-use crate::config::Config;
+use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
 use crate::http::{HttpContext, serve_http};
@@ -103,6 +104,7 @@ pub fn run_server(
         inbox.clone(),
         counters,
         peers,
+        BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64),
         client_runtime.handle().clone(),
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");

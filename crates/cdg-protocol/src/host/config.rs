@@ -21,6 +21,9 @@ pub struct HostConfig {
     pub checkpoint_interval_bytes: u64,
     /// The number of small entries that are repacked into one.
     pub repack_entry_count: usize,
+    /// A download waits for the bulk quota if sending it to all sessions of its thread would take at
+    /// least this much.
+    pub min_bulk_bytes: u64,
     /// The smallest download that is delegated to a follower.
     pub min_delegated_bytes: u64,
     /// A download is delegated only if sending it to all other sessions of its thread would take at
@@ -40,6 +43,7 @@ impl Default for HostConfig {
             max_download_bytes: 48 << 20,
             checkpoint_interval_bytes: 64 << 10,
             repack_entry_count: 256,
+            min_bulk_bytes: 256 << 10,
             min_delegated_bytes: 16 << 10,
             min_fan_out_bytes: 4 << 20,
         }
@@ -59,6 +63,7 @@ impl HostConfig {
             max_download_bytes: 8 << 10,
             checkpoint_interval_bytes: 256,
             repack_entry_count: 8,
+            min_bulk_bytes: 1 << 10,
             min_delegated_bytes: 512,
             min_fan_out_bytes: 0,
         }

@@ -2,7 +2,7 @@
 //! costs its credit window and no more.
 //!
 //! A subscriber that is at the end of the log gets each entry as it commits. All other downloads
-//! are deferred work, served in round-robin order, and large ones are shared with the followers.
+//! are deferred work. Large ones are shared with the followers, and limited by the driver's quota.
 
 use std::collections::VecDeque;
 
@@ -12,14 +12,14 @@ use super::sessions::{SessionContext, SessionKind};
 use super::shards::ConfirmedRead;
 use super::thread::Append;
 use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, HostConfig};
 use crate::store::{ReadError, ShardReader};
 use crate::wire::ServerFrame;
 use crate::{Cursor, Refusal};
 
 /// The payload that a session receives in one round-robin turn.
 const TURN_BYTES: usize = 256 << 10;
-/// The number of turns in one call of [`Host::run_deferred_work`].
+/// The number of turns for each queue in one call of [`Host::run_deferred_work`].
 const TURN_COUNT: usize = 8;
 /// A larger entry reaches subscribers as deferred work, which reads it from the store again.
 const MAX_BROADCAST_BYTES: usize = 32 << 10;
@@ -94,6 +94,34 @@ impl DownloadState {
     }
 }
 
+/// The entries that a session lacks.
+#[derive(Clone, Copy)]
+struct Backlog {
+    byte_count: u64,
+    /// The part that the session uploaded itself.
+    own_bytes: u64,
+    /// The sessions of the thread, which probably lack as much.
+    session_count: u64,
+}
+
+impl Backlog {
+    fn is_fan_out(self, config: &HostConfig) -> bool {
+        // A follower cannot skip the session's own uploads, so they must be a small share.
+        self.byte_count >= config.min_delegated_bytes.max(4 * self.own_bytes)
+            && self.byte_count * (self.session_count - 1) >= config.min_fan_out_bytes
+    }
+
+    fn is_bulk(self, config: &HostConfig) -> bool {
+        self.byte_count * self.session_count >= config.min_bulk_bytes
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Queue {
+    Small,
+    Bulk,
+}
+
 /// How a session's turn ended.
 enum Turn {
     /// The session is at its target, out of credit or delegated. A later event queues it again.
@@ -120,42 +148,37 @@ impl SessionContext<'_> {
             && self.outbox.has_credit(self.credit)
     }
 
-    /// Returns whether the session lacks at least `min_bytes`, and sending as much to every other
-    /// session would take at least `min_fan_out_bytes`.
-    fn is_fan_out(
+    /// Returns `None` for a fetch: a follower has no index, and is only asked for large downloads.
+    fn measure_backlog(
         &mut self,
         reader: &mut dyn ShardReader,
-        min_bytes: u64,
-        min_fan_out_bytes: u64,
-    ) -> Result<bool, ReadError> {
+    ) -> Result<Option<Backlog>, ReadError> {
         if self.session.kind != SessionKind::Host {
-            return Ok(false);
+            return Ok(None);
         }
         let (thread, download) = (&mut *self.thread, &self.session.download);
-        let Some(entry) = thread.log.read_entry(reader, download.next_offset)? else {
-            return Ok(false);
-        };
-        let backlog_bytes =
-            thread.index.end_position - entry.end_position + entry.chunk.as_bytes().len() as u64;
-        // A follower cannot skip the session's own uploads, so they must be a small share.
-        let own_bytes: u64 = download
-            .own_ranges
-            .iter()
-            .map(|range| range.byte_count)
-            .sum();
-        Ok(backlog_bytes >= min_bytes.max(4 * own_bytes)
-            && backlog_bytes * (thread.sessions.len() as u64 - 1) >= min_fan_out_bytes)
+        let entry = thread.log.read_entry(reader, download.next_offset)?;
+        Ok(entry.map(|entry| Backlog {
+            byte_count: thread.index.end_position - entry.end_position
+                + entry.chunk.as_bytes().len() as u64,
+            own_bytes: download
+                .own_ranges
+                .iter()
+                .map(|range| range.byte_count)
+                .sum(),
+            session_count: thread.sessions.len() as u64,
+        }))
     }
 
     fn send_entries(
         &mut self,
         reader: &mut dyn ShardReader,
         connection: ConnectionId,
-    ) -> Result<Turn, Refusal> {
+    ) -> Result<(Turn, usize), Refusal> {
         let mut sent_bytes = 0;
         while self.can_download() {
             if sent_bytes >= TURN_BYTES {
-                return Ok(Turn::Unfinished);
+                return Ok((Turn::Unfinished, sent_bytes));
             }
             let download = &mut self.session.download;
             if let Some(end) = download.skip_own_ranges() {
@@ -165,7 +188,7 @@ impl SessionContext<'_> {
             }
             let Some(entry) = self.thread.log.read_entry(reader, download.next_offset)? else {
                 return match self.session.kind {
-                    SessionKind::Fetch => Ok(Turn::Stalled),
+                    SessionKind::Fetch => Ok((Turn::Stalled, sent_bytes)),
                     _ => Err(ReadError(format!(
                         "the log lacks committed offset {}",
                         download.next_offset
@@ -188,7 +211,7 @@ impl SessionContext<'_> {
             self.outbox
                 .send_payload(connection, self.credit, frame, entry.chunk.as_bytes().len());
         }
-        Ok(Turn::Blocked)
+        Ok((Turn::Blocked, sent_bytes))
     }
 }
 
@@ -311,54 +334,71 @@ impl Host {
     }
 
     pub(super) fn serve_downloads(&mut self, reader: &mut dyn ShardReader) {
-        let mut turn_count = 0;
-        while turn_count < TURN_COUNT
-            && let Some(connection) = self.download_queue.pop_front()
-        {
-            let Some(context) = self.find_session(connection) else {
-                continue;
-            };
-            context.session.download.is_queued = false;
-            if !context.can_download() {
-                continue;
+        for queue in [Queue::Small, Queue::Bulk] {
+            let mut turn_count = 0;
+            while turn_count < TURN_COUNT
+                && let Some(connection) = match queue {
+                    Queue::Small => self.download_queue.pop_front(),
+                    Queue::Bulk => self.bulk_queue.pop_session(),
+                }
+            {
+                let Some(context) = self.find_session(connection) else {
+                    continue;
+                };
+                context.session.download.is_queued = false;
+                if !context.can_download() {
+                    continue;
+                }
+                turn_count += 1;
+                let thread = context.session.thread;
+                if let Err(refusal) = self.serve_turn(reader, connection, queue) {
+                    self.refuse_connection(connection, refusal);
+                }
+                self.threads
+                    .trim_entry_caches(thread, self.config.entry_cache_bytes);
             }
-            turn_count += 1;
-            let (thread, shard) = (context.session.thread, context.thread.log.shard);
-            match self.serve_turn(reader, connection) {
-                Ok(Turn::Blocked) => {}
-                Ok(Turn::Unfinished) => self.schedule_download(connection),
-                Ok(Turn::Stalled) => drop(
-                    self.shards[shard as usize]
-                        .stalled_fetches
-                        .insert(connection),
-                ),
-                Err(refusal) => self.refuse_connection(connection, refusal),
-            }
-            self.threads
-                .trim_entry_caches(thread, self.config.entry_cache_bytes);
         }
     }
 
+    /// Delegates, serves or queues the download of a session that was first in `queue`.
     fn serve_turn(
         &mut self,
         reader: &mut dyn ShardReader,
         connection: ConnectionId,
-    ) -> Result<Turn, Refusal> {
-        let (min_bytes, min_fan_out_bytes) = (
-            self.config.min_delegated_bytes,
-            self.config.min_fan_out_bytes,
-        );
+        queue: Queue,
+    ) -> Result<(), Refusal> {
         let Some(mut context) = self.find_session(connection) else {
-            return Ok(Turn::Blocked);
+            return Ok(());
         };
-        if context.is_fan_out(reader, min_bytes, min_fan_out_bytes)?
+        let (thread, shard) = (context.session.thread, context.thread.log.shard);
+        let backlog = context.measure_backlog(reader)?;
+        if backlog.is_some_and(|backlog| backlog.is_fan_out(&self.config))
             && self.delegate_download(connection)
         {
-            return Ok(Turn::Blocked);
+            return Ok(());
         }
-        self.find_session(connection)
-            .map_or(Ok(Turn::Blocked), |mut context| {
-                context.send_entries(reader, connection)
-            })
+        let is_bulk = backlog.is_none_or(|backlog| backlog.is_bulk(&self.config));
+        let Some(mut context) = self.find_session(connection) else {
+            return Ok(());
+        };
+        if is_bulk && queue == Queue::Small {
+            context.session.download.is_queued = true;
+            self.bulk_queue.push_session(thread, connection);
+            return Ok(());
+        }
+        let (turn, sent_bytes) = context.send_entries(reader, connection)?;
+        if is_bulk {
+            self.bulk_queue.record_sent_bytes(sent_bytes);
+        }
+        match turn {
+            Turn::Blocked => {}
+            Turn::Unfinished => self.schedule_download(connection),
+            Turn::Stalled => {
+                self.shards[shard as usize]
+                    .stalled_fetches
+                    .insert(connection);
+            }
+        }
+        Ok(())
     }
 }

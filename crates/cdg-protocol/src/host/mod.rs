@@ -6,6 +6,7 @@
 //! all durable state is in the shard.
 
 mod blobs;
+mod bulk_queue;
 mod catalog;
 mod config;
 mod delegation;
@@ -30,6 +31,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use self::bulk_queue::BulkQueue;
 pub use self::config::{HostConfig, HostMetrics};
 use self::delegation::Balancer;
 pub use self::keys::ERASURE_VERSION_KEY;
@@ -91,8 +93,9 @@ pub struct Host {
     overload_reason: Option<&'static str>,
     /// The shards with an open proposal.
     proposing_shards: Vec<ShardId>,
-    /// The sessions that have entries to download, in round-robin order.
+    /// The sessions that have entries to download. Those with many move to `bulk_queue`.
     download_queue: VecDeque<ConnectionId>,
+    bulk_queue: BulkQueue,
     balancer: Balancer,
     /// The threads with unanswered offers.
     negotiating_threads: BTreeSet<ThreadId>,
@@ -112,6 +115,7 @@ impl Host {
             overload_reason: None,
             proposing_shards: Vec::new(),
             download_queue: VecDeque::new(),
+            bulk_queue: BulkQueue::default(),
             balancer: Balancer::default(),
             negotiating_threads: BTreeSet::new(),
             repack_queue: RepackQueue::default(),
@@ -225,11 +229,17 @@ impl Host {
         }
     }
 
+    /// Lets large downloads send `byte_count` more bytes, and finish the turn that exceeds them.
+    /// Returns what they sent since the previous call. Before the first call they have no limit.
+    pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
+        self.bulk_queue.replace_quota(byte_count)
+    }
+
     /// Does a bounded amount of bulk work, so that live edits never wait long behind it. Returns
     /// whether more is ready.
     pub fn run_deferred_work(&mut self, reader: &mut dyn ShardReader) -> bool {
         self.serve_downloads(reader);
-        !self.download_queue.is_empty()
+        !self.download_queue.is_empty() || self.bulk_queue.is_ready()
     }
 
     pub fn poll_output(&mut self) -> Option<HostOutput> {

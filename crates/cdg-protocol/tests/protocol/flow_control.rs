@@ -4,7 +4,7 @@ use cdg_protocol::client::{MemoryStore, SyncError};
 use cdg_protocol::host::HostConfig;
 use cdg_protocol::wire::{ClientFrame, ServerFrame, Upload};
 
-use crate::harness::{WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, WRITER_TOKEN, World};
 use crate::writer::Writer;
 
 #[test]
@@ -96,4 +96,42 @@ fn downloads_move_away_from_a_slow_follower() {
         2 * served_bytes[2] < served_bytes[0].min(served_bytes[1]),
         "{served_bytes:?}"
     );
+}
+
+#[test]
+fn bulk_quota_holds_only_large_downloads_and_is_shared_between_threads() {
+    let mut world = World::with_config(HostConfig {
+        min_delegated_bytes: u64::MAX,
+        ..HostConfig::new_tiny(SHARD_COUNT)
+    });
+    let threads = [
+        ("project/storm", 8000, 20),
+        ("project/large", 8000, 1),
+        ("project/small", 10, 1),
+    ];
+    for (thread, byte_count, _) in threads {
+        let author = world.add_replica_with(thread, WRITER_TOKEN, MemoryStore::default());
+        world.save_run(author, Writer::new(1).write_random_message(byte_count));
+        world.sync_replica(author).unwrap();
+    }
+    world.nodes[0].host.replace_bulk_quota(0);
+    let readers = threads.map(|(thread, _, reader_count)| {
+        Vec::from_iter((0..reader_count).map(|_| {
+            let reader = world.add_replica_with(thread, WRITER_TOKEN, MemoryStore::default());
+            world.start_sync(reader);
+            reader
+        }))
+    });
+    let mut count_finished_readers = |quota_bytes| {
+        world.nodes[0].host.replace_bulk_quota(quota_bytes);
+        world.advance_time(100);
+        let is_finished = |reader: &&usize| world.replicas[**reader].store.get_delta_count() > 0;
+        readers
+            .each_ref()
+            .map(|readers| readers.iter().filter(is_finished).count())
+    };
+    assert_eq!(count_finished_readers(0), [0, 0, 1]);
+    assert_eq!(count_finished_readers(1).iter().sum::<usize>(), 2);
+    assert_eq!(count_finished_readers(1), [1, 1, 1]);
+    assert_eq!(count_finished_readers(usize::MAX), [20, 1, 1]);
 }

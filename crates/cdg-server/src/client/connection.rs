@@ -134,7 +134,7 @@ impl Connection {
         };
         loop {
             let FrameBatch { mut frames, permit } = reader
-                .read_frames(&self.context.budgets, deliver_batch)
+                .read_frames(&self.context.budgets, &self.outbox, deliver_batch)
                 .await?;
             let is_within_rate = rate_limiter.try_consume(frames.len(), Instant::now());
             let mut admin_requests = Vec::new();

@@ -1,6 +1,7 @@
 //! The client listener: one task for each connection decodes, authenticates and encodes, so that
 //! the node thread handles only validated frames.
 
+mod admission;
 mod connection;
 mod outbox;
 mod rate_limiter;

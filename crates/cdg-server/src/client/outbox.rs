@@ -1,8 +1,10 @@
 //! The queue of frames from the node thread to one connection's task.
 
+use std::collections::VecDeque;
+
 use cdg_protocol::wire::ServerFrame;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 /// A connection that falls this far behind is closed. The host bounds payload bytes by credit.
 const MAX_QUEUED_FRAME_COUNT: usize = 16_384;
@@ -11,6 +13,7 @@ const MAX_QUEUED_FRAME_COUNT: usize = 16_384;
 struct Queue {
     frames: Vec<ServerFrame>,
     is_closed: bool,
+    answer_subscribers: VecDeque<oneshot::Sender<()>>,
 }
 
 /// Pushing and waking are separate so that the node thread wakes each writer once in a turn.
@@ -28,6 +31,9 @@ impl Outbox {
         if queue.is_closed {
             return false;
         }
+        if let ServerFrame::Acknowledged { .. } | ServerFrame::Response { .. } = frame {
+            queue.answer_subscribers.pop_front();
+        }
         queue.frames.push(frame);
         queue.is_closed = queue.frames.len() == MAX_QUEUED_FRAME_COUNT;
         queue.frames.len() == 1
@@ -40,6 +46,15 @@ impl Outbox {
 
     pub fn wake_writer(&self) {
         self.changed.notify_one();
+    }
+
+    /// Each acknowledgement or response closes the oldest of the returned channels.
+    pub(super) fn subscribe_to_answer(&self) -> oneshot::Receiver<()> {
+        let (subscriber, answer) = oneshot::channel();
+        let subscribers = &mut self.queue.lock().answer_subscribers;
+        subscribers.retain(|subscriber| !subscriber.is_closed());
+        subscribers.push_back(subscriber);
+        answer
     }
 
     pub(super) async fn wait_until_empty(&self) {

@@ -14,6 +14,8 @@ use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use super::Outbox;
+use super::admission::AdmissionWindow;
 use crate::budget::ByteBudget;
 use crate::config::{Limits, MIB};
 use crate::inbox::create_retry_refusal;
@@ -36,6 +38,7 @@ pub(crate) struct ReceiveBudgets {
     large_frames: ByteBudget,
     /// Bounds the processor share and the decompression memory of large frames.
     decoder_slots: Arc<Semaphore>,
+    admission: AdmissionWindow,
 }
 
 impl ReceiveBudgets {
@@ -44,6 +47,7 @@ impl ReceiveBudgets {
             small_frames: ByteBudget::new(SMALL_FRAME_BUDGET_BYTES),
             large_frames: ByteBudget::new(limits.receive_buffer_mib.get() as usize * MIB),
             decoder_slots: Arc::new(Semaphore::new(decoder_count)),
+            admission: AdmissionWindow::new(),
         }
     }
 }
@@ -95,11 +99,12 @@ impl FrameReader {
         }
     }
 
-    /// `report_progress` is called periodically while a large frame arrives, because the client's
-    /// pings wait behind that frame.
+    /// `report_progress` is called periodically while a large frame arrives or waits, because the
+    /// client's pings wait behind that frame.
     pub async fn read_frames(
         &mut self,
         budgets: &ReceiveBudgets,
+        outbox: &Outbox,
         report_progress: impl Fn(FrameBatch),
     ) -> Result<FrameBatch, ReadError> {
         loop {
@@ -113,7 +118,13 @@ impl FrameReader {
             }
             match self.decoder.get_pending_frame_bytes(&self.buffer) {
                 Some(length) if length > MAX_SMALL_FRAME_BYTES => {
-                    return Box::pin(self.read_large_frame(length, budgets, report_progress)).await;
+                    return Box::pin(self.read_large_frame(
+                        length,
+                        budgets,
+                        outbox,
+                        report_progress,
+                    ))
+                    .await;
                 }
                 _ => self.fill_buffer().await?,
             }
@@ -132,8 +143,15 @@ impl FrameReader {
         &mut self,
         length: usize,
         budgets: &ReceiveBudgets,
+        outbox: &Outbox,
         report_progress: impl Fn(FrameBatch),
     ) -> Result<FrameBatch, ReadError> {
+        let report_progress = || {
+            if let Some(permit) = budgets.small_frames.try_reserve_bytes(FRAME_OVERHEAD_BYTES) {
+                let frames = vec![ClientFrame::Progress];
+                report_progress(FrameBatch { frames, permit });
+            }
+        };
         let mut progress_time = Instant::now();
         let permit = timeout(
             RESERVATION_TIMEOUT,
@@ -153,15 +171,9 @@ impl FrameReader {
                 timeout(STALL_TIMEOUT, read)
                     .await
                     .unwrap_or(Err(ReadError::Closed))?;
-                if progress_time.elapsed() >= PROGRESS_INTERVAL
-                    && let Some(permit) =
-                        budgets.small_frames.try_reserve_bytes(FRAME_OVERHEAD_BYTES)
-                {
+                if progress_time.elapsed() >= PROGRESS_INTERVAL {
                     progress_time = Instant::now();
-                    report_progress(FrameBatch {
-                        frames: vec![ClientFrame::Progress],
-                        permit,
-                    });
+                    report_progress();
                 }
             }
             Ok(())
@@ -170,16 +182,38 @@ impl FrameReader {
             .await
             .unwrap_or(Err(ReadError::Closed))?;
 
+        let mut admission = std::pin::pin!(async {
+            let earlier_bytes = budgets.large_frames.get_reserved_bytes() - permit.num_permits();
+            budgets
+                .admission
+                .admit_frame(length, earlier_bytes, outbox)
+                .await;
+            let frames = self.decode_large_frame(buffer, budgets).await?;
+            Ok(FrameBatch { frames, permit })
+        });
+        loop {
+            match timeout(PROGRESS_INTERVAL, &mut admission).await {
+                Ok(result) => return result,
+                Err(_) => report_progress(),
+            }
+        }
+    }
+
+    async fn decode_large_frame(
+        &mut self,
+        mut buffer: BytesMut,
+        budgets: &ReceiveBudgets,
+    ) -> Result<Vec<ClientFrame>, ReadError> {
         let slot = budgets.decoder_slots.clone().acquire_owned().await;
         let mut decoder = std::mem::take(&mut self.decoder);
         let decoding = tokio::task::spawn_blocking(move || {
             let _slot = slot;
             let frames = decode_frames(&mut decoder, &mut buffer);
-            (decoder, frames.map(|frames| FrameBatch { frames, permit }))
+            (decoder, frames)
         });
-        let (decoder, batch) = decoding.await.map_err(|_| ReadError::Closed)?;
+        let (decoder, frames) = decoding.await.map_err(|_| ReadError::Closed)?;
         self.decoder = decoder;
-        Ok(batch?)
+        Ok(frames?)
     }
 
     /// Reads once. The read size follows the traffic, so an idle connection holds little memory.

@@ -3,9 +3,10 @@
 //! Each node dials one one-way connection to each peer for each lane, so heartbeats never queue
 //! behind log entries or shard transfers. After the [`handshake`], a connection carries packets as
 //! `length: u32 (big-endian), bytes`. Replication tolerates loss, so packets are dropped when a
-//! queue is full or a peer is unreachable.
+//! queue is full or a peer is unreachable. The log lane also carries [`probes`] and their echoes.
 
 mod handshake;
+mod probes;
 mod receiver;
 mod sender;
 

@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 
 use super::PeerContext;
 use super::handshake::authenticate_inbound;
+use super::probes::{PROBE_MARKER, answer_probe};
 use crate::budget::ByteBudget;
 use crate::config::MIB;
 use crate::inbox::Event;
@@ -55,7 +56,13 @@ async fn receive_packets(
     let budget = ByteBudget::new(MAX_QUEUED_BYTES);
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
     loop {
-        let length = reader.read_u32().await? as usize;
+        let length = match reader.read_u32().await? {
+            PROBE_MARKER => {
+                answer_probe(&mut reader).await?;
+                continue;
+            }
+            length => length as usize,
+        };
         if length > MAX_PACKET_BYTES {
             return Err(io::Error::other(format!(
                 "packet length {length} exceeds {MAX_PACKET_BYTES}"

@@ -7,14 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_node::{Lane, NodeId};
 use rustc_hash::FxHashMap;
-use tokio::io::AsyncReadExt;
+use tokio::io::WriteHalf;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::PeerContext;
 use super::handshake::authenticate_outbound;
+use super::probes::{receive_echoes, write_probe};
 use crate::budget::ByteBudget;
+use crate::bulk_pacer::Probe;
 use crate::config::MIB;
 use crate::inbox::Event;
 use crate::transport::{Stream, configure_socket, run_with_timeout};
@@ -30,7 +32,12 @@ const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// retransmission would keep it silent long after a partition has healed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
-type QueuedPacket = (Bytes, OwnedSemaphorePermit);
+enum Message {
+    Packet(Bytes),
+    Probe(Probe),
+}
+
+type QueuedMessage = (Message, OwnedSemaphorePermit);
 
 /// The node thread's handle to all outbound connections.
 pub(crate) struct PeerLinks {
@@ -42,7 +49,7 @@ pub(crate) struct PeerLinks {
 struct Link {
     address: String,
     budget: ByteBudget,
-    queue: mpsc::UnboundedSender<QueuedPacket>,
+    queue: mpsc::UnboundedSender<QueuedMessage>,
 }
 
 impl PeerLinks {
@@ -56,6 +63,15 @@ impl PeerLinks {
 
     /// Queues `packet` without blocking, or drops it when the queue is full.
     pub fn send_packet(&mut self, peer: NodeId, address: &str, lane: Lane, packet: Bytes) {
+        self.send_message(peer, address, lane, Message::Packet(packet));
+    }
+
+    /// Queues `probe` behind the log entries for `peer`, so that it waits as long as they do.
+    pub fn send_probe(&mut self, peer: NodeId, address: &str, probe: Probe) {
+        self.send_message(peer, address, Lane::Log, Message::Probe(probe));
+    }
+
+    fn send_message(&mut self, peer: NodeId, address: &str, lane: Lane, message: Message) {
         if self
             .links
             .get(&(peer, lane))
@@ -64,9 +80,13 @@ impl PeerLinks {
             self.open_link(peer, address.to_owned(), lane);
         }
         let link = &self.links[&(peer, lane)];
-        match link.budget.try_reserve_bytes(packet.len()) {
+        let byte_count = match &message {
+            Message::Packet(packet) => packet.len(),
+            Message::Probe(_) => size_of::<QueuedMessage>(),
+        };
+        match link.budget.try_reserve_bytes(byte_count) {
             // Sending fails only while the runtime shuts down.
-            Some(permit) => drop(link.queue.send((packet, permit))),
+            Some(permit) => drop(link.queue.send((message, permit))),
             None => self.context.counters.dropped_packets.increment(),
         }
     }
@@ -98,8 +118,8 @@ struct LinkTask {
     peer: NodeId,
     address: String,
     lane: Lane,
-    packets: mpsc::UnboundedReceiver<QueuedPacket>,
-    batch: Vec<QueuedPacket>,
+    packets: mpsc::UnboundedReceiver<QueuedMessage>,
+    batch: Vec<QueuedMessage>,
 }
 
 impl LinkTask {
@@ -112,7 +132,7 @@ impl LinkTask {
                     if std::mem::take(&mut is_failure_logged) {
                         tracing::info!(peer = self.peer, "peer is reachable");
                     }
-                    self.send_batches(stream).await
+                    self.exchange_messages(stream).await
                 }
                 Err(error) => Err(error),
             };
@@ -161,22 +181,32 @@ impl LinkTask {
         .await
     }
 
-    async fn send_batches(&mut self, mut stream: Stream) -> io::Result<()> {
+    async fn exchange_messages(&mut self, stream: Stream) -> io::Result<()> {
+        let (read_half, write_half) = tokio::io::split(stream);
+        let (peer, inbox) = (self.peer, self.context.inbox.clone());
+        tokio::select! {
+            result = self.send_batches(write_half) => result,
+            Err(error) = receive_echoes(read_half, peer, &inbox) => Err(error),
+        }
+    }
+
+    async fn send_batches(&mut self, mut stream: WriteHalf<Stream>) -> io::Result<()> {
         let mut buffer = WriteBuffer::default();
         loop {
-            for (packet, _) in &self.batch {
-                buffer.inline.extend((packet.len() as u32).to_be_bytes());
-                buffer.shared.push((buffer.inline.len(), packet.clone()));
+            for (message, _) in &self.batch {
+                match message {
+                    Message::Packet(packet) => {
+                        buffer.inline.extend((packet.len() as u32).to_be_bytes());
+                        buffer.shared.push((buffer.inline.len(), packet.clone()));
+                    }
+                    Message::Probe(probe) => write_probe(&mut buffer.inline, probe),
+                }
             }
             let byte_count = buffer.write_to(&mut stream).await?;
             self.context.counters.peer_sent_bytes.add(byte_count);
             self.batch.clear();
-            tokio::select! {
-                is_open = self.receive_batch() => if !is_open { return Ok(()) },
-                // The acceptor sends nothing, so a completed read means that it has closed.
-                result = stream.read_u8() => {
-                    return Err(result.err().unwrap_or_else(|| io::ErrorKind::InvalidData.into()));
-                }
+            if !self.receive_batch().await {
+                return Ok(());
             }
         }
     }
