@@ -3,23 +3,18 @@
 use super::{BRANCH_CAPACITY, Branch, Cursor, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree};
 
 impl PieceTree {
-    /// Splits the cursor's leaf. The next edits probably follow the cursor, so its part is the
-    /// smaller one, and the other stays nearly full.
+    /// Splits the cursor's leaf in half. The cursor stays at its piece.
     #[inline(never)]
     pub(super) fn split_cursor_leaf(&mut self) {
-        const MIN_PIECE_COUNT: usize = LEAF_CAPACITY / 8 + 1;
+        const HALF: usize = LEAF_CAPACITY / 2;
         self.publish_edits();
         let Cursor { leaf, index, .. } = self.cursor;
-        let max_index = usize::from(self.leaves[leaf as usize].piece_count) - MIN_PIECE_COUNT;
-        let split_index = (LEAF_CAPACITY / 2)
-            .clamp(index.saturating_sub(2), index + 3)
-            .clamp(MIN_PIECE_COUNT, max_index);
-        let right = self.split_leaf(leaf, split_index);
+        let right = self.split_leaf(leaf, HALF);
         let left_length = self.leaves[leaf as usize].sum_lengths(self.selection.get_index());
-        if index < split_index {
+        if index < HALF {
             self.cursor.leaf_length = left_length;
         } else {
-            (self.cursor.leaf, self.cursor.index) = (right, index - split_index);
+            (self.cursor.leaf, self.cursor.index) = (right, index - HALF);
             self.cursor.leaf_start += left_length;
             self.cursor.leaf_length -= left_length;
         }
