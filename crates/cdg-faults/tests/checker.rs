@@ -153,11 +153,16 @@ fn create_status(head: &str, delta_count: usize) -> Value {
     json!({"version": [head], "delta_count": delta_count, "unacknowledged_count": 1, "hash_mismatch_count": 0})
 }
 
-fn create_history() -> History {
+fn create_messages(text: &str) -> Value {
+    json!({"messages": [{"message": MESSAGE, "text": text}]})
+}
+
+/// The writer edits a file, restarts and syncs. The reader downloads and reads it.
+fn create_edit_history() -> History {
     let create_edit =
         |offset, text| json!({"path": "f", "cause": MESSAGE, "splices": [[offset, 0, text]]});
     let create_files = |text| json!({"files": {"f": text}});
-    let create_messages = |text| json!({"messages": [{"message": MESSAGE, "text": text}]});
+
     let create_span = |(offset, delta)| json!({"offset": offset, "length": 1, "delta": delta, "message": MESSAGE});
     let spans: Vec<_> = (0..)
         .zip([FIRST_EDIT, SECOND_EDIT, FIRST_EDIT])
@@ -237,6 +242,12 @@ fn create_history() -> History {
                 create_messages("key"),
             );
     }
+    history
+}
+
+/// Continues [`create_edit_history`] with redactions of the message and of a blob.
+fn create_history() -> History {
+    let mut history = create_edit_history();
     history
         .add_call(
             "",

@@ -166,9 +166,18 @@ fn concurrent_decompression_cannot_exhaust_memory() {
     std::thread::scope(|scope| {
         for _ in 0..connection_count {
             scope.spawn(|| {
-                RawConnection::open(&cluster)
+                let frame = RawConnection::open(&cluster)
                     .send_bytes(&upload)
-                    .read_frame()
+                    .read_frame();
+                let refusal = match frame {
+                    ServerFrame::Response { result, .. } => result.err(),
+                    ServerFrame::Refused(refusal) => Some(refusal),
+                    frame => panic!("unexpected frame {frame:?}"),
+                };
+                assert!(
+                    matches!(refusal, None | Some(Refusal::Retry { .. })),
+                    "{refusal:?}"
+                );
             });
         }
     });

@@ -120,19 +120,19 @@ fn supplied_certificates_are_used_without_a_pin() {
 fn node_with_a_valid_certificate_but_another_secret_cannot_replicate() {
     let cluster = start_tls_cluster();
     let mut endpoint = cluster.get_endpoint();
-    let outsider_directory =
+    let non_member_directory =
         initialize_cluster(cluster.get_scratch_path("other"), &endpoint.addresses, &[])
             .join("node-3");
     copy_certificates(
         &cluster.get_data_directory().join("node-3"),
-        &outsider_directory,
+        &non_member_directory,
     );
     cluster.kill_node(2).unwrap();
-    let _outsider = StandaloneNode::start(&outsider_directory);
+    let _non_member = StandaloneNode::start(&non_member_directory);
 
     for log_file in [
         cluster.get_node(0).log_file,
-        outsider_directory.join("node.log"),
+        non_member_directory.join("node.log"),
     ] {
         let is_refusal_logged = || {
             fs::read_to_string(&log_file)
@@ -148,7 +148,7 @@ fn node_with_a_valid_certificate_but_another_secret_cannot_replicate() {
         .unwrap();
     }
     endpoint.addresses.truncate(2);
-    // Until they have elected other leaders, the members may still redirect to the outsider.
+    // Until they have elected other leaders, the members may still redirect to the non-member.
     let mut client = Client::start(&endpoint, THREAD);
     client.append_message("text");
     wait_until("the members accept the upload", DEFAULT_TIMEOUT, || {

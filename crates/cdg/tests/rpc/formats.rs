@@ -30,16 +30,16 @@ fn released_formats_open_and_sync() {
             serde_json::from_slice(&fs::read(fixture.path().join("expected.json")).unwrap())
                 .unwrap();
         let cluster = start_cluster(fixture.path());
-        let mut newcomer = cluster.start_replica("newcomer", THREAD).unwrap();
-        newcomer.sync();
-        assert_eq!(newcomer.get_state_hash(), expected["acknowledged"]);
+        let mut new_replica = cluster.start_replica("new_replica", THREAD).unwrap();
+        new_replica.sync();
+        assert_eq!(new_replica.get_state_hash(), expected["acknowledged"]);
 
         let store = fixture.path().join("store");
         let mut replica = start_replica(&store, Some(&cluster.get_endpoint()));
         assert_eq!(replica.get_state_hash(), expected["saved"]);
         assert_eq!(replica.sync()["uploaded_count"], 1);
-        newcomer.sync();
-        assert_eq!(newcomer.get_state_hash(), expected["saved"]);
+        new_replica.sync();
+        assert_eq!(new_replica.get_state_hash(), expected["saved"]);
         let report = run_json_command(create_command("verify", &store).arg("--json")).unwrap();
         assert_eq!(report["hash"], expected["saved"]["hash"]);
     }

@@ -81,9 +81,9 @@ fn redacted_text_leaves_every_store_and_does_not_come_back() {
     cluster.restart_node(0).unwrap();
     let mut laptop = start_replica(laptop_directory.path(), endpoint);
     laptop.splice_text(0, 0, "offline ");
-    let (newcomer_directory, mut newcomer) = create_replica(endpoint);
+    let (new_directory, mut new_replica) = create_replica(endpoint);
     let placeholder = "*".repeat(SECRET.len());
-    let hashes = [&mut laptop, &mut peer, &mut author, &mut newcomer].map(|replica| {
+    let hashes = [&mut laptop, &mut peer, &mut author, &mut new_replica].map(|replica| {
         replica.sync();
         assert_eq!(replica.read_text(), "offline key=removed;");
         let old_file = replica.request("read_file", json!({"path": PATH, "version": old_version}));
@@ -96,7 +96,7 @@ fn redacted_text_leaves_every_store_and_does_not_come_back() {
     });
     assert!(hashes.iter().all(|hash| *hash == hashes[0]));
     assert_eq!(stores.map(is_secret_stored), [false; 3]);
-    assert!(!is_secret_stored(newcomer_directory.path()));
+    assert!(!is_secret_stored(new_directory.path()));
     assert_erased_from_nodes(&cluster);
 }
 
@@ -125,8 +125,8 @@ fn a_blob_that_is_redacted_offline_leaves_every_store_at_the_next_sync() {
         false
     );
     author.sync();
-    let (newcomer_directory, newcomer) = create_replica(endpoint);
-    for (directory, mut replica) in [(peer_directory, peer), (newcomer_directory, newcomer)] {
+    let (new_directory, new_replica) = create_replica(endpoint);
+    for (directory, mut replica) in [(peer_directory, peer), (new_directory, new_replica)] {
         replica.sync();
         assert_eq!(replica.get_state_hash(), author.get_state_hash());
         assert!(!is_secret_stored(directory.path()));
@@ -198,13 +198,13 @@ fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
     holder.get_state_hash();
 
     run_redact(other_directory.path(), endpoint, &["--text", SECRET]);
-    let (_newcomer_directory, mut newcomer) = create_replica(endpoint);
-    newcomer.sync();
+    let (_new_directory, mut new_replica) = create_replica(endpoint);
+    new_replica.sync();
     holder.sync();
     assert_eq!(
         holder.read_text(),
         format!("key={}", "*".repeat(SECRET.len()))
     );
-    assert_eq!(holder.get_state_hash(), newcomer.get_state_hash());
+    assert_eq!(holder.get_state_hash(), new_replica.get_state_hash());
     assert!(!is_secret_stored(directory.path()));
 }

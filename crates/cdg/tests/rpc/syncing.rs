@@ -54,10 +54,13 @@ fn a_pending_sync_blocks_no_request() {
     );
     assert_eq!(replica.get_status()["connected"], false);
 
-    let (_directory, mut stranger) =
+    let (_directory, mut unauthorized_replica) =
         create_replica(Some(&cluster.get_endpoint().with_token("wrong")));
     assert_eq!(
-        stranger.call("sync", json!({})).unwrap_err().get_rpc_kind(),
+        unauthorized_replica
+            .call("sync", json!({}))
+            .unwrap_err()
+            .get_rpc_kind(),
         Some("unauthorized")
     );
 }
