@@ -1,4 +1,4 @@
-//! Checkpoints, shard transfer, repair, full disks and erasure on a small cluster.
+//! Checkpoints, shard transfer, repair, full disks, erasure and load balancing on a small cluster.
 
 mod cluster;
 
@@ -6,10 +6,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
-use cdg_protocol::Refusal;
 use cdg_protocol::store::WriteBatch;
+use cdg_protocol::wire::ClientFrame;
+use cdg_protocol::{Cursor, Identity, Refusal, ThreadName, get_thread_shard};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
-use cluster::{Cluster, SHARD};
+use cluster::{Cluster, SHARD, SHARD_COUNT};
 
 fn create_key(index: u32) -> Bytes {
     format!("key-{index:05}").into()
@@ -268,4 +269,45 @@ fn restored_data_is_stored_only_on_the_replicas_that_a_purge_reaches() {
     batch.delete_range(create_key(0), create_key(1));
     cluster.run_request(create_write(batch));
     cluster.wait_until("no copy is left", |cluster| count_copies(cluster) == 0);
+}
+
+#[test]
+fn busy_shards_are_separated_while_a_node_is_down() {
+    let mut cluster = Cluster::start(4, &[]);
+    let list_leaders = |cluster: &Cluster| -> Option<Vec<NodeId>> {
+        let node = cluster.nodes.values().next()?;
+        let get_leader = |shard| {
+            node.get_leader(shard)
+                .filter(|id| cluster.nodes.contains_key(id))
+        };
+        (0..SHARD_COUNT).map(get_leader).collect()
+    };
+    let failed_node = cluster.find_leader().unwrap();
+    cluster.nodes.remove(&failed_node);
+    cluster.run_request(create_write(create_batch(0)));
+    let successor = cluster.find_leader().unwrap();
+    let count_led_shards = |cluster: &Cluster| {
+        list_leaders(cluster).map(|leaders| leaders.iter().filter(|id| **id == successor).count())
+    };
+    assert_eq!(count_led_shards(&cluster), Some(2));
+
+    let node = cluster.get_node(successor);
+    for connection in 0..6000 {
+        let thread: ThreadName = format!("project/{connection}").parse().unwrap();
+        if node.get_leader(get_thread_shard(&thread, SHARD_COUNT)) == Some(successor) {
+            node.handle_connect(connection, Identity::new_admin("user").into());
+            let (downloaded, acknowledged) = (Cursor::default(), Cursor::default());
+            node.handle_frame(
+                connection,
+                ClientFrame::Open {
+                    thread,
+                    downloaded,
+                    acknowledged,
+                },
+            );
+        }
+    }
+    cluster.wait_until("the successor has handed over a shard", |cluster| {
+        count_led_shards(cluster) == Some(1)
+    });
 }

@@ -13,7 +13,7 @@ use cdg_protocol::store::WriteBatch;
 use cdg_storage::SimulatedDisk;
 
 pub const SHARD: ShardId = 1;
-const SHARD_COUNT: u32 = 3;
+pub const SHARD_COUNT: u32 = 3;
 const MAX_STEP_COUNT: usize = 6000;
 
 #[derive(Default)]
@@ -144,9 +144,7 @@ impl Cluster {
                 self.nodes.remove(&id);
                 self.stop_errors.insert(id, error);
             }
-            NodeOutput::SendFrame { .. } | NodeOutput::Close { .. } => {
-                panic!("no client is connected")
-            }
+            NodeOutput::SendFrame { .. } | NodeOutput::Close { .. } => {}
         }
     }
 }

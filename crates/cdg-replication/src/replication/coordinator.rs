@@ -1,9 +1,9 @@
 //! The decisions that the leader of the membership group makes for the whole cluster.
 
 use super::Replication;
-use crate::MemberState;
 use crate::leader_balancer::balance_leader_load;
 use crate::membership::Membership;
+use crate::{MemberState, NodeId};
 
 /// Leaders are balanced after the cluster has been stable this long, so that loads have settled.
 const LOAD_BALANCING_TICKS: u64 = 50;
@@ -61,18 +61,43 @@ impl Replication {
 
     /// On the membership leader: changes preferred leaders according to the announced loads.
     pub(super) fn balance_load(&mut self) {
-        let is_stable =
-            self.groups[self.context.config.shard_count as usize].can_propose_replicas() && {
-                let status = self.get_status();
-                status.is_healthy && status.is_balanced
-            };
-        self.stable_ticks = if is_stable { self.stable_ticks + 1 } else { 0 };
-        if self.stable_ticks == LOAD_BALANCING_TICKS {
+        let Some(current) = self.get_stable_placement() else {
             self.stable_ticks = 0;
-            let loads = Vec::from_iter(self.groups.iter().map(|group| group.load));
-            let mut membership = (*self.context.membership).clone();
-            balance_leader_load(&mut membership.placement, &loads);
-            self.propose_membership(membership);
+            return;
+        };
+        self.stable_ticks += 1;
+        if !self.stable_ticks.is_multiple_of(LOAD_BALANCING_TICKS) {
+            return;
         }
+        let loads = Vec::from_iter(self.groups.iter().map(|group| group.load));
+        let mut balanced = current.clone();
+        balance_leader_load(&mut balanced, &loads);
+        let mut membership = (*self.context.membership).clone();
+        for ((target, old), new) in membership.placement.iter_mut().zip(current).zip(balanced) {
+            if new[0] != old[0] {
+                target.sort_by_key(|&node| node != new[0]);
+            }
+        }
+        self.propose_membership(membership);
+    }
+
+    /// Returns the reachable target nodes of each group, with its leader first. Returns `None`
+    /// unless this node can change the placement and no election or handover is due.
+    fn get_stable_placement(&self) -> Option<Vec<Vec<NodeId>>> {
+        if !self.groups[self.context.config.shard_count as usize].can_propose_replicas() {
+            return None;
+        }
+        let list_candidates = |id| {
+            let (leader, target) = (self.get_leader(id)?, self.get_target(id));
+            let mut nodes = target.to_vec();
+            nodes.retain(|&node| self.is_reachable(node));
+            nodes.sort_by_key(|&node| node != leader);
+            let is_stable = nodes.first() == Some(&leader)
+                && (target[0] == leader || !self.is_reachable(target[0]));
+            is_stable.then_some(nodes)
+        };
+        (0..=self.context.config.shard_count)
+            .map(list_candidates)
+            .collect()
     }
 }
