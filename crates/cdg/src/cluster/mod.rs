@@ -1,5 +1,6 @@
 //! The commands that run and administer a cluster.
 
+mod allocator;
 mod backup;
 mod connection;
 mod create;
