@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-const MIN_MEAN_TURN_INTERVAL: Duration = Duration::from_micros(400);
+const MIN_MEAN_TURN_INTERVAL: Duration = Duration::from_micros(200);
 /// The number of consecutive turns that may run without a delay.
 const BURST_TURN_COUNT: u32 = 64;
 
