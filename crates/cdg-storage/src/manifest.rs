@@ -60,7 +60,6 @@ pub(crate) struct ManifestJob {
 impl ManifestJob {
     pub fn run(&mut self, directory: &Directory) -> error::Result<()> {
         self.flushed_memtable = None;
-        self.obsolete_segments.clear();
         self.manifest.write_to(directory)?;
         for name in &self.obsolete_files {
             let is_spare = self.keeps_spare_log && matches!(name, FileName::Log(_));
@@ -68,6 +67,9 @@ impl ManifestJob {
                 directory.remove_file(name)?;
             }
         }
+        self.obsolete_segments
+            .drain(..)
+            .for_each(Segment::free_blocks);
         Ok(())
     }
 }

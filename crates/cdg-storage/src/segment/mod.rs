@@ -28,6 +28,7 @@ use crate::key::{Key, KeyRange};
 
 /// The number of blocks on the path from the root to an entry.
 const TREE_HEIGHT: usize = 3;
+const TRUNCATION_STEP_BYTES: usize = 1 << 20;
 
 /// What the manifest records about a segment.
 #[derive(Clone, Debug)]
@@ -65,6 +66,19 @@ impl Segment {
 
     pub fn get_byte_count(&self) -> u64 {
         self.metadata.root.get_end_offset()
+    }
+
+    /// Frees the blocks of a removed segment in steps, unless a job still reads it. Log syncs can
+    /// wait for as long as the file system needs to discard the blocks of one step.
+    pub fn free_blocks(self) {
+        let byte_count = self.get_byte_count();
+        if let Some(file) = Arc::into_inner(self.file) {
+            let lengths = (0..byte_count as usize).step_by(TRUNCATION_STEP_BYTES);
+            // After an error, closing the file frees the remaining blocks.
+            let _ = lengths
+                .rev()
+                .try_for_each(|length| file.set_length(length as u64));
+        }
     }
 
     pub fn overlaps(&self, range: KeyRange<'_>) -> bool {
