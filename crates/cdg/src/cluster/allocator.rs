@@ -13,6 +13,23 @@ pub fn delay_memory_release() {
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
 }
 
+/// The first access to a huge page can stall the node thread for several milliseconds, and with it
+/// every thread's uploads. See `journal/storm-pacing.md`.
+#[cfg(target_os = "linux")]
+pub fn disable_huge_pages() {
+    let (is_disabled, unused): (libc::c_ulong, libc::c_ulong) = (1, 0);
+    // SAFETY: this option takes only integers. If the call fails, huge pages stay enabled.
+    unsafe {
+        libc::prctl(
+            libc::PR_SET_THP_DISABLE,
+            is_disabled,
+            unused,
+            unused,
+            unused,
+        )
+    };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -9,7 +9,7 @@ use cdg_server::WorkerCommandFactory;
 use cdg_server::config::{Config, LogConfig, LogFormat};
 use tracing_subscriber::EnvFilter;
 
-use super::allocator::delay_memory_release;
+use super::allocator::{delay_memory_release, disable_huge_pages};
 use super::signals::StopSignal;
 
 #[derive(clap::Args)]
@@ -42,23 +42,6 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// The first access to a huge page can stall the node thread for several milliseconds, and with it
-/// every thread's uploads. See `journal/storm-pacing.md`.
-#[cfg(target_os = "linux")]
-fn disable_huge_pages() {
-    let (is_disabled, unused): (libc::c_ulong, libc::c_ulong) = (1, 0);
-    // SAFETY: this option takes only integers. If the call fails, huge pages stay enabled.
-    unsafe {
-        libc::prctl(
-            libc::PR_SET_THP_DISABLE,
-            is_disabled,
-            unused,
-            unused,
-            unused,
-        )
-    };
 }
 
 fn create_viewer_factory() -> Result<WorkerCommandFactory> {
