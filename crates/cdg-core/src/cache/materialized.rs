@@ -3,6 +3,8 @@
 //! Such a file's text and provenance come from an [`Overlay`], at a fraction of the cost of a
 //! merge. That answers one state of the file. A read of any other state merges it.
 
+use std::collections::VecDeque;
+
 use cdg_delta::FileId;
 use cdg_graph::Clock;
 use cdg_text::{MaterializedText, Overlay, TipForks};
@@ -47,11 +49,15 @@ impl CachedText {
     }
 }
 
-struct OverlayJob {
+pub(super) struct OverlayJob {
     file_index: usize,
     cached: Box<CachedWeave>,
-    overlay: Overlay,
+    pub overlay: Overlay,
     tips: TipForks,
+    /// The series of `tips` that `overlay` lacks, in store order.
+    pub fork_series: VecDeque<RunRecord>,
+    /// The series to merge into the weave.
+    other_series: Vec<RunRecord>,
 }
 
 impl<S: Source> Document<S> {
@@ -65,9 +71,9 @@ impl<S: Source> Document<S> {
         read: impl Fn(&Index, &FileState, &MaterializedText) -> T + Sync,
     ) -> Result<Vec<Option<T>>> {
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
-        let mut batches = plan_batches(&self.index, states, self.options.weave_cache_bytes);
-        while let Some(batch) = batches.pop() {
-            let (mut jobs, mut series) = (Vec::new(), Vec::new());
+        let mut batches = Vec::new();
+        for batch in plan_batches(&self.index, states, self.options.weave_cache_bytes) {
+            let mut jobs = Vec::new();
             for &file_index in &batch.file_indexes {
                 let state = &states[file_index];
                 if let Some(cached) = self.texts.remove(state.entry.file) {
@@ -75,14 +81,26 @@ impl<S: Source> Document<S> {
                         results[file_index] = Some(read(&self.index, state, &cached.text));
                         self.cache_text(state, clock, cached.text);
                     }
-                } else if let Some((job, job_series)) =
-                    self.plan_overlay(file_index, state, clock)?
-                {
-                    jobs.push(job);
-                    series.push(job_series);
+                } else {
+                    jobs.extend(self.plan_overlay(file_index, state, clock)?);
                 }
             }
-            let runs = self.loader.load_splice_runs(&self.index, series)?;
+            self.enforce_weave_budget(overflow);
+            batches.push((batch, jobs));
+        }
+        if batches.len() > 1 {
+            self.build_missing_patches(batches.iter_mut().flat_map(|(_, jobs)| jobs).collect())?;
+        }
+        while let Some((batch, mut jobs)) = batches.pop() {
+            let series = jobs.iter_mut().map(|job| {
+                job.other_series
+                    .drain(..)
+                    .chain(job.fork_series.drain(..))
+                    .collect()
+            });
+            let runs = self
+                .loader
+                .load_splice_runs(&self.index, series.collect())?;
             for (job, runs) in jobs.iter().zip(&runs) {
                 job.cached.check_capacity(&self.options, runs)?;
             }
@@ -97,6 +115,7 @@ impl<S: Source> Document<S> {
                         mut cached,
                         mut overlay,
                         tips,
+                        ..
                     } = job;
                     let (fork_runs, other_runs) =
                         runs.into_iter().partition(|run| tips.contains_run(run.id));
@@ -124,13 +143,13 @@ impl<S: Source> Document<S> {
         Ok(results)
     }
 
-    /// Returns the job and the series that it needs, unless a merge is about as fast.
+    /// Returns `None` if a merge is about as fast.
     fn plan_overlay(
         &mut self,
         file_index: usize,
         state: &FileState,
         clock: Clock,
-    ) -> Result<Option<(OverlayJob, Vec<RunRecord>)>> {
+    ) -> Result<Option<OverlayJob>> {
         let (file, min_delta_count) = (state.entry.file, self.options.snapshot_interval.max(1));
         let record = self.index.files.find_record(file);
         if record.is_none_or(|record| record.splice_count < min_delta_count) {
@@ -162,20 +181,19 @@ impl<S: Source> Document<S> {
         };
         let mut overlay = self.prepared.take_overlay(file);
         overlay.retain_forks(&tips);
-        let is_prepared = |id| tips.contains_run(id) && overlay.has_patch(id);
-        let mut series: Vec<_> = list_series()
-            .filter(|series| !is_prepared(series.get_id()))
-            .collect();
-        series.reverse();
-        Ok(Some((
-            OverlayJob {
-                file_index,
-                cached,
-                overlay,
-                tips,
-            },
-            series,
-        )))
+        let (mut fork_series, other_series): (Vec<_>, _) = list_series()
+            .rev()
+            .partition(|series| tips.contains_run(series.get_id()));
+        fork_series.retain(|series| !overlay.has_patch(series.get_id()));
+        fork_series.shrink_to_fit();
+        Ok(Some(OverlayJob {
+            file_index,
+            cached,
+            overlay,
+            tips,
+            fork_series: fork_series.into(),
+            other_series,
+        }))
     }
 
     fn cache_text(&mut self, state: &FileState, clock: Clock, text: MaterializedText) {

@@ -6,6 +6,7 @@ mod history_limit;
 mod loader;
 mod lru;
 mod materialized;
+mod patch_steps;
 mod prepared;
 mod snapshots;
 mod weaves;
