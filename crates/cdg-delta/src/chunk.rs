@@ -28,6 +28,8 @@ const COMPRESSION_LEVEL: i32 = 3;
 /// tenth smaller, and adds about 0.1 µs for each edit.
 const BACKLOG_COMPRESSION_LEVEL: i32 = 9;
 const MIN_BACKLOG_EDIT_COUNT: usize = 8192;
+/// An agent's backlog has fewer and longer edits, and a run for each transcript line.
+const MIN_BACKLOG_RUN_COUNT: usize = 2048;
 
 /// Encoded runs with a verified checksum. Clones share their bytes.
 #[derive(Clone, PartialEq, Eq)]
@@ -243,7 +245,7 @@ impl Chunk {
 fn write_text_column(output: &mut Vec<u8>, runs: &[Run]) {
     let text: String = runs.iter().map(|run| run.body.get_text()).collect();
     let edit_count: usize = runs.iter().map(|run| run.body.get_edit_count()).sum();
-    let level = if edit_count >= MIN_BACKLOG_EDIT_COUNT {
+    let level = if edit_count >= MIN_BACKLOG_EDIT_COUNT || runs.len() >= MIN_BACKLOG_RUN_COUNT {
         BACKLOG_COMPRESSION_LEVEL
     } else {
         COMPRESSION_LEVEL
