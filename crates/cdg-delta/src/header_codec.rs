@@ -319,7 +319,11 @@ impl HeaderDecoder {
     pub fn read_header(&mut self, reader: &mut Reader<'_>) -> Result<RunHeader, DecodeError> {
         let mut parents = SmallVec::<[DeltaId; 4]>::new();
         let start = self.read_start(reader, |parent| parents.push(parent))?;
-        self.read_rest(reader, start, parents.into_iter().collect())
+        let parents = match parents[..] {
+            [parent] => parent.into(),
+            _ => parents.into_iter().collect(),
+        };
+        self.read_rest(reader, start, parents)
     }
 
     #[inline(always)]
