@@ -79,6 +79,12 @@ impl MessageTable {
             .map(|aliases| self[aliases[0]].id)
     }
 
+    /// Lists the messages of the transcript in store order, aliases included.
+    pub fn list_stored_messages(&self) -> impl Iterator<Item = MessageNumber> {
+        let records = self.records.iter_from(0).zip((0..).map(MessageNumber));
+        records.filter_map(|(record, number)| record.is_in_transcript.then_some(number))
+    }
+
     /// Lists the messages after `after` in transcript order, aliases included.
     pub fn list_messages(
         &self,

@@ -5,9 +5,12 @@
 //! ```text
 //! 'F' path mode blob-or-nothing            each file, by path
 //! 'T' BLAKE3(text provenance)              each text file, by path
-//! 'M' id role parent-or-id author text     each message, in transcript order
+//! 'M' sum                                  all messages
 //! 'C' id path offset length author text    each comment, in order
 //! ```
+//!
+//! `sum` adds the first 128 bits of each message's `BLAKE3(depth id role parent-or-id author text)`,
+//! so messages can be read in any order. Depth and ID determine the transcript order.
 //!
 //! Provenance is the greedy partition of the characters into [`OriginSpan`]s, so it does not depend
 //! on how a replica's weave happens to be fragmented.
@@ -19,12 +22,10 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::cache::Overflow;
 use crate::tree::FileState;
-use crate::{Document, FileReader, OriginSpan, Result, Source, Unit};
+use crate::{Document, FileReader, Message, OriginSpan, Result, Source, Unit};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
-/// The number of messages whose text is in memory at once.
-const MESSAGE_PAGE_SIZE: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StateHash(pub [u8; 32]);
@@ -148,6 +149,19 @@ fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
     hasher.finish()
 }
 
+fn hash_message(depth: u64, message: &Message) -> u128 {
+    let mut hasher = RecordHasher::default();
+    hasher
+        .write_integer(depth)
+        .write_id(message.message)
+        .write_integer(message.role as u8)
+        .write_id(message.parent.unwrap_or(message.message))
+        .write_bytes(&*message.author)
+        .write_bytes(&message.text);
+    let digest = hasher.finish();
+    u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+}
+
 impl<S: Source> Document<S> {
     /// Returns a digest of all that the state hash of `version` depends on: the version and the
     /// known redactions. Replicas with equal keys must have equal state hashes.
@@ -177,20 +191,13 @@ impl<S: Source> Document<S> {
         for digest in self.map_visible_texts(states, clock, Overflow::Save, hash_text_file)? {
             hasher.write_integer(b'T').write_bytes(digest);
         }
-        let mut page = self.list_messages(version, None, Some(MESSAGE_PAGE_SIZE))?;
-        while let Some(last) = page.last() {
-            for message in &page {
-                hasher
-                    .write_integer(b'M')
-                    .write_id(message.message)
-                    .write_integer(message.role as u8);
-                hasher.write_id(message.parent.unwrap_or(message.message));
-                hasher
-                    .write_bytes(&*message.author)
-                    .write_bytes(&message.text);
-            }
-            page = self.list_messages(version, Some(last.message), Some(MESSAGE_PAGE_SIZE))?;
-        }
+        let mut message_sum = 0u128;
+        self.visit_messages(clock, |depth, message| {
+            message_sum = message_sum.wrapping_add(hash_message(depth, message));
+        })?;
+        hasher
+            .write_integer(b'M')
+            .write_bytes(message_sum.to_le_bytes());
         for comment in self.list_comments(version, None, Unit::Scalar)? {
             hasher
                 .write_integer(b'C')

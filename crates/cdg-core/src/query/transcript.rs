@@ -9,6 +9,9 @@ use serde::Serialize;
 use crate::index::{Index, MessageNumber, OrderKey, RunRecord};
 use crate::{Document, Result, Source};
 
+/// The number of messages whose text is in memory at once.
+const MESSAGE_PAGE_SIZE: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Message {
     pub message: DeltaId,
@@ -34,7 +37,13 @@ impl Index {
             .resolve_alias(message, |id| self.is_in_scope(id, scope))
     }
 
-    /// Lists the messages in `scope` after `after`, with only the lowest of each set of aliases.
+    /// Returns whether `message` is the lowest of its aliases in `scope`.
+    fn is_listed(&self, message: MessageNumber, scope: Scope) -> bool {
+        let id = self.messages[message].id;
+        self.is_in_scope(id, scope) && self.resolve_scoped_message(message, scope) == id
+    }
+
+    /// Lists the messages in `scope` after `after`.
     pub(super) fn list_transcript(
         &self,
         scope: Scope,
@@ -42,10 +51,7 @@ impl Index {
     ) -> impl Iterator<Item = MessageNumber> {
         self.messages
             .list_messages(&self.graph, after)
-            .filter(move |&message| {
-                let id = self.messages[message].id;
-                self.is_in_scope(id, scope) && self.resolve_scoped_message(message, scope) == id
-            })
+            .filter(move |&message| self.is_listed(message, scope))
     }
 
     /// Lists the runs that hold the text of `message`: its own, then the chunks of all its aliases.
@@ -111,6 +117,24 @@ impl<S: Source> Document<S> {
             .list_transcript(scope, after.map(|after| self.index.get_order_key(after)));
         let messages: Vec<_> = transcript.take(limit.unwrap_or(usize::MAX)).collect();
         self.load_messages(&messages, scope)
+    }
+
+    /// Visits the messages of the version `clock` with their causal depths, in store order. That
+    /// decompresses each chunk once, whereas transcript order alternates between concurrent forks.
+    pub(super) fn visit_messages(
+        &mut self,
+        clock: Clock,
+        mut visit: impl FnMut(u64, &Message),
+    ) -> Result<()> {
+        let mut messages = Vec::from_iter(self.index.messages.list_stored_messages());
+        messages.retain(|&message| self.index.is_listed(message, Some(clock)));
+        for page in messages.chunks(MESSAGE_PAGE_SIZE) {
+            for message in self.load_messages(page, Some(clock))? {
+                let (depth, _) = self.index.get_order_key(message.message);
+                visit(depth, &message);
+            }
+        }
+        Ok(())
     }
 
     fn load_messages(&mut self, messages: &[MessageNumber], scope: Scope) -> Result<Vec<Message>> {

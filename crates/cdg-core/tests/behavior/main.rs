@@ -1,5 +1,6 @@
 //! Examples of the documented behavior, with expected values written out.
 
+mod chunk_reads;
 mod conflicts;
 mod files;
 mod history_limit;

@@ -1,0 +1,133 @@
+//! A pass over a thread that exceeds every cache reads each chunk a bounded number of times.
+
+use cdg_core::{Options, Source, SourceError};
+use cdg_delta::{BlobId, Chunk, FileId};
+use cdg_text::BlockSource;
+
+use super::*;
+
+const FILE_COUNT: usize = 64;
+const FORK_COUNT: usize = 40;
+
+struct CountingSource {
+    source: MemorySource,
+    read_count: usize,
+}
+
+impl Source for CountingSource {
+    fn read_chunk(&mut self, position: u64) -> Result<(u64, Chunk), SourceError> {
+        self.read_count += 1;
+        self.source.read_chunk(position)
+    }
+
+    fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
+        self.source.read_blob(blob)
+    }
+
+    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>> {
+        self.source.open_snapshot(file)
+    }
+
+    fn write_snapshots(
+        &mut self,
+        snapshots: Vec<(FileId, Vec<Bytes>)>,
+        redaction_count: usize,
+    ) -> Result<(), SourceError> {
+        self.source.write_snapshots(snapshots, redaction_count)
+    }
+}
+
+/// Returns concurrent forks of one chunk each, with a message and an edit for every file.
+fn create_forks() -> Fixture {
+    let mut fixture = Fixture::new();
+    let paths = Vec::from_iter((0..FILE_COUNT).map(|index| index.to_string()));
+    let result = fixture.write(|transaction| {
+        paths.iter().try_for_each(|path| {
+            transaction
+                .create_file(path, "base", FileMode::Regular)
+                .map(drop)
+        })
+    });
+    result.unwrap();
+    let base = fixture.get_head();
+    for fork in 0..FORK_COUNT {
+        let result = fixture.write_at(&base, |transaction| {
+            paths.iter().try_for_each(|path| {
+                let message = transaction.append_message(Role::Tool, path, None, None)?;
+                transaction.set_cause(Some(message), false)?;
+                transaction
+                    .edit_file(path, &[(1, 1, fork.to_string().as_str())], Unit::Scalar)
+                    .map(drop)
+            })
+        });
+        result.unwrap();
+    }
+    fixture
+}
+
+/// Runs `read` with minimal caches. Returns its result and the mean number of reads of a chunk.
+fn count_passes<T>(
+    fixture: &Fixture,
+    read: impl FnOnce(&mut Document<CountingSource>) -> Result<T>,
+) -> (T, usize) {
+    let options = Options {
+        weave_cache_bytes: 0,
+        chunk_cache_bytes: 0,
+        snapshot_interval: 1,
+        ..Options::default()
+    };
+    let source = fixture.document.get_source();
+    let mut document = Document::new(
+        CountingSource {
+            source: source.clone(),
+            read_count: 0,
+        },
+        options,
+    );
+    for (position, chunk) in source.list_chunks() {
+        document
+            .ingest_series(*position, &chunk.decode_series().unwrap())
+            .unwrap();
+    }
+    let result = read(&mut document).unwrap();
+    (
+        result,
+        document
+            .get_source()
+            .read_count
+            .div_ceil(source.list_chunks().len()),
+    )
+}
+
+#[test]
+fn reading_all_files_builds_their_patches_in_one_pass() {
+    let mut fixture = create_forks();
+    let head = fixture.get_head();
+    let (texts, pass_count) = count_passes(&fixture, |document| {
+        document.map_files(&head, |reader| reader.read_text())
+    });
+    assert!(pass_count <= 2, "{pass_count} passes");
+    assert_eq!(texts, vec![fixture.read_text("0"); FILE_COUNT]);
+}
+
+#[test]
+fn updating_snapshots_takes_far_fewer_passes_than_files() {
+    let (is_complete, pass_count) = count_passes(&create_forks(), |document| {
+        document.update_snapshots(|| true)
+    });
+    assert!(is_complete);
+    assert!(pass_count <= FILE_COUNT / 4, "{pass_count} passes");
+}
+
+#[test]
+fn the_state_hash_reads_the_transcript_in_one_pass() {
+    let mut fixture = create_forks();
+    let head = fixture.get_head();
+    let (hash, pass_count) = count_passes(&fixture, |document| {
+        document.update_snapshots(|| true)?;
+        document.get_source_mut().read_count = 0;
+        document.compute_state_hash(&head)
+    });
+    assert!(pass_count <= 2, "{pass_count} passes");
+    assert_eq!(hash, fixture.document.compute_state_hash(&head).unwrap());
+}
