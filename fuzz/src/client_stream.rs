@@ -29,13 +29,17 @@ fn request_receipt(put_request: Request, header: &RunHeader) -> BlobReceipt {
     };
     let frames =
         [put_request, certify_request].map(|request| ClientFrame::Request { id: 1, request });
-    match SimulatedNode::create(1, 1).serve_frames(frames).pop() {
-        Some(ServerFrame::Response {
+    // The pings give the node time to be elected.
+    let frames = std::iter::repeat_n(ClientFrame::Ping, 20).chain(frames);
+    let replies = SimulatedNode::create(1, 1).serve_frames(frames);
+    let receipt = replies.into_iter().find_map(|frame| match frame {
+        ServerFrame::Response {
             result: Ok(Response::Receipts(receipts)),
             ..
-        }) => receipts.into_iter().flatten().collect(),
-        frame => panic!("expected receipts, got {frame:?}"),
-    }
+        } => receipts.into_iter().collect(),
+        _ => None,
+    });
+    receipt.expect("the node certifies the blobs that it stores")
 }
 
 pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
