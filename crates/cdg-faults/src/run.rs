@@ -13,7 +13,7 @@ use crate::checker::{Summary, check_history};
 use crate::deployment::Deployment;
 use crate::history::{Action, Recorder, read_history};
 use crate::node_faults::{FaultInjector, REPLICA_COUNT};
-use crate::workload::{Secret, SecretKind, Workload};
+use crate::workload::{Secret, SecretKind, Workload, check_presence};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The record of a thread grows quadratically, so a long run moves to new threads in each round.
@@ -92,8 +92,8 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
             &mut random,
         )?);
     }
+    check_presence(&deployment.get_cluster_directory(), &secrets)?;
     for secret in secrets {
-        secret.check_presence(&deployment.get_cluster_directory())?;
         secret.redact_and_search()?;
         search_nodes(&deployment, &recorder, &[secret.text]);
     }

@@ -80,13 +80,6 @@ impl<'a> Secret<'a> {
             .try_for_each(|(_, directory)| self.run_cdg(directory, &["sync"]))
     }
 
-    /// Fails unless the search can find the secret in `directory`.
-    pub fn check_presence(&self, directory: &Path) -> Result<()> {
-        let is_found = !search_files(directory, &[&self.text]).is_empty();
-        ensure!(is_found, "{directory:?} lacks the unredacted {}", self.text);
-        Ok(())
-    }
-
     /// Redacts the secret in the first thread, and syncs all threads. Then searches their stores
     /// and a new clone of each.
     pub fn redact_and_search(&self) -> Result<()> {
@@ -119,12 +112,26 @@ impl<'a> Secret<'a> {
     }
 }
 
+/// Fails unless the search can find all of `secrets` in `directory`.
+pub fn check_presence(directory: &Path, secrets: &[Secret]) -> Result<()> {
+    let texts: Vec<_> = secrets.iter().map(|secret| &secret.text).collect();
+    let found_count = search_files(directory, &texts).len();
+    ensure!(
+        found_count == texts.len(),
+        "{directory:?} lacks some of the unredacted {texts:?}"
+    );
+    Ok(())
+}
+
 pub(super) fn run_erasure_client(workload: &Workload, mut random: StdRng) -> Result<()> {
     while workload.is_running() {
         // A fault can fail any command that needs the cluster. Such a round records nothing.
         let kind = SecretKind::SharedBlob;
         if let Ok(secret) = Secret::upload(workload, kind, COMMAND_TIMEOUT, &mut random) {
-            secret.check_presence(&secret.threads[1].1.join(".cdg"))?;
+            check_presence(
+                &secret.threads[1].1.join(".cdg"),
+                std::slice::from_ref(&secret),
+            )?;
             let _ = secret.redact_and_search();
             remove_directory(&secret.directory)?;
         }

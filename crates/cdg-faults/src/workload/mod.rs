@@ -19,7 +19,7 @@ use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
 use self::client::Client;
-pub use self::erasure::{Secret, SecretKind};
+pub use self::erasure::{Secret, SecretKind, check_presence};
 use self::replica::Replica;
 use crate::RunOptions;
 use crate::files::clear_directory;
