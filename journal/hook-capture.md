@@ -70,6 +70,22 @@ together. Cells are the medians of three alternating runs, in ms, at a load aver
 
 Piping the same bytes to `dd conv=fsync` took 32 to 45 ms, so no hook that saves the payload durably reached 30 ms in this setup.
 
+## The first hooks in a subagent's git worktree
+
+The first hook read every blob of the commit from git and stored it again, to build a file index equal to the one that `cdg init` had
+built. The second hook then read every file, because the index had no timestamps yet. Now `cdg init` keeps a copy of that index for new
+worktrees to start from, and a worktree whose `HEAD` is the imported commit gets no initial scan.
+
+Each cell has three alternating runs, in ms, on 100,000 files and 24 cores, at a load average of 35 to 65.
+
+| Hook | Before | After |
+| --- | --- | --- |
+| The first, `SubagentStart` | 2,710, 2,210, 1,340 | 144, 55, 66 |
+| The second, before an `Edit` | 759, 628, 479 | 59, 10, 19 |
+| The first before a shell command | 131, 137, 49 | 716, 417, 601 |
+
+So the second change only moves the reading of all files to the first shell hook, which a subagent that only edits never runs.
+
 ## Mistakes that tests found
 
 - A `git checkout` was sometimes recorded as typing. The first guess, that the scan ran before git moved `HEAD`, gave a delay that did
