@@ -167,6 +167,11 @@ impl Weave {
         }
     }
 
+    /// Returns whether the weave still reads blocks of the snapshot that it was decoded from.
+    pub fn is_backed_by_snapshot(&self) -> bool {
+        matches!(self.deferred, Some(Deferred::Snapshot(_)))
+    }
+
     /// Calls `read` with the snapshot's blocks at `clock`. Returns `None` if the weave has none, or
     /// if they turn out to be damaged.
     pub(crate) fn map_blocks<T>(
@@ -178,7 +183,9 @@ impl Weave {
         let Some(Deferred::Snapshot(blocks)) = &mut self.deferred else {
             return None;
         };
-        self.tree.stretches.select_version(graph, clock, |_| {});
+        self.tree.stretches.select_version(graph, clock, |change| {
+            blocks.invalidate_stretch(change.stretch)
+        });
         read(blocks, &self.tree.stretches)
             .map_err(|error| self.mark_damaged(error))
             .ok()

@@ -119,10 +119,16 @@ impl<S: Source> Document<S> {
             cached.encode_snapshot(index)
         });
         self.write_snapshots(snapshots)?;
+        let mut reloaded_files = Vec::new();
         for cached in self.weaves.values_mut() {
             if files.contains(&cached.file) {
                 cached.replay_cost = 0;
+                reloaded_files.extend(cached.weave.is_backed_by_snapshot().then_some(cached.file));
             }
+        }
+        // Loading the new snapshot takes less time than scanning the edited blocks again and again.
+        for file in reloaded_files {
+            self.weaves.remove(file);
         }
         Ok(files.len())
     }

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use cdg_delta::DecodeError;
-use cdg_graph::Clock;
+use smallvec::SmallVec;
 
-use super::block::{BlockEncoder, CHARACTERS_PER_WEIGHT, Part};
+use super::block::{BlockEncoder, CHARACTERS_PER_WEIGHT, MEAN_BLOCK_WEIGHT, Part};
 use super::block_reader::{
     BlockReader, StoredBlocks, copy_visible_characters, count_visible_characters,
 };
@@ -17,6 +17,8 @@ use crate::piece::{DeletionLists, Piece};
 use crate::stretches::Stretches;
 use crate::view::{Slice, push_slice, visit_clipped_slices};
 
+/// Evaluating a block's summary takes as long as scanning this many pieces.
+const SUMMARY_COST: usize = MEAN_BLOCK_WEIGHT as usize / 6;
 const STORED_BYTES_PER_WEIGHT: usize = 10;
 
 pub const WRONG_SUMMARY: DecodeError = DecodeError::Invalid("summary does not match its block");
@@ -28,9 +30,13 @@ pub struct BlockList {
     /// The text and the later deletions of the resident pieces.
     pub content: Content,
     pub deletions: DeletionLists,
-    /// The visible length of each block at `counted_clock`.
+    /// The visible length of each block, at the version that was last counted.
     pub(super) lengths: Vec<u32>,
-    pub(super) counted_clock: Option<Clock>,
+    /// The stretches whose counts have changed since then, or `None` before the first count.
+    changed_stretches: Option<Vec<u32>>,
+    /// The blocks with stamps of each stretch. Those of the stored stamps are added on first use.
+    pub(super) touches: Vec<SmallVec<[u32; 4]>>,
+    pub(super) has_stored_touches: bool,
     /// The weight of the stored blocks, which measures the cost of building a tree.
     pub(super) weight: usize,
     /// The number of pieces, or the like, that merges and differences have scanned.
@@ -50,7 +56,9 @@ impl BlockList {
             content: Content::default(),
             deletions: DeletionLists::default(),
             lengths: vec![0; stored.headers.len()],
-            counted_clock: None,
+            changed_stretches: None,
+            touches: Vec::new(),
+            has_stored_touches: false,
             weight: weights.map(|weight| weight as usize).sum(),
             scan_cost: 0,
             character_count: stored
@@ -69,6 +77,7 @@ impl BlockList {
         });
         block_bytes.sum::<usize>()
             + self.stored.source.get_memory_bytes()
+            + size_of_val(&self.touches[..])
             + self.content.get_memory_bytes()
             + self.deletions.get_memory_bytes()
     }
@@ -79,17 +88,31 @@ impl BlockList {
             .saturating_sub(self.stored.source.get_memory_bytes())
     }
 
-    /// Returns the length at the selected version, and updates `self.lengths`.
-    pub fn compute_length(&mut self, stretches: &Stretches) -> Result<u32, DecodeError> {
-        if self.counted_clock.replace(stretches.get_clock()) != Some(stretches.get_clock()) {
-            self.count_blocks(&stretches.counts)?;
+    pub fn invalidate_stretch(&mut self, stretch: u32) {
+        if let Some(stretches) = &mut self.changed_stretches {
+            stretches.push(stretch);
         }
+    }
+
+    /// Returns the length at the selected version.
+    pub fn compute_length(&mut self, stretches: &Stretches) -> Result<u32, DecodeError> {
+        self.update_lengths(&stretches.counts)?;
         Ok(self.lengths.iter().sum())
     }
 
-    fn count_blocks(&mut self, counts: &[u16]) -> Result<(), DecodeError> {
-        let (mut reader, mut unanswered) = (BlockReader::default(), Vec::new());
-        for (index, pieces) in self.resident.iter().enumerate() {
+    /// Counts the blocks whose lengths are outdated. Returns the cost, in scanned pieces.
+    pub(super) fn update_lengths(&mut self, counts: &[u16]) -> Result<usize, DecodeError> {
+        let indexes = match self.changed_stretches.replace(Vec::new()) {
+            Some(stretches) if stretches.is_empty() => return Ok(0),
+            Some(stretches) if stretches.len() < self.lengths.len() => {
+                self.list_touched_blocks(stretches)?
+            }
+            _ => (0..self.lengths.len()).collect(),
+        };
+        let (mut reader, mut unanswered, mut cost) = (BlockReader::default(), Vec::new(), 0);
+        for index in indexes {
+            let pieces = &self.resident[index];
+            cost += pieces.len().max(SUMMARY_COST);
             if !pieces.is_empty() {
                 self.lengths[index] = count_visible_characters(pieces, &self.deletions, counts);
             } else if let Some(length) =
@@ -105,8 +128,9 @@ impl BlockList {
             let mut deletions = DeletionLists::default();
             let pieces = reader.decode_pieces(&self.stored, index, None, &mut deletions)?;
             self.lengths[index] = count_visible_characters(pieces, &deletions, counts);
+            cost += 2 * pieces.len();
         }
-        Ok(())
+        Ok(cost)
     }
 
     /// Returns the text at the selected version.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cdg_delta::DecodeError;
 
 use super::block::MEAN_BLOCK_WEIGHT;
-use super::block_list::BlockList;
+use super::block_list::{BlockList, WRONG_SUMMARY};
 use super::summary::SummaryReader;
 use crate::piece::Piece;
 use crate::stretches::Stretches;
@@ -14,6 +14,45 @@ use crate::stretches::Stretches;
 const EDITS_PER_CHANGED_BLOCK: usize = 4;
 
 impl BlockList {
+    pub(super) fn record_touch(&mut self, stretch: u32, block: usize) {
+        if self.touches.len() <= stretch as usize {
+            self.touches
+                .resize_with(stretch as usize + 1, Default::default);
+        }
+        let blocks = &mut self.touches[stretch as usize];
+        if blocks.last() != Some(&(block as u32)) {
+            blocks.push(block as u32);
+        }
+    }
+
+    /// Lists in order the blocks that have a stamp of one of `stretches`.
+    pub(super) fn list_touched_blocks(
+        &mut self,
+        stretches: impl IntoIterator<Item = u32>,
+    ) -> Result<Vec<usize>, DecodeError> {
+        if !std::mem::replace(&mut self.has_stored_touches, true) {
+            let mut summary = SummaryReader::default();
+            for index in 0..self.lengths.len() {
+                for &stretch in summary.read_stretches(&self.stored.headers[index].summary)? {
+                    if !self.stored.stretch_range.contains(&stretch) {
+                        return Err(WRONG_SUMMARY);
+                    }
+                    self.record_touch(stretch, index);
+                }
+            }
+        }
+        let mut is_touched = vec![false; self.lengths.len()];
+        let touches = stretches
+            .into_iter()
+            .filter_map(|stretch| self.touches.get(stretch as usize));
+        touches
+            .flatten()
+            .for_each(|&index| is_touched[index as usize] = true);
+        Ok((0..is_touched.len())
+            .filter(|&index| is_touched[index])
+            .collect())
+    }
+
     /// Makes resident the blocks that may differ between the selected version and `other_counts`,
     /// and returns their indexes. Returns `None` if building a tree is about as fast.
     pub fn load_changed_blocks(
@@ -22,29 +61,21 @@ impl BlockList {
         other_counts: &[u16],
     ) -> Result<Option<Vec<usize>>, DecodeError> {
         let versions = [&stretches.counts[..], other_counts];
-        let is_stretch_changed =
-            |stretch: u32| versions[0][stretch as usize] != versions[1][stretch as usize];
-        let is_piece_changed = |piece: &Piece| {
-            is_stretch_changed(piece.get_insertion().stretch)
-                || self
-                    .deletions
-                    .list_deletions(piece)
-                    .any(|stamp| is_stretch_changed(stamp.stretch))
-        };
+        let changed_stretches =
+            (0..other_counts.len()).filter(|&stretch| versions[0][stretch] != versions[1][stretch]);
         let (mut summary, mut indexes) = (SummaryReader::default(), Vec::new());
-        for (index, pieces) in self.resident.iter().enumerate() {
-            let is_changed = match &pieces[..] {
-                [] => summary.is_changed(&self.stored.headers[index].summary, versions)?,
-                pieces => pieces.iter().any(is_piece_changed),
-            };
-            indexes.extend(is_changed.then_some(index));
+        for index in self.list_touched_blocks(changed_stretches.map(|stretch| stretch as u32))? {
+            if !self.resident[index].is_empty()
+                || summary.is_changed(&self.stored.headers[index].summary, versions)?
+            {
+                indexes.push(index);
+            }
         }
-        self.scan_cost += 2 * self.estimate_count_cost();
         if !self.can_merge_edits(indexes.len() * EDITS_PER_CHANGED_BLOCK) {
             return Ok(None);
         }
         self.scan_cost += indexes.len() * MEAN_BLOCK_WEIGHT as usize;
-        self.compute_length(stretches)?;
+        self.scan_cost += other_counts.len() / 4 + self.update_lengths(&stretches.counts)?;
         for &index in &indexes {
             self.load_pieces(index, &stretches.counts)?;
         }

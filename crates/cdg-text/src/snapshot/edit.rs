@@ -1,7 +1,7 @@
 //! Merges a few edits into a [`BlockList`], so that a keystroke does not load a file's history.
 //!
-//! Every search here is a linear scan. Once the scans have cost about as much as building the tree
-//! would, the weave builds it, in the middle of a run if necessary.
+//! Every search here is a linear scan. Once the scans have cost several times as much as building
+//! the tree would, the weave builds it, in the middle of a run if necessary.
 
 use std::ops::Range;
 
@@ -19,8 +19,8 @@ use crate::{SpliceRun, Weave};
 
 /// Adding a piece to a tree takes as long as scanning this many.
 const TREE_COST_FACTOR: usize = if cfg!(test) { 4 } else { 8 };
-/// Evaluating a block's summary takes as long as scanning this many pieces.
-const SUMMARY_COST: usize = MEAN_BLOCK_WEIGHT as usize / 6;
+/// Building a tree is one long pause, so short scans may add up to this many times its cost.
+const MAX_SCAN_COST_FACTOR: usize = if cfg!(test) { 1 } else { 4 };
 
 /// A block, and the index of a piece in it.
 type Position = (usize, usize);
@@ -29,15 +29,8 @@ impl BlockList {
     /// Returns whether merging `edit_count` edits here is likely faster than building a tree.
     pub(super) fn can_merge_edits(&self, edit_count: usize) -> bool {
         let edit_cost = self.weight.min(MEAN_BLOCK_WEIGHT as usize);
-        self.scan_cost + edit_count * edit_cost < self.weight * TREE_COST_FACTOR
-    }
-
-    /// Returns the cost of counting all blocks at another version.
-    pub(super) fn estimate_count_cost(&self) -> usize {
-        self.resident
-            .iter()
-            .map(|pieces| pieces.len().max(SUMMARY_COST))
-            .sum()
+        let tree_cost = self.weight * TREE_COST_FACTOR;
+        edit_count * edit_cost < tree_cost && self.scan_cost < tree_cost * MAX_SCAN_COST_FACTOR
     }
 
     /// Makes `block` resident, and returns its pieces.
@@ -124,6 +117,7 @@ impl BlockList {
                 self.lengths[block] = self.lengths[block]
                     .checked_sub(length)
                     .ok_or(WRONG_SUMMARY)?;
+                self.record_touch(deletion.stretch, block);
                 deletion = deletion.shift_by(length as u16);
                 count -= length;
             } else if !range.is_empty() {
@@ -204,6 +198,7 @@ impl BlockList {
         if (block, index) != start || index == 0 || !pieces[index - 1].try_append(&piece) {
             pieces.insert(index, piece);
         }
+        self.record_touch(piece.get_insertion().stretch, block);
         self.lengths[block] += u32::from(piece.length);
         Ok(())
     }
@@ -284,9 +279,7 @@ pub fn try_merge_into_blocks(
         if !blocks.can_merge_edits(edit_count) {
             return Ok(None);
         }
-        if blocks.counted_clock != Some(parent_clock) {
-            blocks.scan_cost += blocks.estimate_count_cost();
-        }
+        blocks.scan_cost += blocks.update_lengths(&stretches.counts)?;
         let text_length = blocks.compute_length(stretches)?;
         let content = blocks.content.append_text(run.body.get_text());
         blocks.character_count += content.end - content.start;
@@ -305,10 +298,9 @@ pub fn try_merge_into_blocks(
     apply_run(&mut writer, run, content, &mut invalid_deltas);
     weave.invalid_deltas = invalid_deltas;
     weave.delta_count += u64::from(run.count);
-    let clock = parent_clock.advance_by(run.count);
-    weave.tree.stretches.set_clock(clock);
-    if let Some(Deferred::Snapshot(blocks)) = &mut weave.deferred {
-        blocks.counted_clock = Some(clock);
-    }
+    weave
+        .tree
+        .stretches
+        .set_clock(parent_clock.advance_by(run.count));
     true
 }
