@@ -22,6 +22,7 @@ use bytes::Bytes;
 use cdg_core::BlockSource;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Store;
@@ -173,11 +174,38 @@ impl Store {
         blocks: &[Bytes],
         redaction_count: usize,
     ) -> Result<()> {
+        self.write_snapshots(&[(name.to_owned(), blocks)], redaction_count)
+    }
+
+    /// As [`Self::write_snapshot`], for snapshots with distinct names.
+    pub(super) fn write_snapshots(
+        &self,
+        snapshots: &[(String, &[Bytes])],
+        redaction_count: usize,
+    ) -> Result<()> {
         let lock = LockableFile::open(self.get_directory(), LOCK_FILE)?;
         let _guard = lock.lock()?;
         if redaction_count != self.get_redaction_count()? {
             return Ok(());
         }
+        let write = |(name, blocks): &(String, &[Bytes])| {
+            self.write_snapshot_file(name, blocks, redaction_count)
+        };
+        // A background thread must not hand its work to the global pool, which serves reads.
+        if rayon::current_thread_index().is_some() {
+            snapshots.par_iter().try_for_each(write)
+        } else {
+            snapshots.iter().try_for_each(write)
+        }
+    }
+
+    /// The caller holds the lock.
+    fn write_snapshot_file(
+        &self,
+        name: &str,
+        blocks: &[Bytes],
+        redaction_count: usize,
+    ) -> Result<()> {
         let directory = self.get_snapshot_directory();
         let path = directory.join(name);
         let checksums: Vec<_> = blocks.iter().map(|block| crc32fast::hash(block)).collect();
@@ -191,7 +219,7 @@ impl Store {
                 stored_offsets,
             )
         };
-        if let Some(previous) = self.open_snapshot_file(name) {
+        if let Ok(previous) = SnapshotFile::open(&path, name, redaction_count) {
             let suffix = encode(
                 previous.byte_count,
                 previous.find_blocks(blocks, &checksums),
@@ -207,7 +235,11 @@ impl Store {
         let suffix = encode(HEADER_BYTES, vec![None; blocks.len()]);
         // An incomplete file reads as absent, so only a replacement needs a temporary name. A name
         // that disappears would fail a concurrent copy of the store.
-        let output_path = directory.join(if path.exists() { ".new" } else { name });
+        let output_path = if path.exists() {
+            directory.join(format!(".{name}"))
+        } else {
+            path.clone()
+        };
         let result = fs::create_dir_all(&directory)
             .and_then(|()| File::create(&output_path))
             .and_then(|file| suffix.write_to(&file))

@@ -34,9 +34,13 @@ impl Source for Store {
         snapshots: Vec<(FileId, Vec<Bytes>)>,
         redaction_count: usize,
     ) -> Result<(), SourceError> {
-        for (file, blocks) in snapshots {
-            self.write_snapshot(&file.to_string(), &blocks, redaction_count)?;
-        }
-        Ok(())
+        let named = snapshots
+            .iter()
+            .map(|(file, blocks)| (file.to_string(), &blocks[..]));
+        Ok(Store::write_snapshots(
+            self,
+            &Vec::from_iter(named),
+            redaction_count,
+        )?)
     }
 }

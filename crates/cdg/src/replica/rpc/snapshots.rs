@@ -58,12 +58,16 @@ impl SnapshotScheduler {
             return false;
         };
         self.wait_for_worker();
+        // This process has indexed most of the download, and the checkpoint saves the worker from
+        // repeating that. The worker reports a failure.
+        replica
+            .refresh()
+            .and_then(|_| replica.save_next_snapshot())
+            .ok();
         self.worker = Some(SnapshotWorker::start_with_deadline(
             replica.get_store().clone(),
             deadline,
         ));
-        // The next request needs this anyway, and reports a failure.
-        replica.refresh().ok();
         true
     }
 
