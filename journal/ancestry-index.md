@@ -21,6 +21,8 @@ in b3cf45d.
 **What it costs.** Many live writers pay about 550 B a merge. Joining 20 parents was 35% of opening the deep thread. Skipping the
 slots on which all parents agree did not change that measurably; persisting the index did ([opening-a-store.md](opening-a-store.md)).
 
+Two live writers now pay nothing for labels, and runs with equal parents share one ([short-runs.md](short-runs.md)).
+
 **Replay order.** Sorting by causal depth was the first plan, since it needs no edges. It interleaves two long branches that each
 contain merges, and then every run switches branch. The graph therefore keeps the edges between segments for a depth-first order.
 This was reasoned, not measured.

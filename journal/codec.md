@@ -21,7 +21,15 @@ make reading one file decompress more of the others.
 
 Once the merge no longer dominated rejoin time, level 9 became worthwhile for the text of long backlogs ([overlay.md](overlay.md)).
 
-The workload repeats slices of two traces, which favours large chunks more than real text would.
+Larger chunks were measured later, as bytes and as the time to decode one chunk. `A1` is a real git history.
+
+| Input for each chunk | 32 KiB | 128 KiB | **512 KiB** | 2 MiB | 8 MiB |
+| --- | --- | --- | --- | --- | --- |
+| Deep thread, MB | 7.67 | 5.47 | 2.92 | 1.25 | 0.77 |
+| `A1`, kB | 259 | 222 | 212 | 208, in one chunk | |
+| One chunk of the deep thread, ms | 0.04 | 0.09 | 0.20 | 0.54 | 1.26 |
+
+On the real text, going beyond 512 KiB saves 2%. The generated workload repeats slices of two traces, which favours large chunks more than real text would.
 
 **Immutable runs.** Joining keystrokes into longer runs after they are saved would shrink live histories, but then a duplicate could
 overlap a known run partly, and neither a chunk's bytes nor a redaction's offsets would be stable. Runs stay as saved, and a repeated

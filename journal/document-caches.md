@@ -60,4 +60,4 @@ so 3,000 concurrent tips take 1 s in total, against 14 ms for 300.
 
 A write at an explicit version computed the branch's head only to check that the version precedes it. Now the check
 first tries the branch's latest delta. For 3,000 actors writing at one version through `cdg rpc`, user CPU time, with
-the Python driver's, fell from 6.2 s to 2.1 s (one run each). Reading the head after every such write is still linear in the tips.
+the Python driver's, fell from 6.2 s to 2.1 s (one run each). Reading the head after every such write was fixed later ([superlinear-cases.md](superlinear-cases.md)).

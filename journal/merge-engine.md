@@ -73,5 +73,6 @@ next edit or snapshot would have to compose again, so I did not build it at firs
 Yrs loads these in 20 to 35 ms and we take 90 to 190. Its input already names characters by ID; ours has 134,000 runs whose offsets
 need a version each. C2 costs 8,000 instructions a run: recount and version selection 21%, edits 9%, the graph and its order 20%, and
 the rest spread over decoding, indexing and copies. Page faults were up to half of the time in a new process. Search hints for the
-replay order and a filter that recounts only recently stamped pieces gained 5% or less each; the filter was not kept. Closing a gap of
-five times needs resolved positions in the deltas, which would give up the small encoding that the storm depends on.
+replay order and a filter that recounts only recently stamped pieces gained 5% or less each; the filter was not kept. I assumed that closing a gap of
+five times needs resolved positions in the deltas, which would give up the small encoding that the storm depends on. That was wrong:
+they would gain nothing ([short-runs.md](short-runs.md)).

@@ -8,6 +8,9 @@ use smallvec::SmallVec;
 
 use crate::DeltaId;
 
+/// More changes than this are applied by sorting, because each moves the tips after it.
+const MAX_IN_PLACE_CHANGE_COUNT: usize = 64;
+
 /// A sorted set of delta IDs. The empty frontier is the version before every delta. A clone takes
 /// constant time, whatever the number of tips.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -19,7 +22,7 @@ enum Tips {
     None,
     One([DeltaId; 1]),
     Two([DeltaId; 2]),
-    Many(Arc<[DeltaId]>),
+    Many(Arc<Vec<DeltaId>>),
 }
 
 impl Frontier {
@@ -28,27 +31,38 @@ impl Frontier {
             [] => Tips::None,
             [id] => Tips::One([id]),
             [first, second] => Tips::Two([first, second]),
-            _ => Tips::Many(ids.into()),
+            _ => Tips::Many(Arc::new(ids.to_vec())),
         })
     }
 
-    /// Returns this set without `removed` and with `added`. It compares only `log n` IDs for each.
-    #[must_use]
-    pub fn replace_tips(&self, removed: &[DeltaId], added: &[DeltaId]) -> Self {
-        let removals = removed.iter().map(|&id| (id, false));
-        let mut changes: SmallVec<[_; 4]> =
-            removals.chain(added.iter().map(|&id| (id, true))).collect();
-        changes.sort_unstable();
-        changes.dedup();
-        let (mut ids, mut remaining) = (Vec::with_capacity(self.len() + added.len()), &self[..]);
-        for (id, is_added) in changes {
-            let (before, after) = remaining.split_at(remaining.partition_point(|&tip| tip < id));
-            ids.extend_from_slice(before);
-            ids.extend(is_added.then_some(id));
-            remaining = after.strip_prefix(&[id]).unwrap_or(after);
+    /// Removes the IDs `removed` and adds the new IDs `added`. Unless a clone exists, a few changes
+    /// to a wide frontier are made in place.
+    pub fn replace_tips(&mut self, removed: &Self, added: &Self) {
+        match &mut self.0 {
+            Tips::Many(ids)
+                if ids.len() > removed.len() + 2
+                    && removed.len() + added.len() <= MAX_IN_PLACE_CHANGE_COUNT =>
+            {
+                let ids = Arc::make_mut(ids);
+                for &id in added.iter() {
+                    let index = ids.partition_point(|&tip| tip < id);
+                    match ids[..index].last_mut() {
+                        // An actor's next delta sorts directly after its previous one.
+                        Some(previous) if removed.contains(previous) => *previous = id,
+                        _ => ids.insert(index, id),
+                    }
+                }
+                for id in removed.iter() {
+                    if let Ok(index) = ids.binary_search(id) {
+                        ids.remove(index);
+                    }
+                }
+            }
+            _ => {
+                let kept = self.iter().filter(|id| removed.binary_search(id).is_err());
+                *self = kept.chain(added.iter()).copied().collect();
+            }
         }
-        ids.extend_from_slice(remaining);
-        Self::from_sorted(&ids)
     }
 }
 

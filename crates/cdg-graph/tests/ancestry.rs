@@ -135,6 +135,31 @@ fn random_graphs_match_the_model() {
 }
 
 #[test]
+fn replacing_tips_matches_a_set_and_keeps_clones() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let (mut frontier, mut expected) = (Frontier::default(), BTreeSet::new());
+    for sequence in 0..2000 {
+        let clone = rng
+            .random_bool(0.1)
+            .then(|| (frontier.clone(), frontier.to_vec()));
+        let [removed_count, added_count] =
+            [(); 2].map(|()| *[0, 1, 1, 2, 3, 70].choose(&mut rng).unwrap());
+        let removed: Frontier = frontier
+            .choose_multiple(&mut rng, removed_count)
+            .copied()
+            .collect();
+        let added: Frontier = (0..added_count)
+            .map(|_| DeltaId::new(ActorId(rng.random_range(0..100)), sequence))
+            .collect();
+        frontier.replace_tips(&removed, &added);
+        expected.retain(|id| !removed.contains(id));
+        expected.extend(added.iter().copied());
+        assert_eq!(frontier, Frontier::from_iter(expected.iter().copied()));
+        assert!(clone.is_none_or(|(clone, ids)| clone[..] == ids));
+    }
+}
+
+#[test]
 fn invalid_runs_change_nothing() {
     let mut graph = Graph::default();
     let id = DeltaId::new(ActorId(1), 0);

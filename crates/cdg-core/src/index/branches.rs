@@ -1,7 +1,7 @@
 //! Branch heads.
 //!
 //! A head can have thousands of tips. Ingestion only notes what has changed since the head was last
-//! read, and the next read applies that with one copy of the tips and no ancestry test for each.
+//! read, and the next read applies that in place, with no ancestry test for the other tips.
 
 use std::sync::Arc;
 
@@ -49,9 +49,9 @@ impl Branch {
         let additions =
             Vec::from_iter(additions.map(|(actor, sequence)| DeltaId::new(actor, sequence)));
         let new_tips = graph.reduce_frontier(&additions);
-        let covered_tips = Vec::from_iter(std::mem::take(&mut self.covered_tips));
+        let covered_tips = Frontier::from_iter(std::mem::take(&mut self.covered_tips));
         let total_tip_count = self.head.len() + new_tips.len();
-        self.head = self.head.replace_tips(&covered_tips, &new_tips);
+        self.head.replace_tips(&covered_tips, &new_tips);
         let new_clock = graph.get_clock(&new_tips).expect("the tips were ingested");
         if std::mem::take(&mut self.has_foreign_parent) && self.head.len() > new_tips.len() {
             let is_tip = |tip: &DeltaId| {
@@ -123,6 +123,8 @@ impl Branches {
     pub fn get_head(&mut self, graph: &mut Graph, name: &str) -> Option<Frontier> {
         let branch = self.branches.get_mut(name)?;
         if !branch.additions.is_empty() {
+            // A clone would force a copy of all tips.
+            self.last_head = Default::default();
             branch.update_head(graph);
         }
         self.last_head = (branch.head.clone(), branch.clock);
