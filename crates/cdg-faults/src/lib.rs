@@ -7,8 +7,10 @@ pub mod checker;
 mod deployment;
 mod files;
 pub mod history;
+mod merges;
 mod node_faults;
 mod run;
 mod workload;
 
+pub use merges::check_merges;
 pub use run::{RunOptions, record_external_cluster, record_local_cluster};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cdg_faults::checker::{Summary, check_history};
 use cdg_faults::history::read_history;
-use cdg_faults::{RunOptions, record_external_cluster, record_local_cluster};
+use cdg_faults::{RunOptions, check_merges, record_external_cluster, record_local_cluster};
 use cdg_testkit::Endpoint;
 use clap::Parser;
 use parking_lot::Mutex;
@@ -26,18 +26,32 @@ struct Arguments {
     seed: Option<u64>,
 }
 
+#[derive(clap::Args)]
+struct Batch {
+    #[arg(long, default_value_t = 1)]
+    runs: u64,
+    /// Number of concurrent runs
+    #[arg(long, default_value_t = 1)]
+    jobs: usize,
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Run local clusters under faults. A failed run keeps its directory under TMPDIR
     Run {
-        #[arg(long, default_value_t = 1)]
-        runs: u64,
-        /// Number of concurrent runs
-        #[arg(long, default_value_t = 1)]
-        jobs: usize,
+        #[command(flatten)]
+        batch: Batch,
         /// Number of node faults in each run
         #[arg(long, default_value_t = 10)]
         faults: usize,
+    },
+    /// Compare reads of large concurrent forks with a model. A failed run keeps its directory too
+    Merge {
+        #[command(flatten)]
+        batch: Batch,
+        /// Number of times that the replicas fork and merge in each run
+        #[arg(long, default_value_t = 12)]
+        rounds: usize,
     },
     /// Record and check clients of a running cluster, while you inject its faults
     Record {
@@ -79,10 +93,15 @@ fn main() -> Result<ExitCode> {
         None => std::env::current_exe()?.with_file_name("cdg"),
     };
     let summary = match arguments.command {
-        Command::Run { runs, jobs, faults } => {
-            let report = run_seeds(&binary, seed..seed + runs, jobs, faults);
-            println!("{}", serde_json::to_string_pretty(&report)?);
-            return Ok(ExitCode::from(u8::from(!report.failed_seeds.is_empty())));
+        Command::Run { batch, faults } => {
+            return run_seeds(&binary, seed, &batch, &|options| {
+                options.check_run(record_local_cluster(options, faults))
+            });
+        }
+        Command::Merge { batch, rounds } => {
+            return run_seeds(&binary, seed, &batch, &|options| {
+                check_merges(options, rounds)
+            });
         }
         Command::Record {
             server,
@@ -116,16 +135,14 @@ fn main() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn run_seeds(
-    binary: &Path,
-    seeds: std::ops::Range<u64>,
-    job_count: usize,
-    fault_count: usize,
-) -> Report {
+type Run<'a> = dyn Fn(&RunOptions) -> Result<Summary> + Sync + 'a;
+
+fn run_seeds(binary: &Path, first_seed: u64, batch: &Batch, run: &Run) -> Result<ExitCode> {
+    let seeds = first_seed..first_seed + batch.runs;
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(Report::default()));
     let run_job = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let result = run_seed(binary, seed, fault_count);
+            let result = run_seed(binary, seed, run);
             let mut report = report.lock();
             report.run_count += 1;
             match result {
@@ -141,20 +158,21 @@ fn run_seeds(
         }
     };
     std::thread::scope(|scope| {
-        for _ in 0..job_count {
+        for _ in 0..batch.jobs {
             scope.spawn(run_job);
         }
     });
-    report.into_inner()
+    let report = report.into_inner();
+    println!("{}", serde_json::to_string_pretty(&report)?);
+    Ok(ExitCode::from(u8::from(!report.failed_seeds.is_empty())))
 }
 
-fn run_seed(binary: &Path, seed: u64, fault_count: usize) -> Result<Summary> {
+fn run_seed(binary: &Path, seed: u64, run: &Run) -> Result<Summary> {
     let directory = TempDir::with_prefix(format!("cdg-faults-{seed}-"))?;
     let options = RunOptions {
         binary: binary.to_owned(),
         directory: directory.path().to_owned(),
         seed,
     };
-    let result = options.check_run(record_local_cluster(&options, fault_count));
-    result.map_err(|error| error.context(format!("see {}", directory.keep().display())))
+    run(&options).map_err(|error| error.context(format!("see {}", directory.keep().display())))
 }

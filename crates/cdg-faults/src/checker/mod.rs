@@ -76,7 +76,7 @@ impl Summary {
         }
     }
 
-    fn add_count(&mut self, name: &str, count: usize) {
+    pub(crate) fn add_count(&mut self, name: &str, count: usize) {
         *self.counts.entry(name.to_owned()).or_default() += count;
     }
 
