@@ -30,6 +30,8 @@ that was already so for the files beyond the weave budget, which were most of th
 | A forward scanner instead of the tree's cursor; no access to the piece for an insertion inside it; a branch-free digest (50f4453) | tail 251 ms | 200 to 215 ms |
 | AVX2 for the piece table, relative to decompression in the same run | 4.6 | 4.3 |
 | The population count instruction too. Without it LLVM counted the comparison mask with byte shuffles. | 8.9 to 9.9 | 7.7 |
+| Keep the result in blocks of 256 spans. The allocator did not give the freed leaves' memory to large buffers. | peak 261 to 268 MiB | 235 to 246 MiB |
+| Prepare on one thread | 237 MiB before the tail | 223 MiB |
 | zstd 9 for the text of long backlogs (4e7105e) | 4.37 GB down | 4.12 GB, for 1.9 ms on the writer |
 
 On an idle 32-core machine, alternating, the overlay with the first and the last of these took rejoin p99 from 20.2, 17.0 and 19.4 s to
@@ -40,6 +42,8 @@ On an idle 32-core machine, alternating, the overlay with the first and the last
 - **Groups of 16 entries; AVX-512.** Within the noise. The splice is bound by the latency from one edit's stores to the next one's loads.
 - **Separating the decoding of edits from the splice loop** saved only 3% of the instructions.
 - **The scanner on `scattered`** gained nothing: its 3.5 s tail is cache misses and searches among concurrent insertions.
+- **A two-way cache of causes; testing a small file's actors instead of a version difference; reading small files first.** No
+  measurable change.
 - **Higher zstd levels for tags and operands** gain 2% and 1% at level 9.
 - **The benchmark hid a regression.** It reads all files in one call. `cdg rpc` reads them one by one, and kept preparing between the
   reads, which freed the chunks that the next read needed: 2.4 s instead of 1.0. A read now cancels the remaining steps.

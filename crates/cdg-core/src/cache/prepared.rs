@@ -5,7 +5,6 @@ use cdg_graph::DeltaId;
 use cdg_text::Overlay;
 use rustc_hash::FxHashMap;
 
-use super::map_items;
 use crate::index::{Index, RunRecord};
 use crate::{Document, Result, Source};
 
@@ -94,23 +93,13 @@ impl<S: Source> Document<S> {
         let runs = self.loader.load_splice_runs(&self.index, series)?;
         // A read needs only the patches, and the next step reuses this memory while it is in the CPU cache.
         self.loader.clear_bodies();
-        let mut jobs = Vec::new();
+        // A step is too short to gain from more threads, each of which would touch memory of its own.
         for (file, runs) in files.into_iter().zip(runs) {
-            let overlay = self.prepared.take_overlay(file);
+            let mut overlay = self.prepared.take_overlay(file);
             if overlay.get_memory_bytes() == 0 {
                 self.prepared.unloaded_files.push((file, runs[0].id));
             }
-            jobs.push((file, overlay, runs));
-        }
-        let graph = &self.index.graph;
-        for (file, overlay) in map_items(
-            jobs,
-            self.options.is_parallel,
-            |(file, mut overlay, runs)| {
-                overlay.add_runs(graph, runs);
-                (file, overlay)
-            },
-        ) {
+            overlay.add_runs(&self.index.graph, runs);
             self.prepared.byte_count += overlay.get_memory_bytes();
             self.prepared.overlays.insert(file, overlay);
         }

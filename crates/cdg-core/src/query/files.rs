@@ -60,7 +60,7 @@ impl<'a> FileReader<'a> {
     pub fn read_text(&mut self) -> String {
         match &mut self.text {
             Text::Weave(weave, _) => weave.read_text(&self.index.graph, self.clock),
-            Text::Materialized(text) => text.get_text().to_owned(),
+            Text::Materialized(text) => text.read_text(),
         }
     }
 
@@ -114,7 +114,7 @@ impl<'a> FileReader<'a> {
             Text::Materialized(text) if unit == Unit::Scalar => {
                 OffsetMap::from_scalar_count(text.get_length())
             }
-            Text::Materialized(text) => OffsetMap::from_text(text.get_text(), unit),
+            Text::Materialized(text) => OffsetMap::from_text(&text.read_text(), unit),
         }
     }
 

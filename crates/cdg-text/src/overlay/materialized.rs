@@ -6,24 +6,28 @@ use cdg_graph::{ActorId, DeltaId};
 
 use super::patch::{PackedSpan, Patch};
 use super::resolve::{Insertion, Resolution};
-use crate::content::{MAX_CONTENT_LENGTH, convert_to_string};
+use crate::content::MAX_CONTENT_LENGTH;
 use crate::piece::Piece;
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 use crate::stretches::BASE_STRETCH;
 use crate::tree::Position;
 use crate::{Span, Weave};
 
-const INDEX_INTERVAL: usize = if cfg!(test) { 3 } else { 256 };
+/// Blocks this small are built in the CPU cache, and reuse the memory that other files' weaves free.
+const MIN_BLOCK_SPAN_COUNT: usize = if cfg!(test) { 3 } else { 256 };
+
+struct Block {
+    offset: u32,
+    text: Box<str>,
+    /// Each span with its index in `actors`.
+    spans: Box<[(PackedSpan, u32)]>,
+}
 
 pub struct MaterializedText {
-    text: String,
+    blocks: Vec<Block>,
     length: u32,
-    /// Each span with its index in `actors`.
-    spans: Vec<(PackedSpan, u32)>,
     /// The actor of each stretch of the weave, then of each patch.
     actors: Vec<ActorId>,
-    /// The offset of every `INDEX_INTERVAL`-th span.
-    offsets: Vec<u32>,
 }
 
 impl MaterializedText {
@@ -34,40 +38,34 @@ impl MaterializedText {
         if inserted_bytes + weave.content.get_length() as usize > MAX_CONTENT_LENGTH as usize {
             return None;
         }
-        let span_count: usize = patches
-            .iter()
-            .map(|patch| patch.spans.len() + patch.changes.len())
-            .sum();
         let mut writer = Writer {
             weave,
             patches,
             insertions: &resolution.insertions,
-            text: Vec::with_capacity(inserted_bytes + weave.tree.get_text_length() as usize + 32),
-            spans: Vec::with_capacity(span_count),
+            text: Vec::new(),
+            spans: Vec::new(),
+            blocks: Vec::new(),
+            length: 0,
         };
         writer.write_all(resolution);
-
-        let (mut offsets, mut length) = (Vec::new(), 0);
-        for group in writer.spans.chunks(INDEX_INTERVAL) {
-            offsets.push(length);
-            length += group.iter().map(|(span, _)| span.get_length()).sum::<u32>();
-        }
         let stretches = weave.tree.stretches.list_stretches().iter();
         let starts = stretches
             .map(|stretch| stretch.start)
             .chain(patches.iter().map(|patch| patch.fork.start));
         Some(Self {
-            text: convert_to_string(writer.text),
-            length,
-            spans: writer.spans,
+            blocks: writer.blocks,
+            length: writer.length,
             actors: starts.map(|start| start.actor).collect(),
-            offsets,
         })
     }
 
     /// Returns the approximate heap size.
     pub fn get_memory_bytes(&self) -> usize {
-        self.text.len() + size_of_val(&self.spans[..]) + size_of_val(&self.actors[..])
+        let sizes = self
+            .blocks
+            .iter()
+            .map(|block| size_of_val(block) + block.text.len() + size_of_val(&*block.spans));
+        sizes.sum::<usize>() + size_of_val(&self.actors[..])
     }
 
     /// Returns the number of Unicode scalar values.
@@ -75,8 +73,8 @@ impl MaterializedText {
         self.length
     }
 
-    pub fn get_text(&self) -> &str {
-        &self.text
+    pub fn read_text(&self) -> String {
+        Vec::from_iter(self.blocks.iter().map(|block| &*block.text)).concat()
     }
 
     /// Visits the characters in `range`, in order. Spans are not maximal.
@@ -85,12 +83,12 @@ impl MaterializedText {
         if range.start >= range.end.min(self.length) {
             return;
         }
-        let group = self
-            .offsets
-            .partition_point(|&offset| offset <= range.start)
-            - 1;
-        let mut end = self.offsets[group];
-        for &(mut span, actor) in &self.spans[group * INDEX_INTERVAL..] {
+        let blocks = &self.blocks[self
+            .blocks
+            .partition_point(|block| block.offset <= range.start)
+            - 1..];
+        let mut end = blocks[0].offset;
+        for &(mut span, actor) in blocks.iter().flat_map(|block| &block.spans) {
             let start = end;
             end += span.get_length();
             if start < range.start || end > range.end {
@@ -113,13 +111,33 @@ impl MaterializedText {
     }
 }
 
+/// Most ranges have at most `N` items, and a copy of fixed size does not branch on the length.
+#[inline(always)]
+fn append_range<const N: usize, T: Copy, U>(
+    output: &mut Vec<U>,
+    items: &[T],
+    range: Range<u32>,
+    convert: impl Fn(T) -> U,
+) {
+    let (items, end) = (&items[range.start as usize..], output.len() + range.len());
+    match items.first_chunk::<N>() {
+        Some(chunk) if range.len() <= N => output.extend(chunk.iter().copied().map(convert)),
+        _ => output.extend(items[..range.len()].iter().copied().map(convert)),
+    }
+    output.truncate(end);
+}
+
 struct Writer<'a> {
     weave: &'a Weave,
     patches: &'a [Patch],
     /// Those that are not written yet.
     insertions: &'a [Insertion],
+    /// The current block.
     text: Vec<u8>,
     spans: Vec<(PackedSpan, u32)>,
+    /// The finished blocks and their total length.
+    blocks: Vec<Block>,
+    length: u32,
 }
 
 impl Writer<'_> {
@@ -153,11 +171,35 @@ impl Writer<'_> {
             piece_starts = &piece_starts[pieces.len()..];
         }
         self.write_insertions(u32::MAX);
+        self.finish_block();
+    }
+
+    #[inline(always)]
+    fn finish_block_if_full(&mut self) {
+        if self.spans.len() >= MIN_BLOCK_SPAN_COUNT {
+            self.finish_block();
+        }
+    }
+
+    fn finish_block(&mut self) {
+        let text = str::from_utf8(&self.text).expect("spans consist of whole characters");
+        self.blocks.push(Block {
+            offset: self.length,
+            text: text.into(),
+            spans: self.spans[..].into(),
+        });
+        self.length += self
+            .spans
+            .drain(..)
+            .map(|(span, _)| span.get_length())
+            .sum::<u32>();
+        self.text.clear();
     }
 
     /// Writes `length` characters of `piece` from `start`.
     #[inline(always)]
     fn write_piece(&mut self, piece: &Piece, start: u32, length: u32) {
+        self.finish_block_if_full();
         let stamp = piece.get_insertion().shift_by(start as u16);
         let origin = self
             .weave
@@ -182,17 +224,22 @@ impl Writer<'_> {
             }
             self.insertions = remaining;
             self.prefetch_insertions();
+            self.finish_block_if_full();
             let patch = &self.patches[insertion.patch as usize];
             let [previous, change] =
                 [1, 0].map(|distance| patch.changes[insertion.change as usize - distance]);
-            let spans = &patch.spans[previous.span_end as usize..change.span_end as usize];
-            self.spans.extend(
-                spans
-                    .iter()
-                    .map(|&span| (span, stretch_count + insertion.patch)),
+            let actor = stretch_count + insertion.patch;
+            append_range::<4, _, _>(
+                &mut self.spans,
+                &patch.spans,
+                previous.span_end..change.span_end,
+                |span| (span, actor),
             );
-            self.text.extend_from_slice(
-                &patch.text[previous.text_end as usize..change.text_end as usize],
+            append_range::<64, _, _>(
+                &mut self.text,
+                &patch.text,
+                previous.text_end..change.text_end,
+                |byte| byte,
             );
         }
         u32::MAX

@@ -53,7 +53,7 @@ fn materialized_texts_match_the_model() {
             };
             let version = history.model.get_version(&tips);
             let visible = history.model.list_visible(&version);
-            assert_eq!(text.get_text(), history.model.read_text(&version));
+            assert_eq!(text.read_text(), history.model.read_text(&version));
             assert_eq!(text.get_length() as usize, visible.len());
             let start = history.rng.random_range(0..=visible.len());
             let end = history.rng.random_range(start..=visible.len());
