@@ -28,7 +28,7 @@ are not counted as catches.
 | Acknowledge at proposal | 2 of 4 | `AcknowledgedDeltasArrive` |
 | Skip ReadIndex | 3 of 12 | `AcknowledgedDeltasArrive` |
 | Skip recovery on a disk that is not empty | 1 of 12 | `AcknowledgedDeltasArrive` |
-| Redact text without the purge flag | 0 of 4 | Missed. Checkpoints and compactions of such small data probably erase it anyway. |
+| Redact text without the purge flag | 0 of 4 | Missed at first; see [erasure checks](#erasure-checks). |
 
 ## Findings
 
@@ -42,8 +42,8 @@ are not counted as catches.
 | 6 | Fuzzing | A replica set with one voter, followed by a handover, made the Raft library panic. | A sole voter campaigns only with a synced log. |
 | 7 | Fuzzing | A thread checkpoint with an impossible offset overflowed a subtraction. | The decoder refuses it. A second input reached the same line, so the subtraction also saturates. |
 | 8 | Fuzzing | A text snapshot with altered content and valid checksums makes reads panic. | **Not fixed.** Validating it costs the replay that it saves. It is listed as not survived, and its fuzz target now stops at the decoder. |
-| 9 | `CompleteState`, 1 of 420 runs | A store with a flipped bit in `store.db` returned wrong text and no error. No checksum covers a chunk's position, and a test shows that a flipped one returned other runs. | The previous row must confirm the position. **Not shown to be that run's cause:** its store was deleted, and 63,000 flips in synthetic stores gave no wrong text through `cdg rpc`. |
-| 10 | `AcknowledgedDeltasArrive`, 1 of 20 later runs | A message was redacted before its first upload, which was cut before the redaction. Others showed placeholders without a committed redaction, until that store synced again. | **Not fixed**, and the check is unchanged. The erased run and its redaction would have to commit together. |
+| 9 | `CompleteState`, 1 of 420 runs | A store with a flipped bit in `store.db` returned wrong text and no error. No checksum covers a chunk's position, and a test shows that a flipped one returned other runs. | The previous row had to confirm the position. A later campaign reproduced the wrong text and found other wrong answers, so every page now has a checksum: [store integrity](store-integrity.md). |
+| 10 | `AcknowledgedDeltasArrive`, 1 of 20 later runs | A message was redacted before its first upload, which was cut before the redaction. Others showed placeholders without a committed redaction, until that store synced again. | Redactions are delivered first: [redaction order](redaction-order.md). |
 
 None of them lost an acknowledged delta, or a delta whose write had returned.
 
@@ -88,6 +88,21 @@ Each fuzz target ran for 5 to 15 minutes in all, on one core.
   still rejects the histories of finding 4.
 - **The simulator's `list_early_erasures`**, read as its second reader, was weaker than the check that it replaced: it
   accepted text erased by a redaction that never committed. It now requires a committed one.
+
+- **A redaction is one delta without parents** in the checker's graph, as it now is in the product. Placeholders used
+  to count as an acknowledged redaction, which the next sync had to deliver. The store that shows them must now
+  already hold it. The simulator's `list_early_erasures` is gone for the same reason.
+
+## Erasure checks
+
+Any erasure starts a checkpoint, which also removes text whose own purge was skipped. So the harness now ends with
+redactions on the idle cluster, one at a time. A new client also redacts a blob that a second thread holds.
+
+| Planted bug | Runs that caught it | By |
+| --- | --- | --- |
+| Redact text without the purge flag | 2 of 2 | The existing search in both. A single idle probe of a segment caught only one, so there are now two. |
+| Redact a blob without the purge flag | 2 of 2 | The idle probe |
+| A replica ignores the project's list of redacted blobs | 2 of 2 | The search of replicas |
 
 ## Wrong guesses
 
