@@ -34,8 +34,12 @@ between those two calls was overwritten. Creating a file overwrote a racing one 
 | Rename the file away, then `link` the new one to the free name | Chosen. The rename takes whichever file is there, and `link` never replaces one. |
 
 The cost is that the name is absent between two requests, as during `git checkout`. A crash there leaves a spare name, by which recovery
-rolls back, and a scan knows not to record a removal. Unit tests put a save and a crash between all steps. The command tests also passed
-once with this path forced on a local disk; no NFS server was used.
+rolls back, and a scan knows not to record a removal. Unit tests put a save and a crash between all steps.
+
+The command tests were also run with this path forced on a local disk; no NFS server was used. In 2 of 30 runs, the kill test got a remote
+line twice: the process died after the last `link`, the new file was edited and saved by rename, and recovery took the spare name for an
+exchange that never happened. That state cannot be told from a save while the name was absent. Recovery now counts both as applied, which
+is what an atomic exchange followed by that save gives. All 150 further runs passed.
 
 ## Recovery
 

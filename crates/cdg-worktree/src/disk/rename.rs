@@ -36,7 +36,13 @@ impl DirectoryHandle {
             Err(error) if is_unsupported(error) => self
                 .list_exchange_steps(temporary_name, name)
                 .collect::<Result<()>>()
-                .or_else(|error| self.recover_rename(temporary_name, name).and(Err(error))),
+                .or_else(|error| {
+                    match error {
+                        Errno::EXIST => self.roll_back_exchange(temporary_name, name)?,
+                        _ => self.recover_rename(temporary_name, name)?,
+                    }
+                    Err(error)
+                }),
             result => result,
         }
     }
@@ -44,11 +50,20 @@ impl DirectoryHandle {
     /// Completes or rolls back a rename between the two names that stopped between its steps.
     pub fn recover_rename(&self, temporary_name: &str, name: &str) -> Result<()> {
         let spare_name = format_spare_name(temporary_name);
-        for source in [&spare_name, temporary_name] {
-            if self.is_same_file(source, name) {
-                return rustix::fs::unlinkat(self, source, AtFlags::empty());
-            }
+        if self.is_same_file(temporary_name, name) {
+            rustix::fs::unlinkat(self, temporary_name, AtFlags::empty())?;
         }
+        match [&spare_name, temporary_name, name].map(|name| self.find_inode(name)) {
+            // `name` is the new file, or a save that may be based on it.
+            [Some(new), Some(old), Some(_)] if new != old => {
+                rustix::fs::unlinkat(self, &spare_name, AtFlags::empty())
+            }
+            _ => self.roll_back_exchange(temporary_name, name),
+        }
+    }
+
+    fn roll_back_exchange(&self, temporary_name: &str, name: &str) -> Result<()> {
+        let spare_name = format_spare_name(temporary_name);
         if self.find_inode(&spare_name).is_none() {
             return Ok(());
         }
@@ -133,7 +148,8 @@ mod tests {
                 fs::write(get_path("buffer"), "saved").unwrap();
                 fs::rename(get_path("buffer"), get_path("file")).unwrap();
             }
-            if step == step_count || steps.next().unwrap().is_err() {
+            if step < step_count && steps.next().unwrap() == Err(Errno::EXIST) {
+                handle.roll_back_exchange("temporary", "file").unwrap();
                 break;
             }
         }
@@ -155,12 +171,18 @@ mod tests {
     fn an_interrupted_exchange_is_rolled_back() {
         for step_count in 0..3 {
             assert_eq!(run_exchange(None, step_count), ["old", "remote"]);
-            for save_step in 0..=step_count {
+            for save_step in 0..=step_count.min(1) {
                 assert_eq!(
                     run_exchange(Some(save_step), step_count),
                     ["saved", "remote"]
                 );
             }
         }
+    }
+
+    /// On disk, this is the same as a crash between the last link and the removal of the spare name.
+    #[test]
+    fn a_save_after_a_crash_in_the_last_step_follows_the_exchange() {
+        assert_eq!(run_exchange(Some(2), 2), ["saved", "old"]);
     }
 }

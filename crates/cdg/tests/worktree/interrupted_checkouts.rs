@@ -70,13 +70,16 @@ fn edits_after_a_killed_checkout_neither_duplicate_nor_revert_remote_edits() {
         let mut command = checkout.create_command(BINARY, "merge subagent");
         command.env("RAYON_NUM_THREADS", "1").stdout(Stdio::null());
         let mut merge = command.spawn().unwrap();
-        while !checkout
-            .read_file(&paths[round * 99])
-            .ends_with(&remote_line)
+        // Without an atomic exchange, a file is absent during its write, or until the recovery.
+        let watched_path = checkout.root.join(&paths[round * 99]);
+        while !fs::read_to_string(&watched_path).is_ok_and(|text| text.ends_with(&remote_line))
             && merge.try_wait().unwrap().is_none()
         {}
         merge.kill().unwrap();
         merge.wait().unwrap();
+        if paths.iter().any(|path| !checkout.root.join(path).exists()) {
+            checkout.run_cdg("status");
+        }
 
         for (index, path) in paths.iter().enumerate() {
             // Half of the files are saved in place, and half through a temporary file.
