@@ -3,6 +3,7 @@
 
 mod model;
 mod overlay;
+mod selections;
 mod snapshots;
 
 use std::collections::BTreeSet;
