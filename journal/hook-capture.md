@@ -86,6 +86,12 @@ Each cell has three alternating runs, in ms, on 100,000 files and 24 cores, at a
 
 So the second change only moves the reading of all files to the first shell hook, which a subagent that only edits never runs.
 
+## Blame on 100,000 files
+
+The profile had two parts: the scan for changed files, and building the thread's file tree. Commands now run them on separate threads.
+In 40 alternating runs at a load average of 145, the median fell from 293 to 246 ms, and the minimum from 199 to 174 ms. Nine earlier
+runs of each had shown no difference. It was not measured on an idle machine.
+
 ## Mistakes that tests found
 
 - A `git checkout` was sometimes recorded as typing. The first guess, that the scan ran before git moved `HEAD`, gave a delay that did
