@@ -10,7 +10,7 @@ const BLOCK_EDITS_PER_SERIES: usize = 8;
 const ESTIMATED_BYTES_PER_BLOCK_EDIT: usize = 200;
 /// Files share chunks, so each batch may decompress every chunk. Without this limit, the time of a
 /// read would be quadratic in the size of the history.
-const MAX_BATCH_COUNT: usize = 8;
+const MAX_BATCH_COUNT: usize = 5;
 /// The size of an empty weave.
 const ESTIMATED_BYTES_PER_FILE: usize = 4096;
 /// A smaller batch takes less time to merge and read than waking other threads does.

@@ -50,6 +50,7 @@ pub(crate) enum Overflow {
     /// Drops them. This read ends sooner, and [`Document::update_snapshots`] merges them again.
     Discard,
     /// Writes the snapshot of every changed weave and keeps none, for files that are not read again.
+    /// The caller has planned the files as one batch.
     SaveAll,
 }
 
@@ -93,7 +94,11 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<T>> {
         let options = self.options;
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
-        let mut batches = plan_batches(&self.index, states, options.weave_cache_bytes);
+        let max_batch_bytes = match overflow {
+            Overflow::SaveAll => usize::MAX,
+            Overflow::Save | Overflow::Discard => options.weave_cache_bytes,
+        };
+        let mut batches = plan_batches(&self.index, states, max_batch_bytes);
         while let Some(batch) = batches.pop() {
             let is_parallel = options.is_parallel && batch.is_parallel();
             let (file_indexes, byte_count) = (batch.file_indexes, batch.byte_count);

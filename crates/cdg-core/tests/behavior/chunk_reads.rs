@@ -111,12 +111,17 @@ fn reading_all_files_builds_their_patches_in_one_pass() {
 }
 
 #[test]
-fn updating_snapshots_takes_far_fewer_passes_than_files() {
-    let (is_complete, pass_count) = count_passes(&create_forks(), |document| {
+fn merging_all_files_takes_far_fewer_passes_than_files() {
+    let (_, pass_count) = count_passes(&create_forks(), Document::list_invalid_deltas);
+    assert!(pass_count <= FILE_COUNT / 4, "{pass_count} passes");
+}
+
+#[test]
+fn a_step_of_updating_snapshots_takes_one_pass() {
+    let result = count_passes(&create_forks(), |document| {
         document.update_snapshots(|| true)
     });
-    assert!(is_complete);
-    assert!(pass_count <= FILE_COUNT / 4, "{pass_count} passes");
+    assert_eq!(result, (true, 1));
 }
 
 #[test]
