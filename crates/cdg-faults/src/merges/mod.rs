@@ -10,7 +10,6 @@ mod splices;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, RpcProcess, run_json_command};
@@ -29,8 +28,9 @@ use crate::history::{get_string, list_elements};
 const THREAD: &str = "faults/merges";
 const PATHS: [&str; 2] = ["busy.txt", "other.txt"];
 const REPLICA_COUNT: usize = 6;
-/// Twice the number of deltas from which a file has a snapshot, or is read through an overlay.
-const MAX_SPLICE_COUNT: usize = 2048;
+/// Snapshots and overlays start at 1,024 deltas. Only a much larger download is prepared early.
+const MAX_SPLICE_COUNTS: [usize; 6] = [200, 2000, 2000, 2000, 2000, 12_000];
+const TURN_COUNT: usize = 40;
 
 struct MergeRun<'a> {
     options: &'a RunOptions,
@@ -73,48 +73,77 @@ pub fn check_merges(options: &RunOptions, round_count: usize) -> Result<Summary>
 }
 
 impl MergeRun<'_> {
-    /// Some replicas write large forks. Then a few of them take small turns, as live writers do.
     fn run_round(&mut self) -> Result<()> {
-        let fork_count = self.random.random_range(1..=2 * REPLICA_COUNT);
-        for _ in 0..fork_count {
-            let replica = self.random.random_range(0..REPLICA_COUNT);
-            self.edit_file(replica, MAX_SPLICE_COUNT)?;
+        if self.random.random_bool(0.25) {
+            self.alternate_writers()?;
+        } else {
+            self.write_forks()?;
         }
         for _ in 0..self.random.random_range(0..=2) {
             self.sync_all_replicas()?;
         }
-        let first_replica = self.random.random_range(0..REPLICA_COUNT);
-        let active_count = choose_item(&mut self.random, &[2, 3, REPLICA_COUNT, REPLICA_COUNT]);
-        for _ in 0..choose_item(&mut self.random, &[20, 20, 100]) {
-            let replica = first_replica + self.random.random_range(0..active_count);
-            self.run_step(replica % REPLICA_COUNT)?;
-        }
+        (0..self.random.random_range(10..50)).try_for_each(|_| self.run_step())?;
         (0..REPLICA_COUNT).try_for_each(|replica| self.check_notifications(replica))
     }
 
-    fn run_step(&mut self, replica: usize) -> Result<()> {
+    fn write_forks(&mut self) -> Result<()> {
+        let max_splice_count = choose_item(&mut self.random, &MAX_SPLICE_COUNTS);
+        for _ in 0..self.random.random_range(1..=2 * REPLICA_COUNT) {
+            let replica = self.random.random_range(0..REPLICA_COUNT);
+            let view = self.choose_view(replica)?;
+            self.edit_file(replica, view, max_splice_count)?;
+        }
+        Ok(())
+    }
+
+    /// Two replicas take turns on one file, and often miss the other's latest edits.
+    fn alternate_writers(&mut self) -> Result<()> {
+        let first_replica = self.random.random_range(0..REPLICA_COUNT - 1);
+        for turn in 0..TURN_COUNT {
+            let replica = first_replica + turn % 2;
+            if self.random.random() {
+                self.sync_replica(replica)?;
+            }
+            let head = self.get_head(replica)?;
+            self.edit_file(replica, self.create_view(0, &head, &head)?, 4)?;
+            if self.random.random_bool(0.8) {
+                self.sync_replica(replica)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_step(&mut self) -> Result<()> {
+        let replica = self.random.random_range(0..REPLICA_COUNT);
+        let view = self.choose_view(replica)?;
         match self.random.random_range(0..100) {
-            0..20 => self.edit_file(replica, 4),
+            0..20 => self.edit_file(replica, view, 4),
             20..40 => self.sync_replica(replica),
             40..45 => self.restart_replica(replica),
-            45..47 => self.add_comment(replica),
-            47 => self.redact_range(replica),
-            48 => {
-                // An idle replica prepares merges.
-                std::thread::sleep(Duration::from_millis(100));
-                Ok(())
+            45..47 => self.add_comment(replica, view),
+            47..52 => {
+                if self.random.random() {
+                    self.check_read(replica, &view)?;
+                }
+                self.redact_range(replica, &view)?;
+                let head = self.get_head(replica)?;
+                let view = self.create_view(view.file, &view.version, &head)?;
+                (0..3).try_for_each(|_| self.check_read(replica, &view))
             }
             _ => {
-                let view = self.choose_view(replica)?;
                 let read_count = self.random.random_range(1..=3);
                 (0..read_count).try_for_each(|_| self.check_read(replica, &view))
             }
         }
     }
 
+    fn get_head(&mut self, replica: usize) -> Result<Value> {
+        Ok(self.replicas[replica].call("get_status", json!({}))?["version"].take())
+    }
+
     /// Returns a file at the replica's head, or at the union of some versions that it holds.
     fn choose_view(&mut self, replica: usize) -> Result<View> {
-        let head = self.replicas[replica].call("get_status", json!({}))?["version"].take();
+        let head = self.get_head(replica)?;
         let (head_clock, mut tips) = (self.graph.get_clock(&head)?, BTreeSet::new());
         let max_age = choose_item(&mut self.random, &[10, 40, usize::MAX]);
         let candidates = &self.past_tips[self.past_tips.len().saturating_sub(max_age)..];
@@ -137,8 +166,7 @@ impl MergeRun<'_> {
         self.graph.add_write(&parents, &result)
     }
 
-    fn edit_file(&mut self, replica: usize, max_splice_count: usize) -> Result<()> {
-        let view = self.choose_view(replica)?;
+    fn edit_file(&mut self, replica: usize, view: View, max_splice_count: usize) -> Result<()> {
         let params = json!({"role": "user", "text": "edit", "version": view.version});
         let message = self.write_deltas(replica, "append_message", params)?;
         let count = self.random.random_range(1..=max_splice_count);
@@ -159,8 +187,7 @@ impl MergeRun<'_> {
         Ok(())
     }
 
-    fn add_comment(&mut self, replica: usize) -> Result<()> {
-        let view = self.choose_view(replica)?;
+    fn add_comment(&mut self, replica: usize, view: View) -> Result<()> {
         let range = choose_range(&mut self.random, view.text.len(), 100);
         if !range.is_empty() {
             let params = json!({
@@ -178,8 +205,7 @@ impl MergeRun<'_> {
         Ok(())
     }
 
-    fn redact_range(&mut self, replica: usize) -> Result<()> {
-        let view = self.choose_view(replica)?;
+    fn redact_range(&mut self, replica: usize, view: &View) -> Result<()> {
         let range = choose_range(&mut self.random, view.text.len(), 100);
         if range.is_empty() {
             return Ok(());

@@ -48,9 +48,11 @@ pub fn generate_splices(random: &mut StdRng, mut length: usize, count: usize) ->
     let alphabet = &ALPHABET[..choose_item(random, &[4, ALPHABET.len()])];
     let jump_probability = choose_item(random, &[0.0, 0.01, 0.1, 1.0]);
     let delete_probability = choose_item(random, &[0.0, 0.1, 0.3, 0.6]);
-    let max_count = choose_item(random, &[1, 1, 1, 3, 10_000 / count]);
+    let max_count = choose_item(random, &[1, 1, 1, 3, 3000_usize.div_ceil(count)]);
     let is_backward = random.random_bool(0.1);
-    let mut cursor = choose_item(random, &[0, length / 2, length]);
+    // Concurrent writers often start at equal or nearby offsets.
+    let distance = random.random_range(0..=5.min(length / 2));
+    let mut cursor = choose_item(random, &[distance, length / 2, length - distance]);
     let generate_splice = |_| {
         if random.random_bool(jump_probability) {
             cursor = random.random_range(0..=length);
