@@ -35,7 +35,7 @@ The gains on S1 to S3 come from the [overlay](overlay.md) and the allocator's pa
 | After (b8fd400) | 3.1–4.3 | 4.9–6.6 | 6.7–9.1 | 39–41 | 49–53 | 11.2–11.4 | 8.2–8.9 |
 | Peer, beside the latter | 7.2–10.6 | 11.5–16.9 | 15.9–23.3 | 24–25 | 16–17 | 23.3–23.8 | 14.8–17.8 |
 
-The geometric mean of the ratios rose from 0.85 to 1.4. **The target, 2 and ahead on each trace, is missed.**
+The geometric mean of the ratios rose from 0.9 to 1.4. **The target, 2 and ahead on each trace, is missed.**
 
 ## Where C2's time goes
 

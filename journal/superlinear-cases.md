@@ -33,7 +33,7 @@ others only if a new delta has a parent from another branch. I made two mistakes
 Each fork's version excludes all other deletions, so showing that a piece is visible read its whole list. A count of deletions for each
 piece, as in Eg-walker, does not fit a piece whose characters were deleted one by one. Instead about one list node in 32 gets a shortcut
 past the excluded deletions, which is dropped when one of them becomes included. Pausing the shortcuts after each drop looked like a
-saving, but took the comments of 400 `agent` forks from 20 s to over 50 s.
+saving, but merging 400 `agent` forks and listing their comments then timed out at 60 s, against 38 s.
 
 Listing conflicts compared every deletion with every insertion in its extent. Now only edits that arrived after both sides can clear an
 overlap, and each span is reported once (c68ddc7). The property test passes with that shortcut forced on.
