@@ -55,6 +55,7 @@ None of them lost an acknowledged delta, or a delta whose write had returned.
 | Second, at `4a73776` | 252 of 252 passed | 2 of 72 threads failed: finding 5 |
 | Third, at `5e40951` | 419 of 420 passed: finding 9 | All 72 threads passed |
 | After the change for finding 9 | 19 of 20 passed, with 8 faults each: finding 10 | Not repeated |
+| After the fixes of findings 9 and 10, at `b8fd400` | 200 of 200 passed, as did 20,000 simulator seeds. They ran on tmpfs on a busy machine: 959,239 calls, 676 redactions, 137 restores and 985 flipped store bits, but only 42 flipped snapshot bits | Not repeated |
 
 The third pass checked 5.1M calls, 193,007 syncs and 1.47M acknowledged deltas. Faults in its 419 passing runs:
 

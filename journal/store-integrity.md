@@ -55,3 +55,15 @@ Two new stores from the harness, one of them left by a running process, gave no 
 
 The other seven bits of each byte were not tried; CRC-32 detects every single flipped bit. The harness's stores have no
 blobs, and their files are too small for snapshots. The generated store that `cargo test` samples has both.
+
+## Cost
+
+`cdg-bench local-store --writers 2 --saves 3000 --keystrokes 100000` ran alternately on `a0e33ec` and its parent. The stores
+were on tmpfs, so no fsync hides the cost. The machine was busy, and the three runs of each build differ accordingly.
+
+| Median | Before | After |
+| --- | --- | --- |
+| Start a process on a store of 100,000 runs | 11.9, 8.7, 7.7 ms | 10.2, 7.7, 8.7 ms |
+| Save a keystroke | 73, 56, 48 us | 74, 64, 70 us |
+
+Opening shows no difference. A save costs about 10 us more; it now also writes the page with the commit number.
