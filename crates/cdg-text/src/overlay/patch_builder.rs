@@ -11,7 +11,7 @@ use super::piece_table::{MAX_LENGTH, PieceTable, Splice};
 use crate::SpliceRun;
 use crate::content::Content;
 
-/// The piece table's seeks take linear time, with a small factor.
+/// Bounds the memory of a builder.
 const MAX_SOURCE_COUNT: usize = 1 << 20;
 
 /// A builder that has held more text or edits is freed after use.

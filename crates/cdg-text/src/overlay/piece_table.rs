@@ -7,6 +7,9 @@ use crate::group_index::GroupIndex;
 
 const GROUP_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 
+/// Seeks and splits take time in proportion to the groups. With more, the weave's tree is faster.
+const MAX_GROUP_COUNT: usize = 1 << 13;
+
 /// Bounds the initial length, and separately the total of all insertions.
 pub const MAX_LENGTH: u32 = 1 << 27;
 /// The end offset of unused entries. Splices shift it too, but never down to a real offset.
@@ -135,8 +138,9 @@ impl PieceTable {
     }
 
     /// Applies `splices`, whose insertions are the sources from 1 on, and sets their `left_end`.
+    /// Returns `None` if that needs too many entries.
     #[inline(always)]
-    pub fn apply_splices(&mut self, splices: &mut [Splice]) {
+    pub fn apply_splices(&mut self, splices: &mut [Splice]) -> Option<()> {
         let mut index = 0;
         while let Some(splice) = splices.get_mut(index) {
             self.index.seek_offset(splice.offset - 1);
@@ -167,8 +171,12 @@ impl PieceTable {
             self.index.lengths[self.index.rank] = length;
             if group.count + 2 >= GROUP_CAPACITY {
                 self.split_group();
+                if self.index.numbers.len() > MAX_GROUP_COUNT {
+                    return None;
+                }
             }
         }
+        Some(())
     }
 
     /// Deletes the `count` characters that follow the current group.
