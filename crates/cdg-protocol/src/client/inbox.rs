@@ -27,6 +27,8 @@ pub struct Inbox {
     batch_deadline_ms: Option<u64>,
     /// The entries wait until these blobs are stored.
     pub blobs: BlobDownload,
+    /// The actors of the redactions that are attached to the entries.
+    pub redaction_actors: Vec<ActorId>,
 }
 
 impl Inbox {
@@ -42,6 +44,7 @@ impl Inbox {
             has_acknowledgements: false,
             batch_deadline_ms: None,
             blobs: BlobDownload::default(),
+            redaction_actors: Vec::new(),
         }
     }
 
@@ -108,6 +111,8 @@ impl Inbox {
             } => {
                 if !redactions.is_empty() {
                     self.byte_count += redactions.get_memory_bytes();
+                    let actors = redactions.list_runs().iter().map(|run| run.header.id.actor);
+                    self.redaction_actors.extend(actors);
                     self.progress.downloads.push(Download {
                         payload: Payload::Runs(redactions.list_runs().to_vec()),
                         uploaders: Vec::new(),

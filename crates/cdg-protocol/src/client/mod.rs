@@ -366,6 +366,8 @@ impl SyncClient {
             && (received.is_err() || (commit_ms <= now_ms && !is_deferred))
         {
             self.has_buffered_frames = session.inbox.is_full();
+            let downloaded_actors = &mut session.uploader.downloaded_redaction_actors;
+            downloaded_actors.extend(&session.inbox.redaction_actors);
             self.status.downloaded_count += session.inbox.commit_progress(store)?;
             // A download can add runs that only the host can acknowledge, such as early redactions.
             session.uploader.handle_saved();

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use cdg_delta::{Chunk, DecodeError, Run};
 use cdg_graph::ActorId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blob_upload::BlobUpload;
 use super::socket::Socket;
@@ -68,6 +68,8 @@ pub struct Uploader {
     acknowledged_count: u64,
     /// The queue waits until these blobs are durable.
     pub blobs: BlobUpload,
+    /// These came from the host, and are sent back only to be acknowledged. Each has one delta.
+    pub downloaded_redaction_actors: FxHashSet<ActorId>,
 }
 
 impl Uploader {
@@ -209,10 +211,12 @@ impl Uploader {
                 socket.send_frame(&ClientFrame::Digest(digest));
             } else if let Some(upload) = self.queue.pop_front() {
                 window_bytes += upload.get_byte_count();
+                let returned_ranges = (upload.ranges.iter())
+                    .filter(|range| self.downloaded_redaction_actors.contains(&range.actor));
                 self.in_flight.push_back(SentFrame {
                     ranges: upload.ranges.clone(),
                     byte_count: upload.get_byte_count(),
-                    delta_count: upload.get_delta_count(),
+                    delta_count: upload.get_delta_count() - returned_ranges.count() as u64,
                 });
                 if !upload.blobs.is_empty() {
                     let receipt = self.blobs.get_receipt(&upload.blobs);

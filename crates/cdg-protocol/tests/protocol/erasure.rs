@@ -91,6 +91,18 @@ fn interrupted_download_leaves_no_placeholders_without_their_redaction() {
 }
 
 #[test]
+fn redaction_that_arrives_with_its_target_is_not_counted_as_uploaded() {
+    let mut world = World::new();
+    let author = world.add_replica();
+    let redaction = save_secret_and_backlog(&mut world, author);
+    world.sync_replica(author).unwrap();
+    world.save_run(author, redaction);
+    assert_eq!(world.sync_replica(author).unwrap().uploaded_count, 1);
+    let reader = world.add_replica();
+    assert_eq!(world.sync_replica(reader).unwrap().uploaded_count, 0);
+}
+
+#[test]
 fn redaction_erases_a_target_that_is_uploaded_after_a_failover() {
     let mut world = World::new();
     let (watcher, mut writer) = (world.add_replica(), Writer::new(1));
