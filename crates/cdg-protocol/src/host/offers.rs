@@ -3,6 +3,11 @@
 //! Replicas that were copied from one store offer the same deltas at the same time. The first gets
 //! a lease on their actors. The others' offers are answered when those deltas commit, or when the
 //! lease expires. Leases only save bandwidth: duplicate uploads are always safe.
+//!
+//! Large offers are also answered at a limited rate, so that the uploads of a storm do not all arrive
+//! on the node's link at once.
+
+use std::ops::RangeInclusive;
 
 use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
@@ -16,6 +21,12 @@ use crate::wire::ServerFrame;
 
 /// A lease expires when its holder has uploaded nothing for this long.
 const LEASE_DURATION_MS: u64 = 2000;
+/// The rate at which one thread invites uploads. Typing has about one byte for each delta.
+const INVITED_DELTAS_PER_MS: u64 = 42_000;
+/// Offers may exceed that rate by this much time, which covers the interval between two ticks.
+const MAX_INVITATION_LEAD_MS: u64 = 20;
+/// A smaller offer never waits. A larger one counts as the maximum, which fills a client's window.
+const PACED_DELTA_COUNTS: RangeInclusive<u64> = 1000..=2_000_000;
 
 type Offer = Vec<(ActorId, u32)>;
 
@@ -31,6 +42,8 @@ pub struct Negotiation {
     holders: FxHashMap<ActorId, (ConnectionId, u32)>,
     /// A waiting connection holds no lease, so offers cannot wait for each other.
     waiting_offers: Vec<(ConnectionId, Offer)>,
+    /// When the deltas invited so far are within the rate, multiplied by the rate.
+    invitation_clock: u64,
 }
 
 impl Negotiation {
@@ -69,6 +82,23 @@ impl Negotiation {
             index.get_committed_length(actor)
                 < length.min(leased_length.max(index.get_length(actor)))
         })
+    }
+
+    /// Returns whether the rate allows the upload of `offer` now, and if so counts its deltas.
+    fn try_invite_upload(&mut self, offer: &Offer, index: &LogIndex, now_ms: u64) -> bool {
+        let delta_count: u64 = offer
+            .iter()
+            .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))))
+            .sum();
+        if delta_count < *PACED_DELTA_COUNTS.start() {
+            return true;
+        }
+        if self.invitation_clock >= (now_ms + MAX_INVITATION_LEAD_MS) * INVITED_DELTAS_PER_MS {
+            return false;
+        }
+        self.invitation_clock = self.invitation_clock.max(now_ms * INVITED_DELTAS_PER_MS)
+            + delta_count.min(*PACED_DELTA_COUNTS.end());
+        true
     }
 
     fn grant_lease(
@@ -130,7 +160,9 @@ impl Host {
         };
         let (negotiation, index) = (&mut thread.negotiation, &thread.index);
         for (connection, offer) in std::mem::take(&mut negotiation.waiting_offers) {
-            if negotiation.is_blocked(&offer, index, self.now_ms) {
+            if negotiation.is_blocked(&offer, index, self.now_ms)
+                || !negotiation.try_invite_upload(&offer, index, self.now_ms)
+            {
                 negotiation.waiting_offers.push((connection, offer));
                 self.negotiating_threads.insert(id);
                 continue;
@@ -143,5 +175,29 @@ impl Host {
                 .send_frame(connection, ServerFrame::Inventory { lengths });
             negotiation.grant_lease(connection, offer, index, self.now_ms);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_offers_wait_for_the_invitation_rate() {
+        let (mut negotiation, index) = (Negotiation::default(), LogIndex::default());
+        let mut count_invitations = |delta_count: u64, now_ms| {
+            let offer = vec![(ActorId(1), delta_count as u32)];
+            (0..100)
+                .filter(|_| negotiation.try_invite_upload(&offer, &index, now_ms))
+                .count() as u64
+        };
+        assert_eq!(
+            count_invitations(INVITED_DELTAS_PER_MS, 1000),
+            MAX_INVITATION_LEAD_MS
+        );
+        assert_eq!(count_invitations(12, 1000), 100);
+        assert_eq!(count_invitations(INVITED_DELTAS_PER_MS, 1010), 10);
+        assert_eq!(count_invitations(u32::MAX.into(), 2000), 1);
+        assert_eq!(count_invitations(u32::MAX.into(), 2050), 1);
     }
 }
