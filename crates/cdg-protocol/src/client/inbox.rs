@@ -12,6 +12,9 @@ use cdg_graph::ActorId;
 const MAX_INBOX_BYTES: usize = 4 << 20;
 /// How long a download in progress is batched. Each commit costs an fsync and actor lookups.
 const MAX_BATCH_MS: u64 = 500;
+/// A download of this size is also batched while an upload is unacknowledged, because the
+/// acknowledgement could not be received during its fsync.
+const MIN_HELD_BYTES: usize = 64 << 10;
 /// The memory of a decoded run header, approximately.
 const HEADER_BYTES: usize = 128;
 
@@ -22,6 +25,8 @@ pub struct Inbox {
     byte_count: usize,
     /// Whether the sender of the last entry has more.
     expects_entries: bool,
+    /// Whether an offer or an upload was unanswered at the end of the last turn.
+    pub expects_acknowledgement: bool,
     /// Whether some local deltas are acknowledged, which the uploader reads from the store.
     pub has_acknowledgements: bool,
     batch_deadline_ms: Option<u64>,
@@ -41,6 +46,7 @@ impl Inbox {
             stored: state,
             byte_count: 0,
             expects_entries: false,
+            expects_acknowledgement: false,
             has_acknowledgements: false,
             batch_deadline_ms: None,
             blobs: BlobDownload::default(),
@@ -75,7 +81,9 @@ impl Inbox {
 
     /// Returns when to commit, or `None` if nothing can be committed.
     pub fn get_commit_ms(&self) -> Option<u64> {
-        let is_batching = self.expects_entries && !self.has_acknowledgements && !self.is_full();
+        let is_held = self.expects_acknowledgement && self.byte_count >= MIN_HELD_BYTES;
+        let is_batching =
+            (self.expects_entries || is_held) && !self.has_acknowledgements && !self.is_full();
         let commit_ms = self.batch_deadline_ms.filter(|_| is_batching).unwrap_or(0);
         (!self.is_empty() && self.blobs.is_finished()).then_some(commit_ms)
     }

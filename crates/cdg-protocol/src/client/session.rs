@@ -199,6 +199,7 @@ impl Session {
 
     /// Ends a turn. `has_requests` is whether a sync is waiting.
     pub fn flush_output(&mut self, transport: &mut Transport, has_requests: bool) {
+        self.inbox.expects_acknowledgement = self.uploader.is_waiting_for_host();
         self.socket.flush_output(
             transport,
             has_requests || !self.is_open || self.uploader.is_waiting_for_host(),

@@ -135,3 +135,18 @@ fn bulk_quota_holds_only_large_downloads_and_is_shared_between_threads() {
     assert_eq!(count_finished_readers(1), [1, 1, 1]);
     assert_eq!(count_finished_readers(usize::MAX), [20, 1, 1]);
 }
+
+#[test]
+fn large_download_waits_a_bounded_time_for_an_acknowledgement() {
+    let mut world = World::new();
+    let (author, replica) = (world.add_replica(), world.add_replica());
+    world.save_run(author, Writer::new(1).write_random_message(200_000));
+    world.sync_replica(author).unwrap();
+    world.has_quorum = false;
+    world.save_run(replica, Writer::new(2).write_message("line"));
+    world.set_live(replica, true);
+    world.advance_time(100);
+    assert_eq!(world.replicas[replica].store.get_delta_count(), 1);
+    world.advance_time(500);
+    assert_eq!(world.replicas[replica].store.get_delta_count(), 2);
+}
