@@ -16,6 +16,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
+/// Lets one turn of a download leave in one system call. The buffer holds only unsent records.
+const MAX_TLS_BUFFER_BYTES: usize = 1 << 20;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -68,8 +70,15 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 /// Performs the server side of the TLS handshake when `tls` is set.
 pub(crate) async fn accept_stream(socket: TcpStream, tls: Option<&Tls>) -> io::Result<Stream> {
     Ok(match tls {
-        // Boxed so that the handshake state does not enlarge every connection's task.
-        Some(tls) => Box::new(Box::pin(tls.acceptor.accept(socket)).await?),
+        Some(tls) => {
+            // Boxed so that the handshake state does not enlarge every connection's task.
+            let mut stream = Box::new(Box::pin(tls.acceptor.accept(socket)).await?);
+            stream
+                .get_mut()
+                .1
+                .set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+            stream
+        }
         None => Box::new(socket),
     })
 }

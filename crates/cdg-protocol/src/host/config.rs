@@ -14,7 +14,7 @@ pub struct HostConfig {
     pub entry_cache_bytes: usize,
     /// The payload that one connection may have in transit to its client.
     pub download_window_bytes: usize,
-    /// The payload in transit that all downloads share equally, down to a sixteenth of a window
+    /// The payload in transit that all downloads share equally, down to an eighth of a window
     /// each. More only lengthens the queues that acknowledgements and replication wait in.
     pub max_download_bytes: usize,
     /// The least log growth between two checkpoints of a thread's index.

@@ -9,7 +9,7 @@ use crate::wire::{Response, ServerFrame};
 
 /// The largest window divided by the smallest. A credit request follows each such fraction of
 /// the window, so a connection that is out of credit always has a request to answer.
-const MIN_WINDOW_DIVISOR: u64 = 16;
+const MIN_WINDOW_DIVISOR: u64 = 8;
 
 /// Cumulative payload bytes of one connection.
 #[derive(Default)]
