@@ -76,12 +76,12 @@ fn oversized_input_is_refused() {
             encode_blob_upload(MAX_BLOB_BYTES, 100),
         ),
     ] {
-        let frame = RawConnection::open(&cluster)
+        let refusal = RawConnection::open(&cluster)
             .send_bytes(&bytes)
-            .read_frame();
+            .read_refusal();
         assert!(
-            matches!(frame, ServerFrame::Refused(Refusal::LimitExceeded(_))),
-            "{name}: {frame:?}"
+            matches!(refusal, Refusal::LimitExceeded(_)),
+            "{name}: {refusal:?}"
         );
     }
     let refusal =
