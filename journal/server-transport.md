@@ -65,3 +65,7 @@ load average near 60, with the token shard on the same host:
 
 On three machines, the cluster was healthy less than a second after a 12 s partition healed.
 `TCP_USER_TIMEOUT` had replaced the silent connections, so no retransmission backoff was left to wait for.
+
+A replica that only listens notices a silent cut after up to 17 s. Pinging every 4 s instead of 16 would make that 5 s, but with
+50,000 idle TLS connections the three nodes then used 0.93, 0.61 and 1.13 cores instead of 0.38, 0.35 and 0.42 (alternating runs
+on a shared machine). A replica that saves notices after 1.5 s either way, so the interval stays.

@@ -72,8 +72,15 @@ for 3.3 ms, and level 19 saves 9.3% for 56 ms, all before the acknowledgement.
 
 The download is at the network's roofline. The other 2.7 s is the part of the merge that needs every fork.
 
-**Other threads suffer during a storm.** Their acknowledgement p99 rose from 9 to 15 ms to 344 and 2,032 ms in the storm's
-first second, in the storm's shard and in others alike. With 8 MiB in transit it was still 1,163 ms, and rejoin took 6.0 s.
-The peak comes while the uploads arrive, and the slow runs also have the slow storm acknowledgements. So the untested
-hypothesis is that 300 simultaneous uploads overflow the host's receive path, and that replication connections then wait for
-retransmission timeouts. The next experiment is to pace inventories, which already gate uploads, to about 1 MiB at a time.
+[storm-pacing.md](storm-pacing.md) continues with the storm's effect on other threads.
+
+## Later changes
+
+| Change | Without | With | Evidence |
+| --- | --- | --- | --- |
+| Balance every 20 ms instead of 100, and keep a source for 200 ms instead of 700 (9cc3e48) | Last byte at 2.61, 2.84 s | 2.58, 2.60 s | Two runs each |
+| Decode headers and check dependencies once; split frames off at once (1be7585, 893f48d) | 78 to 84 ms of sync thread CPU for one download | 57 to 63 ms | Four replicas, one run each, on a shared machine. Not measured apart |
+| Store a download together with a pending acknowledgement (40c098d) | | | Not measured alone |
+
+Serving replicas one after another, instead of in round-robin order, was not built. The last one would get its last byte no
+earlier, and would have merged almost nothing by then.

@@ -53,10 +53,33 @@ window, and raw TCP at 686 + 662 + 531 MB/s:
 | 2 ms target | 69, 44 | 91, 55 | 319, 299 | 3,544, 3,183 |
 | Fixed at 1 MiB, with a 256 KiB upload window and 96 KiB turns | 23, 45 | 33, 89 | 642, 905 | 4,180, 5,984 |
 
+With 38 machines of real replicas, live p99 was still 135 to 164 ms. More machines deliver their uploads faster, and a UDP echo
+to the host took up to 100 ms in the first 0.1 s. So the host also limits the rate at which it answers offers. With 30 client
+machines, and raw TCP at 865 + 834 + 784 MB/s:
+
+| Offers answered | Live | Same shard | Storm acknowledged | Last byte |
+| --- | --- | --- | --- | --- |
+| At once | 110, 97, 64 | 139, 93, 67 | 409, 385, 326 | 2,291, 2,395, 2,288 |
+| 60M deltas/s | 67, 71, 62 | 79, 94, 58 | 333, 393, 295 | 2,223, 2,316, 2,484 |
+| **42M deltas/s** | 59, 55, 51 | 60, 59, 42 | 358, 357, 349 | 2,293, 2,246, 2,230 |
+| 60M deltas/s, with a 512 KiB upload window and a minimum of 20 MB/s | 83, 76, 51 | 56, 73, 52 | 689, 611, 596 | 2,568, 2,125, 2,134 |
+
+The cost, on the same machines without live traffic (the raw TCP roofline is 1,600 ms; offers at 60M deltas/s):
+
+| Build | Storm acknowledged | Last byte | Its mean |
+| --- | --- | --- | --- |
+| No pacing (87b21b0) | 763, 857, 1,279, 899 | 1,836, 1,923, 2,333, 2,083 | 2,044 |
+| Paced | 333, 501, 341, 528 | 1,989, 2,255, 2,193, 2,185 | 2,156 |
+| **Paced, with one write and one credit request for each turn** (9cd4e2b) | 299, 385, 314, 314 | 1,942, 2,123, 2,063, 2,243 | 2,093 |
+| The same with turns of 512 KiB | 409, 331, 317, 348 | 2,142, 2,236, 2,072, 2,056 | 2,127 |
+| Paced, with 2.5 times the target | 418, 398, 395, 420 | 2,038, 2,149, 2,257, 2,219 | 2,166 |
+
+The differences in the last column are within the spread of the runs.
+
 ## Decision
 
 On this network, latency and throughput conflict even without cdg: a UDP echo beside raw TCP took 2.5 ms at 64% of the
-capacity, and 12 ms at 100%. An acknowledgement passes three such queues. The last row is 2.2x and 2.7x (1.6x after its first
+capacity, and 12 ms at 100%. An acknowledgement passes three such queues. The fixed 1 MiB row is 2.2x and 2.7x (1.6x after its first
 0.5 s), but costs 1.6 s or more of rejoin time, which is the figure that matters most. The default is therefore the shortest
 queue that keeps the link full. `bulk_window_mib = 1` selects that row's download window.
 
@@ -65,8 +88,13 @@ to 7.0 s (that build also had only two decoder threads). Hence the minimum rate.
 
 Turning huge pages off in nodes halved a host's memory, from 225 to 103 MiB.
 
-No gain beyond the noise: CUBIC for clients, a 512 KiB TLS buffer, 2 or 4 client workers, 3 decoder threads, a 512 KiB window
+No gain beyond the noise: CUBIC for clients, 2 or 4 client workers, 3 decoder threads, a 512 KiB window
 for each client, a lower gain, and a fixed rate beside the window.
+
+## What remains
+
+The full `agent` storm uploads 204 MB. Its one run had an acknowledgement p99 of 8.1 s, against 1.2 s for the host's link. The
+likely limit is the replication connection's congestion window, about 1 MB, over a loaded round trip. That is not confirmed.
 
 ## Wrong guesses
 
