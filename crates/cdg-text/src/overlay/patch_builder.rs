@@ -116,7 +116,7 @@ impl PatchBuilder {
         for run in runs {
             self.push_run(run)?;
         }
-        self.table.apply_splices(&mut self.splices);
+        self.table.apply_splices(&mut self.splices)?;
         for (Splice { left_end, .. }, source) in self.splices.iter().zip(1..) {
             let inherited_offset = self.sources[left_end.source as usize].change_offset;
             self.sources[source].change_offset =

@@ -8,7 +8,7 @@ use crate::group_index::GroupIndex;
 const GROUP_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 
 /// Seeks and splits take time in proportion to the groups. With more, the weave's tree is faster.
-const MAX_GROUP_COUNT: usize = 1 << 13;
+const MAX_GROUP_COUNT: usize = if cfg!(test) { 12 } else { 1 << 13 };
 
 /// Bounds the initial length, and separately the total of all insertions.
 pub const MAX_LENGTH: u32 = 1 << 27;
@@ -140,6 +140,7 @@ impl PieceTable {
     /// Applies `splices`, whose insertions are the sources from 1 on, and sets their `left_end`.
     /// Returns `None` if that needs too many entries.
     #[inline(always)]
+    #[must_use]
     pub fn apply_splices(&mut self, splices: &mut [Splice]) -> Option<()> {
         let mut index = 0;
         while let Some(splice) = splices.get_mut(index) {
