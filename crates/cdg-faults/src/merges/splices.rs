@@ -51,7 +51,7 @@ pub fn generate_splices(random: &mut StdRng, mut length: usize, count: usize) ->
     let max_count = choose_item(random, &[1, 1, 1, 3, 3000_usize.div_ceil(count)]);
     let is_backward = random.random_bool(0.1);
     // Concurrent writers often start at equal or nearby offsets.
-    let distance = random.random_range(0..=5.min(length / 2));
+    let distance = choose_item(random, &[0, 0, 0, 0, 0, 1, 2, 4]).min(length);
     let mut cursor = choose_item(random, &[distance, length / 2, length - distance]);
     let generate_splice = |_| {
         if random.random_bool(jump_probability) {
