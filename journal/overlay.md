@@ -44,6 +44,9 @@ On an idle 32-core machine, alternating, the overlay with the first and the last
 - **The scanner on `scattered`** gained nothing: its 3.5 s tail is cache misses and searches among concurrent insertions.
 - **A two-way cache of causes; testing a small file's actors instead of a version difference; reading small files first.** No
   measurable change.
+- **A bound on the piece table's size** (bd08344) was meant to stop backward typing from growing 30x at 10x. It made that case slower,
+  844 ms instead of 254, because the tree is slower still. The bound is now on seek distance. That commit also ignored the table's
+  failure and returned wrong text; `cdg-bench scaling` caught it, and test builds now have a bound small enough to cross.
 - **Higher zstd levels for tags and operands** gain 2% and 1% at level 9.
 - **The benchmark hid a regression.** It reads all files in one call. `cdg rpc` reads them one by one, and kept preparing between the
   reads, which freed the chunks that the next read needed: 2.4 s instead of 1.0. A read now cancels the remaining steps.

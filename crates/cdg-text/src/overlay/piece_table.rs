@@ -7,8 +7,8 @@ use crate::group_index::GroupIndex;
 
 const GROUP_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 
-/// Seeks and splits take time in proportion to the groups. With more, the weave's tree is faster.
-const MAX_GROUP_COUNT: usize = if cfg!(test) { 12 } else { 1 << 13 };
+/// Seeks are linear. If the mean edit passes more groups than this, the weave's tree is faster.
+const MAX_MEAN_SEEK_DISTANCE: usize = if cfg!(test) { 2 } else { 4096 };
 
 /// Bounds the initial length, and separately the total of all insertions.
 pub const MAX_LENGTH: u32 = 1 << 27;
@@ -138,13 +138,18 @@ impl PieceTable {
     }
 
     /// Applies `splices`, whose insertions are the sources from 1 on, and sets their `left_end`.
-    /// Returns `None` if that needs too many entries.
+    /// Returns `None` if they are too scattered.
     #[inline(always)]
     #[must_use]
     pub fn apply_splices(&mut self, splices: &mut [Splice]) -> Option<()> {
-        let mut index = 0;
+        let (mut index, mut seek_distance) = (0, 0);
         while let Some(splice) = splices.get_mut(index) {
+            let previous_rank = self.index.rank;
             self.index.seek_offset(splice.offset - 1);
+            seek_distance += self.index.rank.abs_diff(previous_rank);
+            if seek_distance > index * MAX_MEAN_SEEK_DISTANCE {
+                return None;
+            }
             let (group_start, mut length) = (self.index.start, self.index.lengths[self.index.rank]);
             let available_count = group_start + length - splice.offset;
             if splice.delete_count > available_count {
@@ -172,9 +177,6 @@ impl PieceTable {
             self.index.lengths[self.index.rank] = length;
             if group.count + 2 >= GROUP_CAPACITY {
                 self.split_group();
-                if self.index.numbers.len() > MAX_GROUP_COUNT {
-                    return None;
-                }
             }
         }
         Some(())
