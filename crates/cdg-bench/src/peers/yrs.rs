@@ -39,18 +39,20 @@ impl PeerDocument for Doc {
         for &(name, run) in runs {
             let mut transaction = self.transact_mut();
             let text = transaction.get_or_insert_text(name);
-            for splice in run.body.list_splices() {
+            let mut characters = run.body.get_text().chars();
+            // Yrs scans the file for each call, and would join adjacent keystrokes anyway.
+            for edit in run.body.list_edits() {
                 // Yrs orders concurrent inserts differently, which can make its text shorter.
                 let length = text.len(&transaction);
-                let offset = splice.offset.min(length);
-                let delete_count = splice.delete_count.min(length - offset);
+                let offset = edit.offset.min(length);
+                let delete_count = edit.delete_count.min(length - offset);
                 if delete_count > 0 {
                     text.remove_range(&mut transaction, offset, delete_count);
                 }
                 // Yrs cannot count scalar values, so each must be one UTF-16 unit.
-                let inserted = splice
-                    .text
-                    .replace(|character: char| character.len_utf16() > 1, "\u{fffd}");
+                let inserted =
+                    String::from_iter(characters.by_ref().take(edit.insert_count as usize))
+                        .replace(|character: char| character.len_utf16() > 1, "\u{fffd}");
                 text.insert(&mut transaction, offset, &inserted);
             }
             if runs.len() == 1 {
