@@ -44,3 +44,22 @@ fn a_damaged_or_renamed_file_reads_as_absent() {
     fs::write(path.with_file_name("other"), original).unwrap();
     assert_eq!(store.read_snapshot("other"), None);
 }
+
+#[test]
+fn an_open_snapshot_keeps_its_blocks_through_updates_and_removal() {
+    let (_directory, store) = create_store();
+    let create_block = |seed| Bytes::from(generate_text(seed, 20_000));
+    let old_blocks: Vec<_> = (0..4).map(create_block).collect();
+    store.write_snapshot("file", &old_blocks, 0).unwrap();
+    let (source, mut blocks) = (store.open_snapshot("file").unwrap(), old_blocks.clone());
+    let mut buffer = Vec::new();
+    for (index, expected) in old_blocks.iter().enumerate() {
+        blocks[index] = create_block(10 + index as u64);
+        store.write_snapshot("file", &blocks, 0).unwrap();
+        source.read_block(index, &mut buffer).unwrap();
+        assert_eq!(buffer, *expected);
+    }
+    store.remove_snapshots().unwrap();
+    source.read_block(0, &mut buffer).unwrap();
+    assert_eq!(buffer, old_blocks[0]);
+}

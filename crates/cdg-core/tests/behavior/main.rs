@@ -6,6 +6,7 @@ mod files;
 mod history_limit;
 mod ingestion;
 mod redaction;
+mod snapshots;
 mod transcript;
 
 use bytes::Bytes;
