@@ -26,3 +26,23 @@ Two live writers now pay nothing for labels, and runs with equal parents share o
 **Replay order.** Sorting by causal depth was the first plan, since it needs no edges. It interleaves two long branches that each
 contain merges, and then every run switches branch. The graph therefore keeps the edges between segments for a depth-first order.
 This was reasoned, not measured.
+
+## Ten times the history
+
+The target is a p99 at 30,000 actors of at most twice that at 3,000. A query executes about the same instructions at both sizes, so
+the ratio measures cache misses: each segment has its own label root, and those no longer fit in the 1 MiB L2 cache.
+
+The second design (fe37d8c, 849e97a) keeps 16 bytes for each actor: how many earlier actors its first delta wholly descends from, and
+how many actors existed at its last delta. That answers every pair that did not work at about the same time. Abandoned and resumed
+actors are marked, and use labels.
+
+| Design, idle VM, three alternating runs | p99 at 1x, ns | p99 at 10x, ns | Ratio |
+| --- | --- | --- | --- |
+| Labels | 131, 110, 220 | 401, 562, 581 | 3.1, 5.1, 2.6 |
+| Bounds, then labels (chosen) | 80, 101, 101 | 180, 271, 261 | 2.3, 2.7, 2.6 |
+
+Both sizes got faster, so **the ratio is still missed**. At 10x the map from random actor IDs to numbers alone has 1.1 MB, and the
+bounds 0.5 MB, so a query goes to the L3 cache where at 1x it does not. The times include reading the clock.
+
+**Wrong guess.** The first version advanced an actor's bound by at most 16 actors. With 20 concurrent actors it fell further behind at
+each step, and gained nothing at p99.

@@ -41,7 +41,7 @@ are not counted as catches.
 | 5 | Flipped store bits, 2 of 72 threads | A write whose process was killed before the fsync was visible after a restart, but still not durable. | Opening a store fsyncs earlier commits. |
 | 6 | Fuzzing | A replica set with one voter, followed by a handover, made the Raft library panic. | A sole voter campaigns only with a synced log. |
 | 7 | Fuzzing | A thread checkpoint with an impossible offset overflowed a subtraction. | The decoder refuses it. A second input reached the same line, so the subtraction also saturates. |
-| 8 | Fuzzing | A text snapshot with altered content and valid checksums makes reads panic. | **Not fixed.** Validating it costs the replay that it saves. It is listed as not survived, and its fuzz target now stops at the decoder. |
+| 8 | Fuzzing | A text snapshot with altered content and valid checksums makes reads panic. | Blocks are validated when they are read, and damage repeats the read from the deltas ([reading-snapshots.md](reading-snapshots.md)). The fuzz target covers reads and merges. |
 | 9 | `CompleteState`, 1 of 420 runs | A store with a flipped bit in `store.db` returned wrong text and no error. No checksum covers a chunk's position, and a test shows that a flipped one returned other runs. | The previous row had to confirm the position. A later campaign reproduced the wrong text and found other wrong answers, so every page now has a checksum: [store integrity](store-integrity.md). |
 | 10 | `AcknowledgedDeltasArrive`, 1 of 20 later runs | A message was redacted before its first upload, which was cut before the redaction. Others showed placeholders without a committed redaction, until that store synced again. | Redactions are delivered first: [redaction order](redaction-order.md). |
 

@@ -61,7 +61,23 @@ runs at a load average of 150.
 | View, then tree | 19, 25, 22 | 63, 44, 36 | 31, 62, 45 |
 | Tree at once (chosen) | 134, 46, 34 | 16, 17, 15 | 30, 56, 22 |
 
-The ninth largest file takes about 12 ms for both calls, in either design. Neither meets 20 ms on the largest:
-that needs a tree whose leaves are decoded on demand, which was not built.
+The ninth largest file takes about 12 ms for both calls, in either design. Neither meets 20 ms on the largest,
+and both gave way to [edits on the stored blocks](reading-snapshots.md).
+
+## A checkpoint of 53 MB
+
+The full `agent` thread has 3.8M runs. Decoding its checkpoint took 150 to 160 ms, and up to 490 under memory
+pressure, although opening a version uses almost none of its runs and messages.
+
+Decoding the whole message table on first use was the first plan. It was dropped unbuilt: ingesting a single run
+after the checkpoint looks up its cause, so only a store with an exactly current checkpoint would gain.
+
+Instead both tables are stored as compressed pages of 512 records, which decode on first use (b295322). The map
+from IDs to messages is replaced by a search in the run table, and the transcript's order is built when first listed.
+A loaded snapshot compares its delta count with the file's, instead of testing every run. The checkpoint has 17 MB,
+and loads in 13 to 19 ms.
+
+The allocator gave each size class above 84 KiB a page of 4 MiB. Building it without those (fa2e6e2) lowered a
+blame's peak from 39 to 21 MiB, and its median time from 6.4 to 6.0 ms.
 
 When snapshots are written is in [snapshot-scheduling.md](snapshot-scheduling.md).

@@ -44,3 +44,26 @@ after 5 s, and a kill before then leaves the next process to replay what it read
 The first rule had a gap: a rejoining replica that calls `sync` twice downloads most of the storm in the second call, which
 uploads nothing. With 40 replicas over RPC, the two calls took 2.6 to 2.9 s instead of 0.3 to 0.9 s. A process that has
 uploaded therefore no longer waits by default.
+
+## What is left without snapshots
+
+Idle 32-core VM, `cdg-bench deep-thread`, all caches deleted. The figures are p50 (worst) in ms.
+
+| Thread | One core | All cores |
+| --- | --- | --- |
+| `typing`, three runs of 20 versions | 235 (312), 319 (390), 270 (355) | 106 (133), 127 (141), 113 (130) |
+| `agent`, one run of 3 versions | 2,926 (3,049) | 1,370 (1,579) |
+
+**So 300 ms is missed on one core, and on the `agent` thread.** The `typing` profile is the merge itself: applying edits 33%, recounting
+leaves 14%, splitting leaves and recording touches 8%, seeks 7%. The `agent` thread takes 460 ms only to index its 3.8M runs. No schedule
+closes this, because the download takes less time than any replay of it. Only snapshots from the host could
+([fan-out.md](fan-out.md)). What a replica can do is finish its pass sooner:
+
+| Change | Its own gain |
+| --- | --- |
+| Steps of many files instead of one for each thread (b295322). Each step of the `agent` thread decompressed nearly every chunk | 31 s on one core before; 7 core-seconds on eight after |
+| One step for the whole `typing` thread, so that the largest file starts first (38105b9) | None visible together with the new snapshot format: `sync` took 317, 392, 319 ms before and 354, 342, 323 after |
+| The worker starts from the main thread's index, and writes files in parallel (d7ed31c) | With the previous row, a start from an empty store went from 352, 352, 352 to 311, 311, 320 ms at p50 |
+
+That start still misses its 300 ms target; with `wait_for_snapshots: false` it takes 71 to 95 ms. The largest file has a fifth of the
+deltas, and is merged and encoded on one core.

@@ -21,8 +21,9 @@ build the B-tree. The experiment is in fa829fa and was removed in b3cf45d.
 **Wrong guess.** I expected block sharing to make a series cheap. A block has about 8,000 pieces, and 100,000 deltas touch nearly
 every block. Sharing helps only the everyday case, a rewrite after a few edits.
 
-**What it costs.** Reading any version takes time in proportion to the file's whole history, even an early version. Histories that
-are mostly tombstones, such as repeated whole-file rewrites, pay the most.
+**What it cost.** Reading any version took time in proportion to the file's whole history, even an early version. Histories that
+are mostly tombstones, such as repeated whole-file rewrites, paid the most. [reading-snapshots.md](reading-snapshots.md) has the format
+that replaced this one.
 
 | Change | Its own gain |
 | --- | --- |
