@@ -54,6 +54,54 @@ each upload), 18 the node threads, 12 flush and compaction, 10 the peer connecti
 The load generator's own lag is 2.4 to 2.8 ms of the p99. Giving each of its event loops one core
 was meant to reduce that. Instead the lag reached 1 s, and `3cb56fa` reverted the change.
 
+## The latency tail
+
+Idle machine, TLS, a user token, 1.25M deltas/s over 50,000 connections, 6 cores for each node and 14
+for the load. The three nodes share one virtual disk. Each figure is one run, as p50 / p99 in ms. Equal
+builds differ by several ms at p99, so only the large differences mean much. The first row already has
+repacking on its own thread (`6876841`), bounded memtable sorts (`b944ba1`) and one read for each
+client event (`534b6c3`).
+
+| Variant | Acknowledged | Decision |
+| --- | --- | --- |
+| Start | 4.6 / 19.2, 5.5 / 17.4 | |
+| No huge pages | 5.2 / 26.9 (the generator stalled) | |
+| Freed memory is never returned | 4.6 / 16.1 | Kept, with a delay of 60 s (`2e7b05e`) |
+| Both | 4.5 / 12.3 | Kept (`0a29640`) |
+| Memory never returned; 150 µs between turns, not 400 | 3.6 / 23.0 (the generator stalled); 6% more CPU | 200 µs (`540b926`) |
+| Memory never returned; data on tmpfs | 3.3 / 6.7 | Shows that the disk causes most of the tail |
+
+The second series has those three changes, and frees an obsolete segment in 1 MiB steps (`f1df905`).
+A star marks a run in which the virtual CPUs waited over 10 s for the host's.
+
+| Variant | Acknowledged | Decision |
+| --- | --- | --- |
+| As shipped | 3.7 / 8.7, 4.7 / 17.7*, 3.9 / 36 (generator lag 26) | |
+| Segments removed in one step | 3.7 / 11.5, 7.0 / 21.0* | Rejected: most removals were followed by several log syncs of 8 to 16 ms, which were rare with steps |
+| Segments synced every 256 KiB, not 1 MiB | 4.0 / 9.0, 5.7 / 108* (generator lag 92) | No clear gain |
+| The same every 4 MiB | 3.9 / 10.6 | No gain |
+| No compaction | 3.9 / 10.4; 10% less CPU | So throttling it would gain little |
+| Three client workers, not six | 3.3 / 11.1; 3% less CPU | Not kept: handshakes need the workers after a failover |
+
+Wrong guesses:
+
+- **Repacking and sorting on the node thread cause the tail.** After both had moved, the p99 was no
+  better than the earlier plaintext figure. Repacking now takes 2 µs of each upload on another thread.
+  These changes were not timed one by one.
+- **CPU for each upload would fall.** It is 117 µs, against 105 at the start of the first series: shorter
+  turns cost more, and longer runs reach the second tier of compaction. Half of it is the client workers.
+- **The same changes would help on the VMs.** With 400 µs turns, one cluster gave a p99 of 156 ms, 109
+  without huge pages and 110 with memory kept. The final build gave 195, 250 and 336 on other VMs, beside
+  five more loaded clusters. The two were not alternated, so a cost of shorter turns is not ruled out.
+  There a commit takes 20 to 31 ms on average, although a log sync takes under 2: each tunnel carries
+  about 200,000 TCP segments a second.
+
+Runs that did not finish had two causes that could be reproduced. On one machine, `connect` spent 74% of
+the generator's time in search of an ephemeral port, so the script now widens the range in its own network
+namespace (`1143846`). And a replica that a full node refused retried silently for 300 s; it now fails at
+the start time with the refusal (`c4ff9d7`), which the node counts and logs (`b9ae498`). The earlier run
+whose error was lost could not be traced.
+
 ## Reconnection
 
 Every client of a shard reconnects when its leader changes. On the VMs, 11,000 simultaneous TLS
@@ -68,6 +116,21 @@ handshakes made the tunnel drop packets, so clients timed out and started again.
 
 The cost of paced handovers is a slower shutdown: at least one shard moves every 100 ms.
 
+Commit `b075ef5` made four changes, which were measured only together. The host names its successor, so a
+client needs one handshake. Clients that only listen wait for up to 3 s. A node holds a session while its leader
+is silent, instead of redirecting to it. And the token cache lasts 5 s instead of 2, so that it survives the loss
+of the token shard's host; `cdg token revoke` takes that much longer.
+
+| One node killed at 1.25M deltas/s | Connection attempts for each lost connection | p99 of the worst second |
+| --- | --- | --- |
+| Before, 4 VMs, 50,000 connections | 4.1 | 3.9 s |
+| After, 5 VMs, 50,000 connections (attempts include later balancing) | 1.6, 1.7, 2.2 | 1.38, 0.77, 1.51 s |
+| After, idle machine, 3 nodes, 34,000 connections | 1.3, 1.2, 1.2 | 0.61, 0.41, 0.44 s |
+
+The cluster sizes differ because of the descriptor limit; see [placement.md](placement.md). The successor is named
+once, when the session opens, so it can be stale after a membership change: a crash soon after one took 1.2 to 2.0 s.
+TLS resumption across nodes was not built. It saves signatures but no round trip, and the VMs were limited by packets.
+
 ## Scale-out
 
 With 8,000 connections and 417,000 offered deltas/s for each node, 3, 12 and 30 VMs acknowledged
@@ -81,3 +144,5 @@ The first attempt used 16,700 connections for each node. The VMs' descriptor lim
 and a node that leads 9 of 256 shards gets 17,600 on average. No 30-node run finished connecting in
 time, and two of three 12-node runs at the full rate did not finish. The limit is the likely cause,
 but refusals were not counted. With half the connections, every run finished.
+
+These runs had random followers. [placement.md](placement.md) continues from here.
