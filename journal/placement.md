@@ -23,10 +23,10 @@ balancing and the changes for the latency tail in [fleet.md](fleet.md), so this 
 | Ring | 117,000 to 129,000 | 10.4, 13.0, 15.3, 15.4, 17.2, 21.5 | 21 / 77, 29 / 101, 29 / 141, 26 / 975 |
 
 The guess that peer packets explain the whole loss was wrong. A node of 30 now spends as much CPU on its peers as a node of 3,
-0.15 cores, but at equal p99 both 12 and 30 nodes carry only 60 to 64% of linear. Two causes remain:
+0.15 cores, but at equal p99 both 12 and 30 nodes carry only 60 to 64% of linear. Two likely causes were not isolated:
 
 - The workload changes with its size. With the cap of 10,000 uploads/s, more of a large fleet's uploads come from
-  quiet threads, which share no packets: 9.4 segments an upload on 30 nodes, against 7.5 on 3 nodes at 192,000 deltas/s each.
+  quiet threads, which share no packets: at 192,000 deltas/s a node, 8.1 segments an upload on 30 nodes, against 7.3 to 8.0 on 3.
 - The slowest machine sets the p99. Single streams between these VMs ran at 29 to 218 MB/s, and single nodes lost up to
   1.2 cores to their hosts.
 
