@@ -44,6 +44,7 @@ are not counted as catches.
 | 8 | Fuzzing | A text snapshot with altered content and valid checksums makes reads panic. | Blocks are validated when they are read, and damage repeats the read from the deltas ([reading-snapshots.md](reading-snapshots.md)). The fuzz target covers reads and merges. |
 | 9 | `CompleteState`, 1 of 420 runs | A store with a flipped bit in `store.db` returned wrong text and no error. No checksum covers a chunk's position, and a test shows that a flipped one returned other runs. | The previous row had to confirm the position. A later campaign reproduced the wrong text and found other wrong answers, so every page now has a checksum: [store integrity](store-integrity.md). |
 | 10 | `AcknowledgedDeltasArrive`, 1 of 20 later runs | A message was redacted before its first upload, which was cut before the redaction. Others showed placeholders without a committed redaction, until that store synced again. | Redactions are delivered first: [redaction order](redaction-order.md). |
+| 11 | Reading the fix of finding 10 | A new replica sent a redaction that came attached to its target back for an acknowledgement, and reported `uploaded_count: 1`. A first large sync builds snapshots only if that count is 0. | Such a redaction is not counted. |
 
 None of them lost an acknowledged delta, or a delta whose write had returned.
 
@@ -56,6 +57,7 @@ None of them lost an acknowledged delta, or a delta whose write had returned.
 | Third, at `5e40951` | 419 of 420 passed: finding 9 | All 72 threads passed |
 | After the change for finding 9 | 19 of 20 passed, with 8 faults each: finding 10 | Not repeated |
 | After the fixes of findings 9 and 10, at `b8fd400` | 200 of 200 passed, as did 20,000 simulator seeds. They ran on tmpfs on a busy machine: 959,239 calls, 676 redactions, 137 restores and 985 flipped store bits, but only 42 flipped snapshot bits | Not repeated |
+| Fourth, at `afcd62e` | 224 of 224 passed | All recorded threads and 8 full storms passed; see [the second audit](#second-audit) |
 
 The third pass checked 5.1M calls, 193,007 syncs and 1.47M acknowledged deltas. Faults in its 419 passing runs:
 
@@ -80,6 +82,95 @@ kept all 96,703 saved writes.
 
 Each fuzz target ran for 5 to 15 minutes in all, on one core.
 
+## Second audit
+
+Another model that had written none of the product listed the promises again, and read the changes since `c9a0228` to
+redaction, receipts, page checksums, overlays, repacking and pacing. It tested, but did not read, the snapshot blocks, leader
+balancing, placement and reconnection. All results are from release builds of `afcd62e`, on virtual machines with 4 to 8 cores.
+
+### Large files
+
+The harness's files have about 60 characters, so no black-box check reached overlays, bulk merges or snapshots with many
+blocks. Comparing replicas would not do: they all take the same fast path. `cdg-faults merge` therefore compares each read with its
+own Fugue tree. All 200 runs passed, with 19.7M splices, 80,203 reads, 21,475 notifications, 3,377 redactions and 3,532 restarts.
+
+| Planted bug | Runs of 16 that caught it |
+| --- | --- |
+| An overlay orders concurrent insertions by descending actor | 15 |
+| An overlay ignores the left depth of an insertion | 3 |
+| A redaction keeps the cached text of an overlay | 9 |
+| A redaction keeps the prepared patches | 1 |
+| Two live writers' edits are transformed although they touch | 10 |
+| A missed edit is not shifted by the transformation | 9 |
+| A change of version does not recount the snapshot's blocks | 7 |
+
+The first workload missed the third to sixth. It needed reads around each redaction and downloads of over 10,000 deltas. It also
+needed live writers that sometimes catch up, because the transformation never starts while both always miss an edit.
+
+Its writes have at most 12,000 splices, which is too few for the bug that `bd08344` introduced and its author fixed in `a47ab4e`. A
+one-off comparison with forks of up to 1.1M scattered splices showed that bug, and passes since the fix.
+
+### Storms on separate machines
+
+Three 4-core nodes with TLS and tokens served eight storms in turn, each of 300 replicas with 50,000 deltas, on ten 8-core
+machines. The fleet ran at scale 0.1 around each storm, and 32 recorded clients ran for all 440 s. Each fault hit the storm's host.
+
+A storm's uploads take under a second, which is less than the precision of an injected fault. So in four storms the nodes that were
+to fail stopped with SIGSTOP when about half of the uploads were in their log, and the power loss or destruction followed. The host had then
+accepted 6.4M to 8.7M of 15M deltas, held 2.5 to 4.3 MB uncommitted, and begun the downloads. For the partitions, the replicas started
+in five groups one second apart, and the partition followed the first group's uploads.
+
+| Fault | Slowest acknowledgement | Slowest rejoin, at 30 replicas on 8 cores |
+| --- | --- | --- |
+| Power loss of the host | 3.0 s | 12.3 s |
+| Silent partition from everyone, 7 s | 2.0 s | 12.0 s |
+| Silent partition from the other nodes only, 7 s | 2.2 s | 10.5 s |
+| Power loss of all nodes, restarted after 5 s | 7.5 s | 14.4 s |
+| Pause of 4 s | 3.0 s | 10.6 s |
+| Machine destroyed, and replaced by an empty one | 3.3 s | 10.6 s |
+| A node is added | 0.9 s | 9.7 s |
+| The host is removed | 1.5 s | 9.5 s |
+
+- All 2,400 replicas had the expected text and provenance, and the fleet verified 20.1M deltas.
+- The recorded histories, with 1.23M calls, 328,122 acknowledged deltas, 668 redactions and 2,835 blob syncs, had no violation.
+- A replica would hide a loss by uploading again, which raises `cursor_mismatches_total`. That stayed 0 on every node, sampled five times a second.
+- Then all stores were deleted, the removed node was erased and the others lost power. A new replica of each storm had all 20,001,401
+  deltas and the expected state hash. So did another one after a backup of 764 MiB was restored.
+- A redacted message and a redacted blob left the files of all three nodes, and were not in the restored ones.
+
+Page checksums could turn a torn write into a store that refuses to open. So eight client machines lost power 16 times each, while two
+processes on each of 24 stores saved and redacted messages. Every store opened and verified each time, and kept all 379,347 saved writes.
+
+### Fault runs and simulator
+
+The 224 runs checked 3.1M calls, 133,673 syncs and 897,439 acknowledged deltas.
+
+| Target | Count of each fault |
+| --- | --- |
+| Node process | Kill 253, kill all 285, terminate 152, pause 154 |
+| Node network | Isolate 245, block input 146, block output 141, cut one link 170 |
+| Node disk | Wipe 151, roll back 129, flip a bit 166 |
+| Cluster | Add 318, remove 157, remove a dead node 152, restore 130, low limits 44 |
+| Client process | Kill during a write 13,267 or a sync 5,198, pause 2,578, restart 2,686 |
+| Client network | Cut 2,557, block responses 2,574 |
+| Client store | Copy 5,139, switch to the copy 3,126, roll back 1,540, wipe 2,643, redact 1,918, flip a bit of history 2,510 or of a snapshot 1,347 |
+
+All 102,000 simulator seeds passed: 34,000 each from 25282183076857, 122706999642332 and 269589084447776. They had 21.4M acknowledged
+deltas and 1.29M leader changes.
+
+| Target | Count of each fault |
+| --- | --- |
+| Packets | Loss 164,419, duplication 166,242, delay 165,483, replay 114,417 |
+| Links | Partition 155,392, one-way partition 155,836, cut link 157,466 |
+| Node process | Kill 119,427, shutdown 126,204, pause 124,988, power loss 118,761, during start 119,955, of all nodes 108,264 |
+| Node clock | Jump 126,730, drift 125,269, stopped 124,754, stopped in a partition 124,807 |
+| Node disk | Slow 127,628, stalled 125,717, full 164,681, failed fsync 164,827, flipped bit 118,781, wiped 125,509, rolled back 94,876 |
+| Membership | Add 82,327, drain 27,168, remove 33,429, forced recovery 29,634 |
+| Client | Partition 164,837, reset 165,426, kill 166,069, clock jump 164,850, full disk 163,746, copied store 164,568, rolled-back store 151,173 |
+
+`1bd6b44` then changed when an overlay falls back to a merge. At `5a71782`, on one machine, 60 merge runs, the comparison of very large
+forks, 12 fault runs and 5,000 simulator seeds passed, all with new seeds.
+
 ## Changes to checks
 
 - **`get_status` is not atomic.** The first checker compared its count with its own version, but a download
@@ -89,10 +180,13 @@ Each fuzz target ran for 5 to 15 minutes in all, on one core.
   still rejects the histories of finding 4.
 - **The simulator's `list_early_erasures`**, read as its second reader, was weaker than the check that it replaced: it
   accepted text erased by a redaction that never committed. It now requires a committed one.
-
 - **A redaction is one delta without parents** in the checker's graph, as it now is in the product. Placeholders used
   to count as an acknowledged redaction, which the next sync had to deliver. The store that shows them must now
   already hold it. The simulator's `list_early_erasures` is gone for the same reason.
+- **A delta whose blob exists nowhere** had to converge, and now must not be acknowledged.
+- **The refusal of an oversized frame** may follow keepalives. It must still be `LimitExceeded`.
+
+The second audit read the last three, and the other changes to the harness and the simulator since `c9a0228`. None is weaker.
 
 ## Erasure checks
 
