@@ -104,7 +104,7 @@ own Fugue tree. All 200 runs passed, with 19.7M splices, 80,203 reads, 21,475 no
 | A missed edit is not shifted by the transformation | 9 |
 | A change of version does not recount the snapshot's blocks | 7 |
 
-The first workload missed the third to sixth. It needed reads around each redaction and downloads of over 10,000 deltas. It also
+The first workload missed the third to sixth, in one run each. It needed reads around each redaction and downloads of over 10,000 deltas. It also
 needed live writers that sometimes catch up, because the transformation never starts while both always miss an edit.
 
 Its writes have at most 12,000 splices, which is too few for the bug that `bd08344` introduced and its author fixed in `a47ab4e`. A
@@ -116,7 +116,7 @@ Three 4-core nodes with TLS and tokens served eight storms in turn, each of 300 
 machines. The fleet ran at scale 0.1 around each storm, and 32 recorded clients ran for all 440 s. Each fault hit the storm's host.
 
 A storm's uploads take under a second, which is less than the precision of an injected fault. So in four storms the nodes that were
-to fail stopped with SIGSTOP when about half of the uploads were in their log, and the power loss or destruction followed. The host had then
+to fail stopped with SIGSTOP when about half of the uploads were in their log, and any power loss or destruction followed. The host had then
 accepted 6.4M to 8.7M of 15M deltas, held 2.5 to 4.3 MB uncommitted, and begun the downloads. For the partitions, the replicas started
 in five groups one second apart, and the partition followed the first group's uploads.
 
