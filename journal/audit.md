@@ -171,6 +171,15 @@ deltas and 1.29M leader changes.
 `1bd6b44` then changed when an overlay falls back to a merge. At `5a71782`, on one machine, 60 merge runs, the comparison of very large
 forks, 12 fault runs and 5,000 simulator seeds passed, all with new seeds.
 
+## The final build
+
+With 50 jobs in one harness process, 43 runs passed and one failed before a 400 s timeout ended the rest. Seed 1389474716 did not
+report a healthy cluster within 120 s. Its nodes answered status requests and stayed writable, but their peer handshakes, which pass
+through the harness's proxies, timed out for up to 100 s and then arrived up to 31 in one instant. That points to the harness process.
+
+To test that, the same machine ran about the same load as 12 processes of 4 jobs, with no other change. In 300 s, 203 new seeds and
+that seed passed; none failed, and the timeout ended one that was still progressing. What stalls in the large process is not identified.
+
 ## Changes to checks
 
 - **`get_status` is not atomic.** The first checker compared its count with its own version, but a download
