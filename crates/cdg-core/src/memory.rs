@@ -84,7 +84,8 @@ impl Document<MemorySource> {
         let mut document = Self::new(source, options);
         for (position, chunk) in chunks {
             let series = chunk
-                .decode_series()
+                .decode_headers()
+                .map(cdg_delta::SeriesTable::from_iter)
                 .map_err(|cause| Error::CorruptChunk { position, cause })?;
             document.ingest_series(position, &series)?;
         }
@@ -95,7 +96,8 @@ impl Document<MemorySource> {
     pub fn add_chunk(&mut self, chunk: Chunk) -> Result<u64> {
         let position = self.get_source().end_position;
         let series = chunk
-            .decode_series()
+            .decode_headers()
+            .map(cdg_delta::SeriesTable::from_iter)
             .map_err(|cause| Error::CorruptChunk { position, cause })?;
         let delta_count = self.ingest_series(position, &series)?;
         self.get_source_mut().add_chunk(chunk, series.iter().len());

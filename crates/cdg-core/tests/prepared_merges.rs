@@ -16,7 +16,8 @@ fn create_run(id: DeltaId, parent: Option<DeltaId>, operation: Operation, body: 
         author: "joelle".into(),
         time_ms: 0,
         cause: MESSAGE,
-        is_cause_inferred: false,
+        certainty: Default::default(),
+        attribution: None,
         operation,
     };
     Run { header, body }

@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{CCtx, DCtx, compress_bound};
 
 use crate::DecodeError;
 use crate::limits::check_limit;
@@ -13,8 +13,8 @@ use crate::limits::check_limit;
 const MIN_COMPRESSED_INPUT_BYTES: usize = 256;
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::default();
 }
 
 #[inline]
@@ -44,15 +44,33 @@ pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
     output.extend_from_slice(bytes);
 }
 
+/// Writes `varint(0)` for `None`, or `varint(length + 1)` and the text.
+pub fn write_optional_str(output: &mut Vec<u8>, text: Option<&str>) {
+    write_varint(output, text.map_or(0, |text| text.len() as u64 + 1));
+    output.extend_from_slice(text.unwrap_or("").as_bytes());
+}
+
 /// Writes `varint(length * 2 + is_compressed)`, then `bytes` or a length-prefixed zstd frame,
 /// whichever is smaller.
 pub fn write_compressed(output: &mut Vec<u8>, bytes: &[u8], level: i32) {
+    write_compressed_with_prefix(output, &[], bytes, level);
+}
+
+/// As [`write_compressed`], with matches in `prefix`. It must be a suffix of UTF-8 text, which
+/// cannot start with the magic number of a zstd dictionary.
+pub(crate) fn write_compressed_with_prefix(
+    output: &mut Vec<u8>,
+    prefix: &[u8],
+    bytes: &[u8],
+    level: i32,
+) {
     if bytes.len() >= MIN_COMPRESSED_INPUT_BYTES {
-        let frame = COMPRESSOR.with_borrow_mut(|compressor| {
-            compressor.set_compression_level(level)?;
-            compressor.compress(bytes)
-        });
-        let frame = frame.expect("compression into a buffer of the zstd bound succeeds");
+        let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
+        COMPRESSOR
+            .with_borrow_mut(|context| {
+                context.compress_using_dict(&mut frame, bytes, prefix, level)
+            })
+            .expect("compression into a buffer of the zstd bound succeeds");
         if frame.len() + 4 < bytes.len() {
             write_varint(output, (bytes.len() as u64) << 1 | 1);
             return write_bytes(output, &frame);
@@ -227,8 +245,26 @@ impl<'a> Reader<'a> {
         str::from_utf8(self.read_bytes()?).map_err(|_| DecodeError::Invalid("text is not UTF-8"))
     }
 
+    /// Reads the output of [`write_optional_str`].
+    pub fn read_optional_str(&mut self) -> Result<Option<&'a str>, DecodeError> {
+        let Some(length) = self.read_u32()?.checked_sub(1) else {
+            return Ok(None);
+        };
+        let text = str::from_utf8(self.read_slice(length as usize)?);
+        text.map(Some)
+            .map_err(|_| DecodeError::Invalid("text is not UTF-8"))
+    }
+
     /// Reads a section written by [`write_compressed`] that holds at most `max_bytes`.
     pub fn read_compressed(&mut self, max_bytes: usize) -> Result<Cow<'a, [u8]>, DecodeError> {
+        self.read_compressed_with_prefix(&[], max_bytes)
+    }
+
+    pub(crate) fn read_compressed_with_prefix(
+        &mut self,
+        zstd_prefix: &[u8],
+        max_bytes: usize,
+    ) -> Result<Cow<'a, [u8]>, DecodeError> {
         let prefix = self.read_u32()?;
         let length = (prefix >> 1) as usize;
         check_limit("decompressed size in bytes", length, max_bytes)?;
@@ -237,8 +273,9 @@ impl<'a> Reader<'a> {
         }
         let frame = self.read_bytes()?;
         let mut output = Vec::with_capacity(length);
-        let result = DECOMPRESSOR
-            .with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(frame, &mut output));
+        let result = DECOMPRESSOR.with_borrow_mut(|context| {
+            context.decompress_using_dict(&mut output, frame, zstd_prefix)
+        });
         match result {
             Ok(actual_length) if actual_length == length => Ok(Cow::Owned(output)),
             _ => Err(DecodeError::Invalid(

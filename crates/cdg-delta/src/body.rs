@@ -1,19 +1,21 @@
-//! The splices and text of a run.
+//! The splices, text and times of a run.
+//!
+//! A run of several message chunks has a *length code* in its operands for each chunk but the last:
+//! 0 for text that ends at its first line break, and otherwise `varint(bytes + 1)`.
 
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{Edit, EditKind, Edits, TextRange};
-
-/// The character that replaces each redacted character.
-pub const REDACTION_PLACEHOLDER: char = '*';
+use crate::binary::{Reader, write_varint};
+use crate::{Edit, EditKind, Edits};
 
 /// Buffers shared by the bodies of one chunk.
 #[derive(Default)]
 pub(crate) struct Columns {
     pub tags: Vec<u8>,
     pub operands: Vec<u8>,
+    pub times: Vec<u8>,
     pub text: String,
 }
 
@@ -23,6 +25,7 @@ pub struct RunBody {
     pub(crate) columns: Option<Arc<Columns>>,
     pub(crate) tags: Range<u32>,
     pub(crate) operands: Range<u32>,
+    pub(crate) times: Range<u32>,
     pub(crate) text: Range<usize>,
 }
 
@@ -63,6 +66,7 @@ impl RunBody {
         Self {
             tags: get_range(&columns.tags),
             operands: get_range(&columns.operands),
+            times: get_range(&columns.times),
             text: 0..columns.text.len(),
             columns: Some(Arc::new(columns)),
         }
@@ -99,18 +103,54 @@ impl RunBody {
             .map_or(&[], |columns| &columns.operands[range])
     }
 
-    /// Copies the body out of the buffers of its chunk, so that those can be freed.
-    pub fn detach(&mut self) {
-        *self = Self::from_columns(Columns {
+    /// Returns the encoded times of the deltas after the first.
+    pub(crate) fn get_times(&self) -> &[u8] {
+        let range = self.times.start as usize..self.times.end as usize;
+        self.columns
+            .as_ref()
+            .map_or(&[], |columns| &columns.times[range])
+    }
+
+    pub(crate) fn copy_columns(&self) -> Columns {
+        Columns {
             tags: self.get_tags().to_vec(),
             operands: self.get_operands().to_vec(),
+            times: self.get_times().to_vec(),
             text: self.get_text().to_owned(),
-        });
+        }
+    }
+
+    /// Copies the body out of the buffers of its chunk, so that those can be freed.
+    pub fn detach(&mut self) {
+        *self = Self::from_columns(self.copy_columns());
     }
 
     /// Returns the uncompressed size.
     pub fn get_byte_count(&self) -> usize {
-        self.tags.len() + self.operands.len() + self.text.len()
+        self.tags.len() + self.operands.len() + self.times.len() + self.text.len()
+    }
+
+    /// Lists the text of each delta of a run that has no splices. Iteration stops at the first
+    /// malformed length code.
+    pub fn list_texts(&self) -> impl Iterator<Item = &str> {
+        let mut lengths = Reader::new(self.get_operands());
+        let mut remaining_text = Some(self.get_text());
+        std::iter::from_fn(move || match lengths.is_empty() {
+            true => remaining_text.take(),
+            false => read_text(&mut lengths, remaining_text.as_mut()?),
+        })
+        .fuse()
+    }
+
+    /// Returns the number of message chunks, or `None` if the length codes mismatch the text.
+    pub(crate) fn count_texts(&self) -> Option<u64> {
+        let (mut lengths, mut remaining_text) = (Reader::new(self.get_operands()), self.get_text());
+        let mut count = 1;
+        while !lengths.is_empty() {
+            read_text(&mut lengths, &mut remaining_text)?;
+            count += 1;
+        }
+        self.tags.is_empty().then_some(count)
     }
 
     pub fn get_edit_count(&self) -> usize {
@@ -158,40 +198,44 @@ impl RunBody {
         (edits.is_exhausted() && scalar_count == self.get_text().chars().count() as u64)
             .then_some(delta_count)
     }
+}
 
-    pub fn redact(&mut self, mut ranges: Vec<TextRange>) -> bool {
-        if ranges.is_empty() {
-            return false;
-        }
-        ranges.sort_unstable();
-        let mut ranges = ranges.iter().peekable();
-        let mut redacted_end = 0;
-        let replace_character = |(index, character)| {
-            while let Some(range) = ranges.next_if(|range| range.offset as usize <= index) {
-                redacted_end = redacted_end.max(range.offset as usize + range.length as usize);
-            }
-            if index < redacted_end {
-                REDACTION_PLACEHOLDER
-            } else {
-                character
-            }
-        };
-        let text: String = self
-            .get_text()
-            .chars()
-            .enumerate()
-            .map(replace_character)
-            .collect();
-        let is_changed = text != self.get_text();
-        if is_changed {
-            let (tags, operands) = (self.get_tags().to_vec(), self.get_operands().to_vec());
-            *self = Self::from_columns(Columns {
-                tags,
-                operands,
-                text,
-            });
-        }
-        is_changed
+pub(crate) fn write_length_code(output: &mut Vec<u8>, text: &str) {
+    let is_line =
+        memchr::memchr(b'\n', text.as_bytes()).is_some_and(|index| index + 1 == text.len());
+    write_varint(output, if is_line { 0 } else { text.len() as u64 + 1 });
+}
+
+/// Reads one length code from `lengths`, and removes that much from the start of `text`.
+#[inline]
+pub(crate) fn read_text<'a>(lengths: &mut Reader<'_>, text: &mut &'a str) -> Option<&'a str> {
+    let byte_count = match lengths.take_varint()? {
+        0 => memchr::memchr(b'\n', text.as_bytes())? + 1,
+        code => usize::try_from(code - 1).ok()?,
+    };
+    let part;
+    (part, *text) = text.split_at_checked(byte_count)?;
+    Some(part)
+}
+
+/// Builds the columns of a run of message chunks.
+#[derive(Default)]
+pub(crate) struct TextWriter {
+    columns: Columns,
+    /// Where the length code of the last chunk starts.
+    last_code_start: usize,
+}
+
+impl TextWriter {
+    pub fn push(&mut self, text: &str) {
+        self.last_code_start = self.columns.operands.len();
+        write_length_code(&mut self.columns.operands, text);
+        self.columns.text.push_str(text);
+    }
+
+    pub fn finish(mut self) -> Columns {
+        self.columns.operands.truncate(self.last_code_start);
+        self.columns
     }
 }
 
@@ -199,6 +243,7 @@ impl PartialEq for RunBody {
     fn eq(&self, other: &Self) -> bool {
         self.get_tags() == other.get_tags()
             && self.get_operands() == other.get_operands()
+            && self.get_times() == other.get_times()
             && self.get_text() == other.get_text()
     }
 }
@@ -250,9 +295,13 @@ impl SpliceWriter {
         self.columns.tags.len() + self.columns.operands.len() + self.columns.text.len()
     }
 
-    pub fn finish(mut self) -> RunBody {
+    pub fn finish(self) -> RunBody {
+        RunBody::from_columns(self.finish_columns())
+    }
+
+    pub(crate) fn finish_columns(mut self) -> Columns {
         self.flush_pending();
-        RunBody::from_columns(self.columns)
+        self.columns
     }
 
     fn flush_pending(&mut self) {

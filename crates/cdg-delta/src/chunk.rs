@@ -1,13 +1,18 @@
 //! The self-contained encoding of runs, the same on disk and on the wire.
 //!
 //! ```text
-//! chunk          = header_section sizes tags operands text crc32
-//! header_section = version compressed(count header*) crc32
-//! sizes          = compressed((tag bytes, operand bytes, text scalars)*)
+//! chunk      = files [transcript]
+//! files      = version varint(run count) structure compressed(code) descriptor crc32
+//! structure  = compressed(header*) compressed(sizes) compressed(tags) compressed(operands)
+//! sizes      = (tag bytes, operand bytes, code bytes)*
+//! descriptor = varint(decompressed transcript bytes) [digest]
+//! transcript = transcript block, then the CRC-32 of the files part's checksum and that block
 //! ```
 //!
-//! `tags`, `operands` and `text` are compressed columns. Text is last and its lengths count
-//! scalars, so a redaction leaves every byte before it unchanged.
+//! The *files part* gives the graph, every file, its provenance and the comments. The *transcript
+//! part* has the text of messages, their external IDs, and all times. A replica that has only files
+//! parts is ready to work, so the two parts can travel and be stored apart. A transcript under
+//! [`MIN_SEPARATE_TRANSCRIPT_BYTES`] has no digest, and always stays with its files part.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -20,122 +25,129 @@ use crate::header_codec::{HeaderDecoder, HeaderEncoder};
 use crate::limits::{
     MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, MAX_HEADER_SECTION_BYTES, TARGET_CHUNK_BYTES, check_limit,
 };
-use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange, split_at_scalar};
+use crate::transcript::{TranscriptColumns, TranscriptDigest};
+use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+const CHECKSUM_BYTES: usize = 4;
+const MIN_SEPARATE_TRANSCRIPT_BYTES: usize = 1024;
 const COMPRESSION_LEVEL: i32 = 3;
-/// For the text of a long backlog of small edits, which every other replica downloads. It is a
-/// tenth smaller, and adds about 0.1 µs for each edit.
+/// For the text of a backlog, which every other replica downloads. It is a tenth smaller.
 const BACKLOG_COMPRESSION_LEVEL: i32 = 9;
-const MIN_BACKLOG_EDIT_COUNT: usize = 8192;
-/// An agent's backlog has fewer and longer edits, and a run for each transcript line.
-const MIN_BACKLOG_RUN_COUNT: usize = 2048;
+const MIN_BACKLOG_DELTA_COUNT: u64 = 2048;
 
-/// Encoded runs with a verified checksum. Clones share their bytes.
+/// Encoded runs with verified checksums. Clones share their bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Chunk {
     bytes: Bytes,
-    header_section_end: u32,
-    text_start: u32,
+    run_count: u32,
+    headers_start: u32,
+    sizes_start: u32,
+    descriptor_start: u32,
+    files_end: u32,
+    decoded_file_bytes: u32,
+    decoded_transcript_bytes: u32,
 }
 
-/// The decompressed bodies of a chunk's runs.
+/// The decompressed splices and comments of a chunk, without their times.
 #[derive(Clone)]
-pub struct ChunkBodies {
+pub struct FileBodies {
     columns: Arc<Columns>,
-    /// Where each run starts in the tag, operand and text columns, then where the last one ends.
-    boundaries: Vec<[u32; 3]>,
+    boundaries: Boundaries,
 }
+
+/// Where each run starts in the tag, operand and code columns, then where the last one ends.
+type Boundaries = Vec<[u32; 3]>;
 
 impl Chunk {
     /// Encodes valid `runs` that together fit the chunk limits. [`Self::encode_all`] takes any number.
     pub fn encode(runs: &[Run]) -> Self {
-        let mut header_encoder = HeaderEncoder::default();
-        let mut column = Vec::with_capacity(256);
-        let mut output = Vec::with_capacity(256);
-        output.push(FORMAT_VERSION);
-        write_varint(&mut column, runs.len() as u64);
-        let mut write_column =
-            |output: &mut Vec<u8>, write_run: &mut dyn FnMut(&mut Vec<u8>, &Run)| {
-                runs.iter().for_each(|run| write_run(&mut column, run));
-                write_compressed(output, &column, COMPRESSION_LEVEL);
-                column.clear();
-            };
-        write_column(&mut output, &mut |column, run| {
-            header_encoder.write_header(column, &run.header)
-        });
-        append_checksum(&mut output, 0);
-        let header_section_end = output.len() as u32;
-        write_column(&mut output, &mut |column, Run { body, .. }| {
-            for size in [
-                body.tags.len(),
-                body.operands.len(),
-                body.get_text().chars().count(),
-            ] {
-                write_varint(column, size as u64);
-            }
-        });
-        write_column(&mut output, &mut |column, run| {
-            column.extend_from_slice(run.body.get_tags())
-        });
-        write_column(&mut output, &mut |column, run| {
-            column.extend_from_slice(run.body.get_operands())
-        });
-        let text_start = output.len() as u32;
-        write_text_column(&mut output, runs);
-        append_checksum(&mut output, 0);
-        Self {
-            bytes: output.into_boxed_slice().into(),
-            header_section_end,
-            text_start,
+        let transcript = TranscriptColumns::from_runs(runs);
+        let mut descriptor = Vec::new();
+        write_varint(&mut descriptor, transcript.get_byte_count() as u64);
+        if transcript.get_byte_count() >= MIN_SEPARATE_TRANSCRIPT_BYTES {
+            descriptor.extend(transcript.compute_digest());
         }
+        let (mut output, code) = encode_files_part(runs, &descriptor);
+        append_transcript_part(&mut output, &transcript, &code, runs);
+        Self::from_encoded(output)
     }
 
-    /// Encodes valid `runs`, in order, into chunks of about [`TARGET_CHUNK_BYTES`] before compression.
+    fn from_encoded(bytes: Vec<u8>) -> Self {
+        Self::parse(bytes.into_boxed_slice().into()).expect("the encoder writes valid framing")
+    }
+
+    /// Encodes valid `runs`, in order, into chunks of about [`TARGET_CHUNK_BYTES`] before
+    /// compression. Pass them through [`crate::join_runs`] first if they were saved one by one.
     pub fn encode_all(runs: &[Run]) -> Vec<Self> {
-        let mut chunks = Vec::new();
-        let (mut start, mut byte_count) = (0, 0);
-        for (index, run) in runs.iter().enumerate() {
-            // The header bound is far above the usual size, so it gets a lower weight.
-            let run_bytes = run.body.get_byte_count() + run.header.get_max_encoded_bytes() / 8;
-            if index > start && byte_count + run_bytes > TARGET_CHUNK_BYTES {
-                chunks.push(Self::encode(&runs[start..index]));
-                (start, byte_count) = (index, 0);
-            }
-            byte_count += run_bytes;
-        }
-        if start < runs.len() {
-            chunks.push(Self::encode(&runs[start..]));
-        }
-        chunks
+        Self::group_runs(runs).map(Self::encode).collect()
     }
 
-    /// Verifies the checksum, the framing and the declared sizes. It decompresses nothing.
+    /// Divides `runs` into the groups that [`Self::encode_all`] encodes.
+    pub fn group_runs(mut runs: &[Run]) -> impl Iterator<Item = &[Run]> {
+        std::iter::from_fn(move || {
+            let mut byte_count = 0;
+            let fitting_runs = runs.iter().take_while(|run| {
+                // The header bound is far above the usual size, so it gets a lower weight.
+                byte_count += run.body.get_byte_count() + run.header.get_max_encoded_bytes() / 8;
+                byte_count <= TARGET_CHUNK_BYTES
+            });
+            let run_count = fitting_runs.count().max(1);
+            runs.split_off(..run_count)
+        })
+    }
+
+    /// Verifies the checksums, the framing and the declared sizes of a whole chunk, or of a files
+    /// part alone. It decompresses nothing.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
         check_limit("chunk size in bytes", bytes.len(), MAX_CHUNK_BYTES)?;
-        let content = verify_checksum(&bytes)?;
-        let get_position =
-            |reader: &Reader<'_>| (content.len() - reader.get_remaining().len()) as u32;
-        let mut reader = Reader::new(content);
-        reader.expect_version(FORMAT_VERSION)?;
-        let mut decompressed_bytes = reader.skip_compressed()?;
-        reader.read_array::<4>()?;
-        let header_section_end = get_position(&reader);
-        for _ in 0..3 {
-            decompressed_bytes += reader.skip_compressed()?;
+        let chunk = Self::parse(bytes)?;
+        let files_end = chunk.files_end as usize;
+        verify_checksum(&chunk.bytes[..files_end])?;
+        if chunk.has_transcript() || !chunk.is_transcript_separable() {
+            verify_checksum(&chunk.bytes[files_end - CHECKSUM_BYTES..])?;
+            let byte_count = TranscriptColumns::measure_block(chunk.get_transcript_block()?)?;
+            if byte_count != chunk.get_decoded_transcript_bytes() {
+                return Err(DecodeError::Invalid(
+                    "transcript does not have its declared size",
+                ));
+            }
         }
-        let text_start = get_position(&reader);
-        decompressed_bytes += reader.skip_compressed()?;
-        reader.expect_end()?;
+        check_limit("run count", chunk.get_run_count(), MAX_CHUNK_RUN_COUNT)?;
         check_limit(
             "decompressed chunk size in bytes",
-            decompressed_bytes,
+            chunk.get_decoded_bytes(),
             MAX_CHUNK_BYTES,
         )?;
+        Ok(chunk)
+    }
+
+    fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
+        let get_offset = |reader: &Reader<'_>| (bytes.len() - reader.get_remaining().len()) as u32;
+        let mut reader = Reader::new(&bytes);
+        reader.expect_version(FORMAT_VERSION)?;
+        let run_count = reader.read_u32()?;
+        let headers_start = get_offset(&reader);
+        let mut file_bytes = reader.skip_compressed()?;
+        let sizes_start = get_offset(&reader);
+        for _ in 0..4 {
+            file_bytes += reader.skip_compressed()?;
+        }
+        let descriptor_start = get_offset(&reader);
+        let decoded_transcript_bytes = reader.read_u32()?;
+        if decoded_transcript_bytes as usize >= MIN_SEPARATE_TRANSCRIPT_BYTES {
+            reader.read_slice(size_of::<TranscriptDigest>())?;
+        }
+        reader.read_slice(CHECKSUM_BYTES)?;
         Ok(Self {
+            run_count,
+            headers_start,
+            sizes_start,
+            descriptor_start,
+            files_end: get_offset(&reader),
+            decoded_file_bytes: u32::try_from(file_bytes).unwrap_or(u32::MAX),
+            decoded_transcript_bytes,
             bytes,
-            header_section_end,
-            text_start,
         })
     }
 
@@ -143,25 +155,129 @@ impl Chunk {
         &self.bytes
     }
 
-    /// Returns the prefix of the chunk that [`decode_header_section`] needs.
-    pub fn get_header_section(&self) -> &[u8] {
-        &self.bytes[..self.header_section_end as usize]
+    pub fn get_run_count(&self) -> usize {
+        self.run_count as usize
     }
 
-    pub fn decode_headers(&self) -> Result<Vec<RunHeader>, DecodeError> {
-        decode_header_section(self.get_header_section())
+    /// Returns the decompressed size of both parts, whether or not the transcript is present.
+    pub fn get_decoded_bytes(&self) -> usize {
+        self.get_decoded_file_bytes() + self.get_decoded_transcript_bytes()
     }
 
-    /// Decodes the headers as one series for each run.
+    pub fn get_decoded_file_bytes(&self) -> usize {
+        self.decoded_file_bytes as usize
+    }
+
+    pub fn get_decoded_transcript_bytes(&self) -> usize {
+        self.decoded_transcript_bytes as usize
+    }
+
+    pub fn has_transcript(&self) -> bool {
+        self.bytes.len() > self.files_end as usize
+    }
+
+    fn is_transcript_separable(&self) -> bool {
+        self.get_decoded_transcript_bytes() >= MIN_SEPARATE_TRANSCRIPT_BYTES
+    }
+
+    /// Returns the digest of a transcript that can be separated.
+    pub fn get_transcript_digest(&self) -> Option<TranscriptDigest> {
+        let descriptor = &self.bytes[..self.files_end as usize - CHECKSUM_BYTES];
+        descriptor
+            .last_chunk()
+            .copied()
+            .filter(|_| self.is_transcript_separable())
+    }
+
+    /// Returns the files part as a chunk, and the transcript part, without copying. A chunk whose
+    /// transcript is small or missing is returned as it is.
+    pub fn split_transcript(&self) -> (Self, Option<Bytes>) {
+        let mut files = self.clone();
+        let transcript = (self.has_transcript() && self.is_transcript_separable())
+            .then(|| files.bytes.split_off(self.files_end as usize));
+        (files, transcript)
+    }
+
+    /// Reverses [`Self::split_transcript`] without decompressing. The error is
+    /// [`DecodeError::Checksum`] if `transcript` belongs to other bytes, as after a redaction.
+    pub fn attach_transcript(&self, transcript: &[u8]) -> Result<Self, DecodeError> {
+        let chunk = Self::from_bytes([self.get_files_part(), transcript].concat().into())?;
+        chunk.get_transcript_block()?;
+        Ok(chunk)
+    }
+
+    /// Rebuilds the transcript from `runs`, which must have this chunk's boundaries. The files part
+    /// does not change, and the digest must match.
+    pub fn fill_transcript(&self, runs: &[Run]) -> Result<Self, DecodeError> {
+        let transcript = TranscriptColumns::from_runs(runs);
+        self.verify_digest(&transcript)?;
+        let mut output = self.get_files_part().to_vec();
+        append_transcript_part(
+            &mut output,
+            &transcript,
+            &self.decode_file_columns()?.0.text,
+            runs,
+        );
+        Self::from_bytes(output.into())
+    }
+
+    fn verify_digest(&self, transcript: &TranscriptColumns) -> Result<(), DecodeError> {
+        match self.get_transcript_digest() {
+            Some(digest) if digest != transcript.compute_digest() => Err(DecodeError::Checksum),
+            _ => Ok(()),
+        }
+    }
+
+    fn get_files_part(&self) -> &[u8] {
+        &self.bytes[..self.files_end as usize]
+    }
+
+    fn get_transcript_block(&self) -> Result<&[u8], DecodeError> {
+        match self.bytes[self.files_end as usize..].split_last_chunk::<CHECKSUM_BYTES>() {
+            Some((block, _)) => Ok(block),
+            None => Err(DecodeError::MissingTranscript),
+        }
+    }
+
+    fn decode_header_column(&self) -> Result<Cow<'_, [u8]>, DecodeError> {
+        Reader::new(&self.bytes[self.headers_start as usize..])
+            .read_compressed(MAX_HEADER_SECTION_BYTES)
+    }
+
+    /// Decodes the headers from the files part, as one series for each run. They have the time 0
+    /// and no external ID.
     pub fn decode_series(&self) -> Result<SeriesTable, DecodeError> {
-        SeriesTable::decode(&read_header_column(self.get_header_section())?, false)
+        let column = self.decode_header_column()?;
+        let mut reader = Reader::new(&column);
+        let table = SeriesTable::decode(&mut reader, self.get_run_count(), false)?;
+        reader.expect_end().map(|()| table)
     }
 
-    /// Decompresses the bodies without comparing them with the headers.
-    pub fn decode_bodies(&self) -> Result<ChunkBodies, DecodeError> {
+    /// Decodes the headers from the files part. They have the time 0 and no external ID.
+    pub fn decode_structure(&self) -> Result<Vec<RunHeader>, DecodeError> {
+        let column = self.decode_header_column()?;
+        let (mut reader, mut decoder) = (Reader::new(&column), HeaderDecoder::default());
+        let mut headers = Vec::with_capacity(self.get_run_count().min(column.len()));
+        for _ in 0..self.run_count {
+            headers.push(decoder.read_header(&mut reader)?);
+        }
+        reader.expect_end().map(|()| headers)
+    }
+
+    /// Decodes complete headers. It needs the transcript, but does not decompress its text.
+    pub fn decode_headers(&self) -> Result<Vec<RunHeader>, DecodeError> {
+        let metadata =
+            TranscriptColumns::decode_metadata(&mut Reader::new(self.get_transcript_block()?))?;
+        let mut headers = self.decode_structure()?;
+        metadata
+            .complete_headers(&mut headers, drop)
+            .map(|()| headers)
+    }
+
+    fn decode_file_columns(&self) -> Result<(Columns, Boundaries), DecodeError> {
         const SIZE_MISMATCH: DecodeError =
             DecodeError::Invalid("run sizes do not match the chunk's columns");
-        let mut reader = Reader::new(&self.bytes[self.header_section_end as usize..]);
+        let mut reader = Reader::new(&self.bytes[self.sizes_start as usize..]);
         let sizes = reader.read_compressed(15 * MAX_CHUNK_RUN_COUNT)?;
         let mut read_column = || reader.read_compressed(MAX_CHUNK_BYTES).map(Vec::from);
         let (tags, operands) = (read_column()?, read_column()?);
@@ -169,88 +285,161 @@ impl Chunk {
             .map_err(|_| DecodeError::Invalid("text is not UTF-8"))?;
 
         let mut sizes = Reader::new(&sizes);
-        let mut end = [0u32; 3];
+        let mut ends = [0u32; 3];
         let mut boundaries = Vec::with_capacity(sizes.get_remaining().len() / 3 + 1);
-        boundaries.push(end);
-        // The text from `end[2]` to here is known to be ASCII.
-        let mut ascii_end = 0;
-        while !sizes.is_empty() {
-            end[0] = end[0].saturating_add(sizes.read_u32()?);
-            end[1] = end[1].saturating_add(sizes.read_u32()?);
-            let (start, scalar_count) = (end[2] as usize, sizes.read_u32()? as usize);
-            if start + scalar_count <= ascii_end {
-                end[2] += scalar_count as u32;
-            } else {
-                let (run_text, remaining) =
-                    split_at_scalar(&text[start..], scalar_count).ok_or(SIZE_MISMATCH)?;
-                end[2] += run_text.len() as u32;
-                let blocks = remaining.as_bytes().as_chunks::<64>().0.iter().take(16);
-                ascii_end =
-                    end[2] as usize + 64 * blocks.take_while(|block| block.is_ascii()).count();
+        boundaries.push(ends);
+        for _ in 0..self.run_count {
+            for end in &mut ends {
+                *end = end.saturating_add(sizes.read_u32()?);
             }
-            boundaries.push(end);
+            if !text.is_char_boundary(ends[2] as usize) {
+                return Err(SIZE_MISMATCH);
+            }
+            boundaries.push(ends);
         }
-        if end.map(|end| end as usize) != [tags.len(), operands.len(), text.len()] {
+        if !sizes.is_empty()
+            || ends.map(|end| end as usize) != [tags.len(), operands.len(), text.len()]
+        {
             return Err(SIZE_MISMATCH);
         }
-        Ok(ChunkBodies {
-            columns: Arc::new(Columns {
+        Ok((
+            Columns {
                 tags,
                 operands,
+                times: Vec::new(),
                 text,
-            }),
+            },
+            boundaries,
+        ))
+    }
+
+    /// Decompresses the splices and comments, without comparing them with the headers.
+    pub fn decode_file_bodies(&self) -> Result<FileBodies, DecodeError> {
+        let (columns, boundaries) = self.decode_file_columns()?;
+        Ok(FileBodies {
+            columns: Arc::new(columns),
             boundaries,
         })
     }
 
+    /// Decodes the files part, and checks its splices. The runs have no times, no external IDs and
+    /// no message text, so they must never be stored or sent in place of the chunk.
+    pub fn decode_file_runs(&self) -> Result<Vec<Run>, DecodeError> {
+        let bodies = self.decode_file_bodies()?;
+        let bodies = (0..).map_while(|index| bodies.get_body(index));
+        let runs = self.decode_structure()?.into_iter().zip(bodies);
+        runs.map(|(header, body)| {
+            let run = Run { header, body };
+            match run.header.operation.has_message_text() && run.body.get_byte_count() == 0 {
+                true => Ok(run),
+                false => run.validate_body().map(|()| run),
+            }
+        })
+        .collect()
+    }
+
     /// Decodes every run and checks it as [`Run::validate`] does.
     pub fn decode_runs(&self) -> Result<Vec<Run>, DecodeError> {
-        let (headers, bodies) = (self.decode_headers()?, self.decode_bodies()?);
-        if headers.len() + 1 != bodies.boundaries.len() {
-            return Err(DecodeError::Invalid(
-                "chunk has unequal numbers of headers and bodies",
-            ));
-        }
-        let bodies = (0..).map_while(|index| bodies.get_body(index));
-        let runs = headers
-            .into_iter()
-            .zip(bodies)
-            .map(|(header, body)| Run { header, body });
-        runs.map(|run| run.validate_body().map(|()| run)).collect()
+        let block = self.get_transcript_block()?;
+        let (file_columns, boundaries) = self.decode_file_columns()?;
+        let transcript = TranscriptColumns::decode(block, &file_columns.text)?;
+        self.verify_digest(&transcript)?;
+        let bodies = boundaries
+            .windows(2)
+            .map(|pair| build_body(None, pair[0], pair[1]));
+        let runs = transcript.complete_runs(self.decode_structure()?, file_columns, bodies)?;
+        runs.iter().try_for_each(Run::validate_body).map(|()| runs)
     }
 
     /// Returns the chunk with `ranges` replaced by placeholders, or `None` if nothing changes.
+    /// Without the transcript, only splices and comments change, and the digest stays.
     pub fn redact(&self, ranges: &[TextRange]) -> Result<Option<Self>, DecodeError> {
         let mut ranges = ranges.to_vec();
         ranges.sort_unstable();
+        let mut runs = if self.has_transcript() {
+            self.decode_runs()?
+        } else {
+            self.decode_file_runs()?
+        };
         let mut is_changed = false;
-        let mut runs = self.decode_runs()?;
         for run in &mut runs {
-            let start = ranges.partition_point(|range| range.run < run.header.id);
-            let end = ranges.partition_point(|range| range.run <= run.header.id);
+            let start = ranges.partition_point(|range| range.delta < run.header.id);
+            let end = ranges.partition_point(|range| range.delta <= run.header.get_last_id());
             is_changed |= run.redact(&ranges[start..end]);
         }
-        Ok(is_changed.then(|| {
-            let mut output = self.bytes[..self.text_start as usize].to_vec();
-            write_text_column(&mut output, &runs);
-            append_checksum(&mut output, 0);
-            Self {
-                bytes: output.into(),
-                ..*self
-            }
+        let descriptor =
+            &self.bytes[self.descriptor_start as usize..self.files_end as usize - CHECKSUM_BYTES];
+        Ok(is_changed.then(|| match self.has_transcript() {
+            true => Self::encode(&runs),
+            false => Self::from_encoded(encode_files_part(&runs, descriptor).0),
         }))
     }
 }
 
-fn write_text_column(output: &mut Vec<u8>, runs: &[Run]) {
-    let text: String = runs.iter().map(|run| run.body.get_text()).collect();
-    let edit_count: usize = runs.iter().map(|run| run.body.get_edit_count()).sum();
-    let level = if edit_count >= MIN_BACKLOG_EDIT_COUNT || runs.len() >= MIN_BACKLOG_RUN_COUNT {
+fn select_compression_level(runs: &[Run]) -> i32 {
+    let delta_count: u64 = runs
+        .iter()
+        .map(|run| u64::from(run.header.get_delta_count()))
+        .sum();
+    if delta_count >= MIN_BACKLOG_DELTA_COUNT {
         BACKLOG_COMPRESSION_LEVEL
     } else {
         COMPRESSION_LEVEL
-    };
-    write_compressed(output, text.as_bytes(), level);
+    }
+}
+
+/// Returns the files part of `runs`, and their code.
+fn encode_files_part(runs: &[Run], descriptor: &[u8]) -> (Vec<u8>, String) {
+    let mut header_encoder = HeaderEncoder::default();
+    let (mut headers, mut sizes) = (Vec::with_capacity(128), Vec::with_capacity(3 * runs.len()));
+    let mut columns = Columns::default();
+    for Run { header, body } in runs {
+        header_encoder.write_header(&mut headers, header);
+        if header.operation.has_message_text() {
+            sizes.extend([0; 3]);
+            continue;
+        }
+        for size in [body.tags.len(), body.operands.len(), body.text.len()] {
+            write_varint(&mut sizes, size as u64);
+        }
+        columns.tags.extend_from_slice(body.get_tags());
+        columns.operands.extend_from_slice(body.get_operands());
+        columns.text.push_str(body.get_text());
+    }
+    let level = select_compression_level(runs);
+    let mut output = Vec::with_capacity(256);
+    output.push(FORMAT_VERSION);
+    write_varint(&mut output, runs.len() as u64);
+    write_compressed(&mut output, &headers, level);
+    for column in [&sizes, &columns.tags, &columns.operands] {
+        write_compressed(&mut output, column, COMPRESSION_LEVEL);
+    }
+    write_compressed(&mut output, columns.text.as_bytes(), level);
+    output.extend_from_slice(descriptor);
+    append_checksum(&mut output, 0);
+    (output, columns.text)
+}
+
+fn append_transcript_part(
+    files_part: &mut Vec<u8>,
+    transcript: &TranscriptColumns,
+    code: &str,
+    runs: &[Run],
+) {
+    let checksum_start = files_part.len() - CHECKSUM_BYTES;
+    transcript.encode(files_part, code, select_compression_level(runs));
+    append_checksum(files_part, checksum_start);
+}
+
+#[inline]
+fn build_body(columns: Option<Arc<Columns>>, start: [u32; 3], end: [u32; 3]) -> RunBody {
+    RunBody {
+        columns,
+        tags: start[0]..end[0],
+        operands: start[1]..end[1],
+        times: 0..0,
+        text: start[2] as usize..end[2] as usize,
+    }
 }
 
 impl std::fmt::Debug for Chunk {
@@ -259,23 +448,19 @@ impl std::fmt::Debug for Chunk {
     }
 }
 
-impl ChunkBodies {
+impl FileBodies {
     pub fn get_run_count(&self) -> usize {
         self.boundaries.len() - 1
     }
 
+    /// Returns the body of a run. That of a message is empty.
     #[inline]
     pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
         let (start, end) = (
             self.boundaries.get(run_index)?,
             self.boundaries.get(run_index + 1)?,
         );
-        Some(RunBody {
-            columns: Some(self.columns.clone()),
-            tags: start[0]..end[0],
-            operands: start[1]..end[1],
-            text: start[2] as usize..end[2] as usize,
-        })
+        Some(build_body(Some(self.columns.clone()), *start, *end))
     }
 
     /// Returns the heap size.
@@ -284,28 +469,8 @@ impl ChunkBodies {
             tags,
             operands,
             text,
+            ..
         } = &*self.columns;
         tags.len() + operands.len() + text.len() + size_of_val(&self.boundaries[..])
     }
-}
-
-fn read_header_column(section: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
-    let mut reader = Reader::new(verify_checksum(section)?);
-    reader.expect_version(FORMAT_VERSION)?;
-    let column = reader.read_compressed(MAX_HEADER_SECTION_BYTES)?;
-    reader.expect_end().map(|()| column)
-}
-
-/// Decodes the result of [`Chunk::get_header_section`].
-pub fn decode_header_section(section: &[u8]) -> Result<Vec<RunHeader>, DecodeError> {
-    let column = read_header_column(section)?;
-    let mut reader = Reader::new(&column);
-    let mut decoder = HeaderDecoder::default();
-    let run_count = reader.read_count()?;
-    check_limit("run count", run_count, MAX_CHUNK_RUN_COUNT)?;
-    let mut headers = Vec::with_capacity(run_count);
-    for _ in 0..run_count {
-        headers.push(decoder.read_header(&mut reader)?);
-    }
-    reader.expect_end().map(|()| headers)
 }

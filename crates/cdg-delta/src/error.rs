@@ -8,6 +8,8 @@ pub enum DecodeError {
     Truncated,
     #[error("checksum mismatch")]
     Checksum,
+    #[error("the chunk's transcript is not stored")]
+    MissingTranscript,
     #[error("unsupported format version {0}")]
     UnsupportedVersion(u8),
     #[error("malformed data: {0}")]

@@ -1,9 +1,12 @@
 //! Run headers, encoded as differences from what encoder and decoder both remember.
 //!
 //! ```text
-//! header  = flags [id] [count id*] [branch author] [cause] signed(time change) operation
+//! header  = flags [id] [count id*] [branch author] [cause] [attribution] operation
 //! id      = varint(actor number) [8-byte actor ID, if the number is new] signed(sequence change)
+//! attribution = count id* (0 | 1 + certainty, optional(thread) file id offset id bytes(author))
 //! ```
+//!
+//! Times and external IDs belong to the transcript, so their containers encode them.
 //!
 //! A field without its flag repeats the actor's previous run, or the previous run of any actor if
 //! this is the actor's first. Without `HAS_OPERATION`, the operation is just a splice count.
@@ -14,10 +17,16 @@ use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::binary::{Reader, write_bytes, write_signed, write_varint};
-use crate::limits::{MAX_PARENT_COUNT, MAX_REFERENCE_COUNT, check_limit};
+use crate::binary::{Reader, write_bytes, write_optional_str, write_signed, write_varint};
+use crate::limits::{
+    MAX_CANDIDATE_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT,
+    check_limit,
+};
 use crate::run::validate_delta_count;
-use crate::{BlobId, DecodeError, FileId, Operation, RunHeader, SeriesTable, TextRange};
+use crate::{
+    Attribution, BlobId, BlobRange, CharacterId, ConflictRecord, DecodeError, FileId, GitRecord,
+    Operation, Origin, RunHeader, SeriesTable, TextRange,
+};
 
 /// Without it, the ID follows the last delta of the previous run.
 const HAS_ID: u8 = 1;
@@ -26,7 +35,9 @@ const HAS_PARENTS: u8 = 2;
 const HAS_NAMES: u8 = 4;
 const HAS_CAUSE: u8 = 8;
 const HAS_OPERATION: u8 = 16;
-const IS_CAUSE_INFERRED: u8 = 32;
+/// The two bits from here hold the certainty.
+const CERTAINTY_SHIFT: u8 = 5;
+const HAS_ATTRIBUTION: u8 = 128;
 
 /// Both sides clear their context before a run when it has more actors, which bounds the memory
 /// of a connection.
@@ -48,9 +59,9 @@ struct ActorContext {
     /// The most recently mentioned delta.
     last_id: DeltaId,
     defaults: Defaults,
-    /// While decoding a table whose last row of this actor has splices: the index and the sequence
-    /// number of that row's template.
-    template: Option<(u32, u32)>,
+    /// While decoding a table whose last row of this actor has splices without an attribution: the
+    /// index, the sequence number and the certainty flags of that row's template.
+    template: Option<(u32, u32, u8)>,
 }
 
 #[derive(Clone, Default)]
@@ -58,6 +69,7 @@ struct Context {
     actors: Vec<ActorContext>,
     /// The actor number and the next ID of the previous run.
     previous: Option<(usize, DeltaId)>,
+    /// The time of the previous run, which only headers of format 1 refer to.
     time_ms: u64,
 }
 
@@ -113,11 +125,7 @@ impl HeaderEncoder {
             *self = Self::default();
         }
         let flags_index = output.len();
-        output.push(if header.is_cause_inferred {
-            IS_CAUSE_INFERRED
-        } else {
-            0
-        });
+        output.push((header.certainty as u8) << CERTAINTY_SHIFT);
         let actor_number = match self.context.previous {
             Some((actor_number, next_id)) if next_id == header.id => actor_number,
             _ => {
@@ -147,10 +155,10 @@ impl HeaderEncoder {
             output[flags_index] |= HAS_CAUSE;
             self.write_id(output, header.cause);
         }
-        write_signed(
-            output,
-            header.time_ms.wrapping_sub(self.context.time_ms) as i64,
-        );
+        if let Some(attribution) = &header.attribution {
+            output[flags_index] |= HAS_ATTRIBUTION;
+            self.write_attribution(output, attribution);
+        }
         match header.operation {
             Operation::Splices { file, count } if defaults.file == Some(file) => {
                 write_varint(output, count.into())
@@ -177,9 +185,26 @@ impl HeaderEncoder {
         actor_number
     }
 
-    /// Writes the operation's file (tag 0: none, 1: created, 2: imported), its tag and its fields.
-    fn write_operation(&mut self, output: &mut Vec<u8>, operation: &Operation) {
-        match operation.get_file() {
+    fn write_attribution(&mut self, output: &mut Vec<u8>, attribution: &Attribution) {
+        write_varint(output, attribution.candidates.len() as u64);
+        for &candidate in &attribution.candidates {
+            self.write_id(output, candidate);
+        }
+        let Some(origin) = &attribution.origin else {
+            return output.push(0);
+        };
+        output.push(1 + origin.certainty as u8);
+        write_optional_str(output, origin.thread.as_deref());
+        self.write_file(output, Some(origin.file));
+        self.write_id(output, origin.character.delta);
+        write_varint(output, origin.character.offset.into());
+        self.write_id(output, origin.message);
+        write_bytes(output, origin.author.as_bytes());
+    }
+
+    /// Writes the tag 0 for no file, 1 for a created one or 2 for an imported one, and its ID.
+    fn write_file(&mut self, output: &mut Vec<u8>, file: Option<FileId>) {
+        match file {
             None => output.push(0),
             Some(FileId::Created(id)) => {
                 output.push(1);
@@ -190,6 +215,11 @@ impl HeaderEncoder {
                 output.extend_from_slice(&hash);
             }
         }
+    }
+
+    /// Writes the operation's file, its tag and its fields.
+    fn write_operation(&mut self, output: &mut Vec<u8>, operation: &Operation) {
+        self.write_file(output, operation.get_file());
         match operation {
             Operation::Splices { count, .. } => {
                 output.push(0);
@@ -215,15 +245,11 @@ impl HeaderEncoder {
                 write_bytes(output, commit.as_bytes());
                 write_blobs(output, manifest);
             }
-            Operation::Message { role, external_id } => {
-                output.extend([7, *role as u8, external_id.is_some().into()]);
-                if let Some(external_id) = external_id {
-                    write_bytes(output, external_id.as_bytes());
-                }
-            }
-            Operation::ExtendMessage { message } => {
+            Operation::Message { role, .. } => output.extend([7, *role as u8]),
+            Operation::ExtendMessage { message, count } => {
                 output.push(8);
                 self.write_id(output, *message);
+                write_varint(output, (*count).into());
             }
             Operation::Comment { offset, length, .. } => {
                 output.push(9);
@@ -236,15 +262,38 @@ impl HeaderEncoder {
                 write_bytes(output, source_branch.as_bytes());
             }
             Operation::Resolve { .. } => output.push(12),
-            Operation::Redact { ranges, blobs } => {
+            Operation::Redact {
+                ranges,
+                blobs,
+                blob_ranges,
+            } => {
                 output.push(13);
                 write_varint(output, ranges.len() as u64);
                 for range in ranges {
-                    self.write_id(output, range.run);
+                    self.write_id(output, range.delta);
                     write_varint(output, range.offset.into());
                     write_varint(output, range.length.into());
                 }
                 write_blobs(output, blobs);
+                write_varint(output, blob_ranges.len() as u64);
+                for range in blob_ranges {
+                    output.extend(range.blob.0);
+                    output.push(range.is_text.into());
+                    write_varint(output, range.offset.into());
+                    write_varint(output, range.length.into());
+                }
+            }
+            Operation::SetMessageParent { message } => {
+                output.push(14);
+                self.write_id(output, *message);
+            }
+            Operation::Git(record) => {
+                output.push(15);
+                record.encode(output);
+            }
+            Operation::MarkConflict { record, .. } => {
+                output.push(16);
+                record.encode(output);
             }
         }
     }
@@ -258,6 +307,17 @@ fn write_blobs(output: &mut Vec<u8>, blobs: &[BlobId]) {
 fn read_blobs(reader: &mut Reader<'_>, limit: usize) -> Result<Box<[BlobId]>, DecodeError> {
     reader.read_list("blob count", limit, |reader| {
         reader.read_array().map(BlobId)
+    })
+}
+
+fn read_blob_ranges(reader: &mut Reader<'_>) -> Result<Box<[BlobRange]>, DecodeError> {
+    reader.read_list("redacted range count", MAX_REDACTED_RANGE_COUNT, |reader| {
+        Ok(BlobRange {
+            blob: BlobId(reader.read_array()?),
+            is_text: reader.read_u8()? != 0,
+            offset: reader.read_u32()?,
+            length: reader.read_u32()?,
+        })
     })
 }
 
@@ -291,11 +351,10 @@ impl HeaderDecoder {
         } = start;
         let context = &mut self.context;
         let actor = &mut context.actors[actor_number];
-        if let Some((template_index, first_sequence)) = actor.template
-            && flags & (HAS_NAMES | HAS_CAUSE | HAS_OPERATION) == 0
+        if let Some((template_index, first_sequence, template_flags)) = actor.template
+            && flags & !(HAS_ID | HAS_PARENTS) == template_flags
             && first_sequence < id.sequence
         {
-            context.time_ms = context.time_ms.wrapping_add_signed(reader.read_signed()?);
             let count = reader.read_u32()?;
             validate_delta_count(id, count)?;
             actor.last_id = id.advance_by(count - 1);
@@ -306,24 +365,44 @@ impl HeaderDecoder {
         let parents = table.parents.drain(parents_start..).collect();
         // The copy keeps `reader` in registers on the path above.
         let mut remaining = *reader;
-        let header = self.read_rest(&mut remaining, start, parents)?;
+        let header = self.read_rest::<false>(&mut remaining, start, parents)?;
         *reader = remaining;
-        if let Operation::Splices { .. } = header.operation {
-            self.context.actors[actor_number].template =
-                Some((table.get_template_count() as u32, id.sequence));
+        if let Operation::Splices { .. } = header.operation
+            && header.attribution.is_none()
+        {
+            let certainty_flags = (header.certainty as u8) << CERTAINTY_SHIFT;
+            self.context.actors[actor_number].template = Some((
+                table.get_template_count() as u32,
+                id.sequence,
+                certainty_flags,
+            ));
         }
         table.push_template(header);
         Ok(())
     }
 
     pub fn read_header(&mut self, reader: &mut Reader<'_>) -> Result<RunHeader, DecodeError> {
+        self.read_versioned_header::<false>(reader)
+    }
+
+    pub fn read_format_1_header(
+        &mut self,
+        reader: &mut Reader<'_>,
+    ) -> Result<RunHeader, DecodeError> {
+        self.read_versioned_header::<true>(reader)
+    }
+
+    fn read_versioned_header<const IS_FORMAT_1: bool>(
+        &mut self,
+        reader: &mut Reader<'_>,
+    ) -> Result<RunHeader, DecodeError> {
         let mut parents = SmallVec::<[DeltaId; 4]>::new();
         let start = self.read_start(reader, |parent| parents.push(parent))?;
         let parents = match parents[..] {
             [parent] => parent.into(),
             _ => parents.into_iter().collect(),
         };
-        self.read_rest(reader, start, parents)
+        self.read_rest::<IS_FORMAT_1>(reader, start, parents)
     }
 
     #[inline(always)]
@@ -336,9 +415,6 @@ impl HeaderDecoder {
             *self = Self::default();
         }
         let flags = reader.read_u8()?;
-        if flags >= IS_CAUSE_INFERRED << 1 {
-            return Err(DecodeError::Invalid("unknown run header flag"));
-        }
         let (actor_number, id) = match self.context.previous {
             _ if flags & HAS_ID != 0 => self.read_numbered_id(reader)?,
             Some(previous) => previous,
@@ -360,7 +436,7 @@ impl HeaderDecoder {
         })
     }
 
-    fn read_rest(
+    fn read_rest<const IS_FORMAT_1: bool>(
         &mut self,
         reader: &mut Reader<'_>,
         HeaderStart {
@@ -381,19 +457,25 @@ impl HeaderDecoder {
         } else {
             defaults.cause.ok_or(OMITTED_FIELD)?
         };
-        let time_ms = self
-            .context
-            .time_ms
-            .wrapping_add_signed(reader.read_signed()?);
+        let attribution = match has_flag(HAS_ATTRIBUTION) {
+            true => Some(Arc::new(self.read_attribution(reader)?)),
+            false => None,
+        };
+        let time_ms = match IS_FORMAT_1 {
+            true => self
+                .context
+                .time_ms
+                .wrapping_add_signed(reader.read_signed()?),
+            false => 0,
+        };
         let operation = if has_flag(HAS_OPERATION) {
-            self.read_operation(reader)?
+            self.read_operation::<IS_FORMAT_1>(reader)?
         } else {
             Operation::Splices {
                 file: defaults.file.ok_or(OMITTED_FIELD)?,
                 count: reader.read_u32()?,
             }
         };
-        let is_cause_inferred = has_flag(IS_CAUSE_INFERRED);
         let header = RunHeader {
             id,
             parents,
@@ -401,7 +483,8 @@ impl HeaderDecoder {
             author,
             time_ms,
             cause,
-            is_cause_inferred,
+            certainty: (flags >> CERTAINTY_SHIFT & 3).try_into()?,
+            attribution,
             operation,
         };
         header.validate()?;
@@ -430,13 +513,43 @@ impl HeaderDecoder {
         Ok(self.read_numbered_id(reader)?.1)
     }
 
-    fn read_operation(&mut self, reader: &mut Reader<'_>) -> Result<Operation, DecodeError> {
-        let file = match reader.read_u8()? {
-            0 => None,
-            1 => Some(FileId::Created(self.read_id(reader)?)),
-            2 => Some(FileId::Imported(reader.read_array()?)),
-            _ => return Err(DecodeError::Invalid("unknown file ID tag")),
+    fn read_attribution(&mut self, reader: &mut Reader<'_>) -> Result<Attribution, DecodeError> {
+        let candidates = reader.read_list("candidate count", MAX_CANDIDATE_COUNT, |reader| {
+            self.read_id(reader)
+        })?;
+        let origin = match reader.read_u8()?.checked_sub(1) {
+            None => None,
+            Some(certainty) => Some(Origin {
+                certainty: certainty.try_into()?,
+                thread: reader.read_optional_str()?.map(Arc::from),
+                file: self
+                    .read_file(reader)?
+                    .ok_or(DecodeError::Invalid("an origin has no file"))?,
+                character: CharacterId {
+                    delta: self.read_id(reader)?,
+                    offset: reader.read_u32()?,
+                },
+                message: self.read_id(reader)?,
+                author: reader.read_str()?.into(),
+            }),
         };
+        Ok(Attribution { candidates, origin })
+    }
+
+    fn read_file(&mut self, reader: &mut Reader<'_>) -> Result<Option<FileId>, DecodeError> {
+        match reader.read_u8()? {
+            0 => Ok(None),
+            1 => Ok(Some(FileId::Created(self.read_id(reader)?))),
+            2 => Ok(Some(FileId::Imported(reader.read_array()?))),
+            _ => Err(DecodeError::Invalid("unknown file ID tag")),
+        }
+    }
+
+    fn read_operation<const IS_FORMAT_1: bool>(
+        &mut self,
+        reader: &mut Reader<'_>,
+    ) -> Result<Operation, DecodeError> {
+        let file = self.read_file(reader)?;
         Ok(match (reader.read_u8()?, file) {
             (0, Some(file)) => Operation::Splices {
                 file,
@@ -466,7 +579,7 @@ impl HeaderDecoder {
             },
             (7, None) => Operation::Message {
                 role: reader.read_u8()?.try_into()?,
-                external_id: if reader.read_u8()? == 0 {
+                external_id: if !IS_FORMAT_1 || reader.read_u8()? == 0 {
                     None
                 } else {
                     Some(reader.read_str()?.into())
@@ -474,6 +587,7 @@ impl HeaderDecoder {
             },
             (8, None) => Operation::ExtendMessage {
                 message: self.read_id(reader)?,
+                count: if IS_FORMAT_1 { 1 } else { reader.read_u32()? },
             },
             (9, Some(file)) => Operation::Comment {
                 file,
@@ -491,13 +605,26 @@ impl HeaderDecoder {
                     MAX_REFERENCE_COUNT,
                     |reader| {
                         Ok(TextRange {
-                            run: self.read_id(reader)?,
+                            delta: self.read_id(reader)?,
                             offset: reader.read_u32()?,
                             length: reader.read_u32()?,
                         })
                     },
                 )?,
                 blobs: read_blobs(reader, MAX_REFERENCE_COUNT)?,
+                blob_ranges: if IS_FORMAT_1 {
+                    Box::default()
+                } else {
+                    read_blob_ranges(reader)?
+                },
+            },
+            (14, None) => Operation::SetMessageParent {
+                message: self.read_id(reader)?,
+            },
+            (15, None) => Operation::Git(Arc::new(GitRecord::decode(reader)?)),
+            (16, Some(file)) => Operation::MarkConflict {
+                file,
+                record: Arc::new(ConflictRecord::decode(reader)?),
             },
             _ => return Err(DecodeError::Invalid("unknown operation tag")),
         })

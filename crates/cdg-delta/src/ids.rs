@@ -41,6 +41,17 @@ impl FromStr for BlobId {
     }
 }
 
+/// The identity of a character of a file, which no edit changes.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
+pub struct CharacterId {
+    /// The splice that inserted the character, or the import that lists its file.
+    pub delta: DeltaId,
+    /// The index of the character in the inserted or imported text, in Unicode scalar values.
+    pub offset: u32,
+}
+
 /// The identity of a file, which a rename does not change.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,

@@ -1,30 +1,45 @@
 //! Deltas and their columnar encoding.
 //!
 //! Deltas exist only as [`Run`]s: consecutive deltas of one actor with one cause and one target.
-//! A saved run is immutable, except that a redaction replaces some of its text. Runs are sent and
-//! stored in self-contained [`Chunk`]s; live connections use the smaller [`StreamEncoder`] form.
+//! A saved delta is immutable, except that a redaction replaces some of its text. Runs can be joined
+//! and sliced. They are sent and stored in self-contained [`Chunk`]s; live connections use the
+//! smaller [`StreamEncoder`] form.
 
+mod attribution;
 pub mod binary;
 mod body;
 mod chunk;
+mod conflict_record;
 mod edit;
 mod error;
+pub mod format1;
+mod git_record;
 mod header_codec;
 mod ids;
+mod joining;
 pub mod limits;
 mod manifest;
 mod path;
+mod redaction;
 mod run;
 mod series;
 mod stream;
+mod times;
+mod transcript;
 
-pub use body::{REDACTION_PLACEHOLDER, RunBody, Splice, SpliceWriter, split_at_scalar};
-pub use chunk::{Chunk, ChunkBodies, decode_header_section};
+pub use attribution::{Attribution, Certainty, Origin};
+pub use body::{RunBody, Splice, SpliceWriter, split_at_scalar};
+pub use chunk::{Chunk, FileBodies};
+pub use conflict_record::ConflictRecord;
 pub use edit::{Edit, EditKind, Edits};
 pub use error::DecodeError;
-pub use ids::{BlobId, FileId};
+pub use git_record::GitRecord;
+pub use ids::{BlobId, CharacterId, FileId};
+pub use joining::{DeltaContent, DeltaHasher, join_runs};
 pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use path::{PathError, validate_path};
-pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader, TextRange};
+pub use redaction::{BlobRange, REDACTION_PLACEHOLDER, TextRange, redact_blob};
+pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
 pub use series::{RunSeries, SeriesTable, decode_summary, encode_summary};
 pub use stream::{StreamDecoder, StreamEncoder};
+pub use transcript::TranscriptDigest;

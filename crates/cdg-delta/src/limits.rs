@@ -4,6 +4,10 @@ use crate::DecodeError;
 
 /// The largest run: one message, comment or batch of splices.
 pub const MAX_RUN_BYTES: usize = 64 << 20;
+/// The size, counting one more byte for each delta, up to which runs are joined.
+pub const MAX_JOINED_RUN_BYTES: usize = 64 << 10;
+/// The most candidate causes of one run.
+pub const MAX_CANDIDATE_COUNT: usize = 1024;
 /// The largest chunk, encoded or decompressed.
 pub const MAX_CHUNK_BYTES: usize = 80 << 20;
 /// The largest decompressed header section of a chunk.

@@ -9,7 +9,10 @@ use crate::limits::{
     MAX_NAME_BYTES, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT, MAX_RUN_BYTES,
     check_limit,
 };
-use crate::{BlobId, DecodeError, FileId, RunBody, validate_path};
+use crate::{
+    Attribution, BlobId, BlobRange, Certainty, ConflictRecord, DecodeError, FileId, GitRecord,
+    Origin, RunBody, TextRange, validate_path,
+};
 
 /// The branch that exists in every thread.
 pub const MAIN_BRANCH: &str = "main";
@@ -30,19 +33,20 @@ pub struct RunHeader {
     pub parents: Frontier,
     pub branch: Arc<str>,
     pub author: Arc<str>,
-    /// Unix time by the author's clock. It never affects the state.
+    /// The Unix time of the first delta, by the author's clock. It never affects the state.
     pub time_ms: u64,
     /// The message that caused the run. A message names its parent, or itself if it has none.
     /// A redaction names itself.
     pub cause: DeltaId,
-    /// Whether `cause` was inferred from timing instead of being reported.
-    pub is_cause_inferred: bool,
+    /// How `cause` was established.
+    pub certainty: Certainty,
+    pub attribution: Option<Arc<Attribution>>,
     pub operation: Operation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Operation {
-    /// `count` splices, held in the body. This is the only operation with more than one delta.
+    /// `count` splices, held in the body.
     Splices {
         file: FileId,
         count: u32,
@@ -79,9 +83,21 @@ pub enum Operation {
         role: Role,
         external_id: Option<Arc<str>>,
     },
-    /// Appends the body's text to `message`.
+    /// Appends `count` chunks of text, held in the body, to `message`.
     ExtendMessage {
         message: DeltaId,
+        count: u32,
+    },
+    /// Makes the run's cause the parent of `message`, on evidence that arrived after `message`.
+    SetMessageParent {
+        message: DeltaId,
+    },
+    /// Records a change that git made to a working directory. It may be its own cause.
+    Git(Arc<GitRecord>),
+    /// Marks a conflict of `file` that a three-way merge found.
+    MarkConflict {
+        file: FileId,
+        record: Arc<ConflictRecord>,
     },
     /// Attaches the body's text to a range of the file, counted in scalars at the parents.
     Comment {
@@ -101,16 +117,10 @@ pub enum Operation {
     /// no delta, not even on its targets, so it can always be delivered before the erased text.
     Redact {
         ranges: Box<[TextRange]>,
+        /// The blobs that are erased as a whole.
         blobs: Box<[BlobId]>,
+        blob_ranges: Box<[BlobRange]>,
     },
-}
-
-/// A range of Unicode scalar values in the body text of the run whose first delta is `run`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TextRange {
-    pub run: DeltaId,
-    pub offset: u32,
-    pub length: u32,
 }
 
 #[derive(
@@ -168,8 +178,30 @@ impl Operation {
             | Self::SetBlob { file, .. }
             | Self::RemoveFile { file }
             | Self::Comment { file, .. }
+            | Self::MarkConflict { file, .. }
             | Self::Resolve { file } => Some(*file),
             _ => None,
+        }
+    }
+
+    /// Returns whether the body's text belongs to a message, and so to the transcript.
+    #[inline]
+    pub fn has_message_text(&self) -> bool {
+        matches!(self, Self::Message { .. } | Self::ExtendMessage { .. })
+    }
+
+    /// Returns the time to store for an operation at `time_ms`. Splices keep whole seconds, which
+    /// take a seventh of the bytes.
+    pub fn round_time(&self, time_ms: u64) -> u64 {
+        match self {
+            Self::Splices { .. } => time_ms - time_ms % 1000,
+            _ => time_ms,
+        }
+    }
+
+    pub(crate) fn set_delta_count(&mut self, delta_count: u32) {
+        if let Self::Splices { count, .. } | Self::ExtendMessage { count, .. } = self {
+            *count = delta_count;
         }
     }
 
@@ -197,10 +229,16 @@ impl Operation {
             Self::Merge { source_branch } => {
                 check_limit("branch name length", source_branch.len(), MAX_NAME_BYTES)
             }
-            Self::Redact { ranges, blobs } => {
+            Self::Git(record) => record.validate(),
+            Self::MarkConflict { record, .. } => record.validate(),
+            Self::Redact {
+                ranges,
+                blobs,
+                blob_ranges,
+            } => {
                 check_limit(
                     "redacted range count",
-                    ranges.len(),
+                    ranges.len() + blob_ranges.len(),
                     MAX_REDACTED_RANGE_COUNT,
                 )?;
                 check_limit("redacted blob count", blobs.len(), MAX_REFERENCE_COUNT)
@@ -216,7 +254,9 @@ impl RunHeader {
     }
 
     pub fn get_delta_count(&self) -> u32 {
-        if let Operation::Splices { count, .. } = self.operation {
+        if let Operation::Splices { count, .. } | Operation::ExtendMessage { count, .. } =
+            self.operation
+        {
             count
         } else {
             1
@@ -232,6 +272,29 @@ impl RunHeader {
         self.id.sequence + self.get_delta_count()
     }
 
+    /// Returns whether `id` is a delta of the run.
+    pub fn contains(&self, id: DeltaId) -> bool {
+        (self.id..=self.get_last_id()).contains(&id)
+    }
+
+    pub fn get_origin(&self) -> Option<&Origin> {
+        self.attribution.as_ref()?.origin.as_ref()
+    }
+
+    pub fn get_external_id(&self) -> Option<&str> {
+        match &self.operation {
+            Operation::Message { external_id, .. } => external_id.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn set_external_id(&mut self, id: Option<&str>) -> Result<(), DecodeError> {
+        if let Operation::Message { external_id, .. } = &mut self.operation {
+            *external_id = id.map(Arc::from);
+        }
+        self.operation.validate()
+    }
+
     /// Lists the deltas that must be delivered before this run. An ID may repeat.
     pub fn list_dependencies(&self) -> impl Iterator<Item = DeltaId> + '_ {
         let previous = self
@@ -240,14 +303,17 @@ impl RunHeader {
             .checked_sub(1)
             .map(|sequence| DeltaId::new(self.id.actor, sequence));
         let target = match (&self.operation, self.operation.get_file()) {
-            (Operation::ExtendMessage { message }, _) => Some(*message),
+            (
+                Operation::ExtendMessage { message, .. } | Operation::SetMessageParent { message },
+                _,
+            ) => Some(*message),
             (_, Some(FileId::Created(creation))) => Some(creation),
             _ => None,
         };
         let is_own_cause = self.cause == self.id
             && matches!(
                 self.operation,
-                Operation::Message { .. } | Operation::Redact { .. }
+                Operation::Message { .. } | Operation::Redact { .. } | Operation::Git(_)
             );
         let cause = (!is_own_cause).then_some(self.cause);
         self.parents
@@ -256,6 +322,11 @@ impl RunHeader {
             .chain(previous)
             .chain(cause)
             .chain(target)
+            .chain(
+                self.attribution
+                    .iter()
+                    .flat_map(|attribution| attribution.list_dependencies()),
+            )
     }
 
     /// Lists the blobs that the run needs directly. For an import these are the manifest parts.
@@ -281,10 +352,24 @@ impl RunHeader {
             | Operation::Merge {
                 source_branch: name,
             } => name.len(),
-            Operation::Redact { ranges, blobs } => 32 * (ranges.len() + blobs.len()),
+            Operation::Redact {
+                ranges,
+                blobs,
+                blob_ranges,
+            } => 32 * (ranges.len() + blobs.len()) + 48 * blob_ranges.len(),
+            Operation::Git(record) => record.get_max_encoded_bytes(),
+            Operation::MarkConflict { record, .. } => record.get_max_encoded_bytes(),
             _ => 32,
         };
-        96 + 16 * self.parents.len() + self.branch.len() + self.author.len() + operand_bytes
+        let attribution_bytes = self
+            .attribution
+            .as_deref()
+            .map_or(0, Attribution::get_max_encoded_bytes);
+        96 + attribution_bytes
+            + 16 * self.parents.len()
+            + self.branch.len()
+            + self.author.len()
+            + operand_bytes
     }
 
     pub(crate) fn validate(&self) -> Result<(), DecodeError> {
@@ -295,6 +380,16 @@ impl RunHeader {
         if self.is_redaction() && self.list_dependencies().next().is_some() {
             return Err(DecodeError::Invalid("a redaction depends on another delta"));
         }
+        if let Some(attribution) = &self.attribution {
+            attribution.validate()?;
+            if attribution.origin.is_some()
+                && !matches!(self.operation, Operation::Splices { count: 1, .. })
+            {
+                return Err(DecodeError::Invalid(
+                    "a run with an origin is not a single splice",
+                ));
+            }
+        }
         self.operation.validate()
     }
 }
@@ -303,7 +398,7 @@ impl RunHeader {
 #[inline]
 pub(crate) fn validate_delta_count(id: DeltaId, count: u32) -> Result<(), DecodeError> {
     if count == 0 {
-        return Err(DecodeError::Invalid("run has no splices"));
+        return Err(DecodeError::Invalid("run has no deltas"));
     }
     let end_sequence = id.sequence as usize + count as usize;
     check_limit("delta count of one actor", end_sequence, i32::MAX as usize)
@@ -320,14 +415,15 @@ impl From<RunHeader> for Run {
 }
 
 impl Run {
-    /// Returns the only delta of `actor`: a redaction of `ranges` and `blobs`. It is on `main`,
-    /// because that branch exists even on a replica that holds no other delta.
+    /// Returns the only delta of `actor`: a redaction of `ranges`, `blobs` and `blob_ranges`. It is
+    /// on `main`, because that branch exists even on a replica that holds no other delta.
     pub fn new_redaction(
         actor: ActorId,
         author: Arc<str>,
         time_ms: u64,
         ranges: &[TextRange],
         blobs: &[BlobId],
+        blob_ranges: &[BlobRange],
     ) -> Self {
         let id = DeltaId::new(actor, 0);
         let header = RunHeader {
@@ -337,10 +433,12 @@ impl Run {
             author,
             time_ms,
             cause: id,
-            is_cause_inferred: false,
+            certainty: Certainty::Exact,
+            attribution: None,
             operation: Operation::Redact {
                 ranges: ranges.into(),
                 blobs: blobs.into(),
+                blob_ranges: blob_ranges.into(),
             },
         };
         header.into()
@@ -361,9 +459,10 @@ impl Run {
         )?;
         let is_matching = match self.header.operation {
             Operation::Splices { count, .. } => self.body.count_splices() == Some(count.into()),
-            Operation::Message { .. }
-            | Operation::ExtendMessage { .. }
-            | Operation::Comment { .. } => self.body.get_byte_count() == self.body.get_text().len(),
+            Operation::ExtendMessage { count, .. } => self.body.count_texts() == Some(count.into()),
+            Operation::Message { .. } | Operation::Comment { .. } => {
+                self.body.get_byte_count() == self.body.get_text().len()
+            }
             _ => self.body.get_byte_count() == 0,
         };
         if is_matching {
@@ -373,17 +472,5 @@ impl Run {
                 "run body does not match its operation",
             ))
         }
-    }
-
-    /// Applies those of `ranges` that name this run. Returns whether the text changed.
-    pub fn redact(&mut self, ranges: &[TextRange]) -> bool {
-        let id = self.header.id;
-        self.body.redact(
-            ranges
-                .iter()
-                .filter(|range| range.run == id)
-                .copied()
-                .collect(),
-        )
     }
 }

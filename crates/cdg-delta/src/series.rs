@@ -4,19 +4,22 @@
 //! differ only in ID and time, so a store summarizes them and opens without reading each header.
 //!
 //! ```text
-//! summary = version compressed(count (header run_count)*) crc32
+//! summary = version compressed(count (header run_count)* (time optional(external ID))*) crc32
 //! ```
 
 use std::borrow::Cow;
 
 use cdg_graph::DeltaId;
 
-use crate::binary::{Reader, append_checksum, verify_checksum, write_compressed, write_varint};
+use crate::binary::{
+    Reader, append_checksum, verify_checksum, write_compressed, write_optional_str, write_varint,
+};
 use crate::header_codec::{HeaderDecoder, HeaderEncoder};
 use crate::limits::{MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, check_limit};
+use crate::times::{read_time, write_time};
 use crate::{DecodeError, Operation, RunHeader};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// Adjacent runs of one actor, each of which repeats the previous one and has it as its only parent.
@@ -46,7 +49,7 @@ impl<'a> RunSeries<'a> {
         self.id.advance_by(self.get_delta_count() - 1)
     }
 
-    /// Returns the first run's header, with the template's `time_ms` and `is_cause_inferred`.
+    /// Returns the first run's header, with the template's `time_ms`.
     #[inline]
     pub fn get_header(self) -> Cow<'a, RunHeader> {
         match self.template.operation {
@@ -72,16 +75,17 @@ impl<'a> RunSeries<'a> {
             && next.parents[..] == [last_id]
             && (&next.operation, next.cause, &next.branch)
                 == (&first.operation, first.cause, &first.branch)
+            && (next.certainty, &next.attribution) == (first.certainty, &None)
+            && first.attribution.is_none()
     }
 }
 
-/// Ignores the fields that splices take from any template.
+/// Ignores the times that a summary omits.
 impl PartialEq for RunSeries<'_> {
     fn eq(&self, other: &Self) -> bool {
         let mut header = self.get_header().into_owned();
-        if let Operation::Splices { .. } = header.operation {
+        if is_repeatable(&header.operation) {
             header.time_ms = other.template.time_ms;
-            header.is_cause_inferred = other.template.is_cause_inferred;
         }
         self.run_count == other.run_count && header == *other.get_header()
     }
@@ -129,16 +133,19 @@ impl SeriesTable {
         table
     }
 
-    /// Decodes `count (header [run_count])*`.
-    pub(crate) fn decode(column: &[u8], has_run_counts: bool) -> Result<Self, DecodeError> {
-        let mut reader = Reader::new(column);
-        let row_count = reader.read_count()?;
+    /// Decodes `row_count` times `header [run_count]`.
+    pub(crate) fn decode(
+        reader: &mut Reader<'_>,
+        row_count: usize,
+        has_run_counts: bool,
+    ) -> Result<Self, DecodeError> {
         check_limit("run count", row_count, MAX_CHUNK_RUN_COUNT)?;
         let (mut table, mut decoder) = (Self::default(), HeaderDecoder::default());
-        table.rows.reserve_exact(row_count);
-        table.parents.reserve_exact(2 * row_count);
+        let capacity = row_count.min(reader.get_remaining().len());
+        table.rows.reserve_exact(capacity);
+        table.parents.reserve_exact(2 * capacity);
         for _ in 0..row_count {
-            decoder.read_row(&mut reader, &mut table)?;
+            decoder.read_row(reader, &mut table)?;
             let run_count = if has_run_counts {
                 reader.read_u32()?
             } else {
@@ -148,7 +155,7 @@ impl SeriesTable {
                 table.set_last_run_count(run_count)?;
             }
         }
-        reader.expect_end().map(|()| table)
+        Ok(table)
     }
 
     fn set_last_run_count(&mut self, run_count: u32) -> Result<(), DecodeError> {
@@ -241,6 +248,19 @@ pub fn encode_summary(table: &SeriesTable) -> Vec<u8> {
         encoder.write_header(&mut column, &series.get_header());
         write_varint(&mut column, series.run_count.into());
     }
+    let mut time_ms = 0;
+    for header in table
+        .templates
+        .iter()
+        .filter(|header| !is_repeatable(&header.operation))
+    {
+        write_time(
+            &mut column,
+            std::mem::replace(&mut time_ms, header.time_ms),
+            header.time_ms,
+        );
+        write_optional_str(&mut column, header.get_external_id());
+    }
     let mut output = vec![FORMAT_VERSION];
     write_compressed(&mut output, &column, COMPRESSION_LEVEL);
     append_checksum(&mut output, 0);
@@ -252,7 +272,20 @@ pub fn decode_summary(summary: &[u8]) -> Result<SeriesTable, DecodeError> {
     reader.expect_version(FORMAT_VERSION)?;
     let column = reader.read_compressed(MAX_CHUNK_BYTES)?;
     reader.expect_end()?;
-    SeriesTable::decode(&column, true)
+    let mut reader = Reader::new(&column);
+    let row_count = reader.read_count()?;
+    let mut table = SeriesTable::decode(&mut reader, row_count, true)?;
+    let mut time_ms = 0;
+    for header in table
+        .templates
+        .iter_mut()
+        .filter(|header| !is_repeatable(&header.operation))
+    {
+        time_ms = read_time(&mut reader, time_ms)?;
+        header.time_ms = time_ms;
+        header.set_external_id(reader.read_optional_str()?)?;
+    }
+    reader.expect_end().map(|()| table)
 }
 
 #[cfg(test)]
@@ -274,7 +307,8 @@ mod tests {
             author: "joelle".into(),
             time_ms: sequence.into(),
             cause: create_id(0),
-            is_cause_inferred: false,
+            certainty: crate::Certainty::Exact,
+            attribution: None,
             operation: Operation::Splices {
                 file: FileId::Created(create_id(1)),
                 count: 1,

@@ -1,6 +1,8 @@
 //! Round trips and damaged input for every encoding in the crate.
 
-use cdg_delta::binary::{Reader, append_checksum, write_compressed};
+use std::sync::Arc;
+
+use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_compressed};
 use cdg_delta::*;
 use cdg_graph::{ActorId, DeltaId};
 use rand::prelude::*;
@@ -71,6 +73,7 @@ fn generate_run(rng: &mut StdRng) -> Run {
         },
         7 => Operation::ExtendMessage {
             message: generate_id(rng),
+            count: 1,
         },
         8 => Operation::Comment {
             file,
@@ -84,13 +87,39 @@ fn generate_run(rng: &mut StdRng) -> Run {
         11 => Operation::Resolve { file },
         12 => {
             let range = TextRange {
-                run: generate_id(rng),
+                delta: generate_id(rng),
                 offset: 1,
                 length: 2,
             };
             let actor = generate_id(rng).actor;
-            return Run::new_redaction(actor, "joelle".into(), rng.random(), &[range], &[blob]);
+            return Run::new_redaction(
+                actor,
+                "joelle".into(),
+                rng.random(),
+                &[range],
+                &[blob],
+                &[BlobRange {
+                    blob,
+                    is_text: rng.random(),
+                    offset: 3,
+                    length: 4,
+                }],
+            );
         }
+        13 => Operation::SetMessageParent {
+            message: generate_id(rng),
+        },
+        14 => Operation::Git(Arc::new(GitRecord {
+            commit: "abc".into(),
+            previous_commit: None,
+            git_branch: Some("main".into()),
+        })),
+        15 => Operation::MarkConflict {
+            file,
+            record: Arc::new(ConflictRecord {
+                regions: [(1, 2)].into(),
+            }),
+        },
         _ => Operation::Splices {
             file,
             count: splices.len() as u32,
@@ -101,6 +130,18 @@ fn generate_run(rng: &mut StdRng) -> Run {
         Operation::Message { .. } | Operation::Comment { .. } => RunBody::from_text("héllo"),
         _ => RunBody::default(),
     };
+    let origin = matches!(operation, Operation::Splices { count: 1, .. }).then(|| Origin {
+        thread: rng.random_bool(0.5).then(|| "shop/tax".into()),
+        file,
+        character: CharacterId {
+            delta: generate_id(rng),
+            offset: 7,
+        },
+        message: generate_id(rng),
+        author: "claude".into(),
+        certainty: Certainty::Inferred,
+    });
+    let candidates = [generate_id(rng)].into();
     let header = RunHeader {
         id: generate_id(rng),
         parents: (0..rng.random_range(0..3))
@@ -110,7 +151,10 @@ fn generate_run(rng: &mut StdRng) -> Run {
         author: "joelle".into(),
         time_ms: rng.random(),
         cause: generate_id(rng),
-        is_cause_inferred: rng.random(),
+        certainty: rng.random_range(0..3u8).try_into().unwrap(),
+        attribution: rng
+            .random_bool(0.2)
+            .then(|| Arc::new(Attribution { candidates, origin })),
         operation,
     };
     Run { header, body }
@@ -166,16 +210,15 @@ fn damaged_chunks_are_rejected_or_valid() {
         let chunk = Chunk::encode(&generate_runs(seed, 3));
         let mut bytes = chunk.as_bytes().to_vec();
         *bytes.choose_mut(&mut rng).unwrap() ^= rng.random_range(1..=255);
-        assert_eq!(
-            Chunk::from_bytes(bytes.clone().into()),
-            Err(DecodeError::Checksum)
-        );
+        assert!(Chunk::from_bytes(bytes.clone().into()).is_err());
 
-        let header_end = chunk.get_header_section().len();
-        let mut with_checksums = bytes[..header_end - 4].to_vec();
+        let files_end = (4..)
+            .find(|&end| verify_checksum(&chunk.as_bytes()[..end]).is_ok())
+            .unwrap();
+        let mut with_checksums = bytes[..files_end - 4].to_vec();
         append_checksum(&mut with_checksums, 0);
-        with_checksums.extend(&bytes[header_end..bytes.len() - 4]);
-        append_checksum(&mut with_checksums, 0);
+        with_checksums.extend(&bytes[files_end..bytes.len() - 4]);
+        append_checksum(&mut with_checksums, files_end - 4);
         if let Ok(runs) =
             Chunk::from_bytes(with_checksums.into()).and_then(|chunk| chunk.decode_runs())
         {
@@ -193,7 +236,7 @@ fn redaction_replaces_only_text() {
     };
     run.body = RunBody::from_text("key=sé😀ret;");
     let ranges = [(6, 4), (4, 3)].map(|(offset, length)| TextRange {
-        run: run.header.id,
+        delta: run.header.id,
         offset,
         length,
     });

@@ -155,7 +155,7 @@ impl ThreadView {
             "relayed_by": uploader.filter(|uploader| **uploader != *header.author),
             "time": header.time_ms,
             "branch": header.branch,
-            "is_cause_inferred": header.is_cause_inferred,
+            "is_cause_inferred": header.certainty != cdg_delta::Certainty::Exact,
         }))
     }
 

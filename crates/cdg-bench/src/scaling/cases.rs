@@ -206,7 +206,7 @@ impl Builder<'_> {
             let message = log.add_message(Role::Assistant, "");
             for _ in 0..10 {
                 log.add_operation(
-                    Operation::ExtendMessage { message },
+                    Operation::ExtendMessage { message, count: 1 },
                     self.corpus.draw_text(1_000, &mut self.random),
                 );
             }

@@ -138,7 +138,8 @@ impl ActorLog {
             author: self.author.clone(),
             time_ms: START_TIME_MS + u64::from(self.next_id.sequence) * DELTA_INTERVAL_MS,
             cause: self.cause.expect("an actor's first delta is a message"),
-            is_cause_inferred: false,
+            certainty: Default::default(),
+            attribution: None,
             operation,
         };
         self.next_id.sequence = header.get_end_sequence();

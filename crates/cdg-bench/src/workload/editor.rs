@@ -119,7 +119,10 @@ impl<'a> Editor<'a> {
         };
         let message = log.add_message(role, self.draw_line());
         for _ in 1..count - tool_count {
-            log.add_operation(Operation::ExtendMessage { message }, self.draw_line());
+            log.add_operation(
+                Operation::ExtendMessage { message, count: 1 },
+                self.draw_line(),
+            );
         }
         if tool_count == 0 {
             return;

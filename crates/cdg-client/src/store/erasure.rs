@@ -47,7 +47,7 @@ impl Redactions {
         start_position: u64,
     ) -> Result<()> {
         for (header, position) in headers.iter().zip(start_position..) {
-            if let Operation::Redact { ranges, blobs } = &header.operation {
+            if let Operation::Redact { ranges, blobs, .. } = &header.operation {
                 insert_redaction(connection, header, position)?;
                 self.ranges.extend_from_slice(ranges);
                 self.blobs.extend_from_slice(blobs);
@@ -62,7 +62,7 @@ impl Redactions {
         if self.is_empty() {
             return Ok(());
         }
-        let targets: BTreeSet<_> = self.ranges.iter().map(|range| range.run).collect();
+        let targets: BTreeSet<_> = self.ranges.iter().map(|range| range.delta).collect();
         let mut positions = Vec::new();
         scan_chunks(
             connection,

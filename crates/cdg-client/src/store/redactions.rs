@@ -50,7 +50,7 @@ pub(super) fn insert_redaction(
     let row = (header.id.actor.0.cast_signed(), position);
     connection.execute_cached("INSERT INTO redactions VALUES (?1, ?2)", row)?;
     for &TextRange {
-        run,
+        delta: run,
         offset,
         length,
     } in header.operation.list_redacted_ranges()
@@ -87,7 +87,7 @@ pub(super) fn list_redacted_ranges(
         ranges.extend(
             rows.into_iter()
                 .map(|(sequence, offset, length)| TextRange {
-                    run: DeltaId::new(actor, sequence),
+                    delta: DeltaId::new(actor, sequence),
                     offset,
                     length,
                 }),

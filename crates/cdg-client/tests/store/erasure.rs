@@ -16,6 +16,7 @@ fn create_redaction(ranges: &[TextRange], blobs: &[BlobId]) -> Batch {
         0,
         ranges,
         blobs,
+        &[],
     )])
 }
 
@@ -26,7 +27,7 @@ fn a_redaction_erases_a_run_that_is_stored_later() {
         let batch = create_batch(&[create_message(1, 0, &generate_text(0, length as usize))]);
         let bytes = batch.chunks[0].as_bytes().clone();
         let range = TextRange {
-            run: create_id(1, 0),
+            delta: create_id(1, 0),
             offset: 0,
             length,
         };
@@ -69,7 +70,7 @@ fn redacted_text_leaves_repacked_and_packed_chunks() {
 
     let ranges: Vec<_> = (0..=100)
         .map(|sequence| TextRange {
-            run: create_id(1, sequence),
+            delta: create_id(1, sequence),
             offset: 0,
             length: if sequence < 100 {
                 SECRET.len() as u32

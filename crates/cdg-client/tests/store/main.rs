@@ -41,7 +41,8 @@ fn create_message(actor: u64, sequence: u32, text: &str) -> Run {
         author: "joelle".into(),
         time_ms: 0,
         cause: id,
-        is_cause_inferred: false,
+        certainty: Default::default(),
+        attribution: None,
         operation: Operation::Message {
             role: Role::User,
             external_id: None,

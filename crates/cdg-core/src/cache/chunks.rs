@@ -1,6 +1,6 @@
 //! Decoded chunks, found by run position.
 
-use cdg_delta::{Chunk, ChunkBodies, DecodeError, RunBody, RunHeader};
+use cdg_delta::{Chunk, DecodeError, RunBody, RunHeader};
 
 use super::lru::LruMap;
 use super::map_items;
@@ -46,42 +46,30 @@ impl Section for Vec<RunHeader> {
     }
 }
 
-pub(super) enum Bodies {
-    Decoded(ChunkBodies),
-    /// Bodies that were ingested together with their headers.
-    Ingested(Vec<RunBody>),
-}
+pub(super) struct Bodies(pub Vec<RunBody>);
 
 impl Section for Bodies {
     type Part = RunBody;
 
     fn decode(chunk: &Chunk) -> Result<Self, DecodeError> {
-        chunk.decode_bodies().map(Self::Decoded)
+        let runs = chunk.decode_runs()?;
+        Ok(Self(runs.into_iter().map(|run| run.body).collect()))
     }
 
     fn get_run_count(&self) -> usize {
-        match self {
-            Self::Decoded(bodies) => bodies.get_run_count(),
-            Self::Ingested(bodies) => bodies.len(),
-        }
+        self.0.len()
     }
 
     #[inline]
     fn get_part(&self, run_index: usize) -> Option<RunBody> {
-        match self {
-            Self::Decoded(bodies) => bodies.get_body(run_index),
-            Self::Ingested(bodies) => bodies.get(run_index).cloned(),
-        }
+        self.0.get(run_index).cloned()
     }
 
     fn get_byte_count(&self) -> usize {
-        match self {
-            Self::Decoded(bodies) => bodies.get_byte_count(),
-            Self::Ingested(bodies) => bodies
-                .iter()
-                .map(|body| size_of_val(body) + body.get_byte_count())
-                .sum(),
-        }
+        self.0
+            .iter()
+            .map(|body| size_of_val(body) + body.get_byte_count())
+            .sum()
     }
 
     fn detach_part(body: &mut RunBody) {

@@ -30,7 +30,7 @@ fn list_requests(runs: &[RunRecord]) -> Vec<Request<usize>> {
 #[inline]
 fn apply_redactions(index: &Index, run: DeltaId, mut body: RunBody) -> RunBody {
     if let Some(ranges) = index.redactions.ranges.get(&run) {
-        body.redact(ranges.clone());
+        body.redact(run, ranges);
     }
     body
 }
@@ -49,8 +49,7 @@ impl<S: Source> Loader<S> {
     }
 
     pub fn cache_bodies(&mut self, position: u64, bodies: Vec<RunBody>) {
-        self.bodies
-            .insert_section(position, Bodies::Ingested(bodies));
+        self.bodies.insert_section(position, Bodies(bodies));
     }
 
     pub fn clear_bodies(&mut self) {

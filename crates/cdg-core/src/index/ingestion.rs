@@ -233,7 +233,7 @@ impl Index {
                     && record.splice_runs.last() == Some(&number)
                     && series.run_length == last.get_run_length()
             }),
-            Operation::ExtendMessage { message } => self
+            Operation::ExtendMessage { message, .. } => self
                 .get_message_number(message)
                 .is_ok_and(|message| self.messages[message].text_runs[1..].last() == Some(&number)),
             _ => false,

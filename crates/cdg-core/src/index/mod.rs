@@ -85,7 +85,7 @@ impl Index {
                 let edited_files = &mut self.messages[message].edited_files;
                 edited_files.extend(file.filter(|file| edited_files.last() != Some(file)));
             }
-            Operation::ExtendMessage { message } => {
+            Operation::ExtendMessage { message, .. } => {
                 // A chunk for a delta that is not a message is a no-op.
                 if let Ok(message) = self.get_message_number(*message) {
                     self.messages[message].text_runs.push(run);
@@ -108,7 +108,7 @@ impl Index {
                 });
             }
             Operation::Fork | Operation::Merge { .. } => self.markers.push(run),
-            Operation::Redact { ranges, blobs } => self.add_redaction(header.id, ranges, blobs),
+            Operation::Redact { ranges, blobs, .. } => self.add_redaction(header.id, ranges, blobs),
             _ => {}
         }
     }
@@ -148,10 +148,10 @@ impl Index {
         for range in ranges {
             self.redactions
                 .ranges
-                .entry(range.run)
+                .entry(range.delta)
                 .or_default()
                 .push(*range);
-            if let Some(file) = self.runs.find_run(range.run).and_then(|run| run.file) {
+            if let Some(file) = self.runs.find_run(range.delta).and_then(|run| run.file) {
                 self.redactions
                     .files
                     .entry(self.files[file].id)

@@ -30,7 +30,8 @@ impl Redaction {
         self.ranges.retain(|range| range.length > 0);
         self.ranges.sort_unstable();
         self.ranges.dedup_by(|next, range| {
-            let is_touching = next.run == range.run && next.offset <= range.offset + range.length;
+            let is_touching =
+                next.delta == range.delta && next.offset <= range.offset + range.length;
             if is_touching {
                 range.length = range.length.max(next.offset + next.length - range.offset);
             }
@@ -175,7 +176,7 @@ impl<S: Source> Document<S> {
             .collect();
         let bodies = self.loader.load_bodies(index, &runs)?;
         let ranges = runs.iter().zip(bodies).map(|(run, body)| TextRange {
-            run: run.get_id(),
+            delta: run.get_id(),
             offset: 0,
             length: body.get_text().chars().count() as u32,
         });
@@ -241,7 +242,7 @@ impl<S: Source> Document<S> {
                 );
                 let ranges = clip_ranges(&occurrences, offset..end);
                 redaction.ranges.extend(ranges.map(|range| TextRange {
-                    run,
+                    delta: run,
                     offset: range.start,
                     length: range.end - range.start,
                 }));
@@ -324,7 +325,7 @@ impl<S: Source> Document<S> {
                     .flatten()
                 {
                     redaction.ranges.push(TextRange {
-                        run,
+                        delta: run,
                         offset: offset + range.start,
                         length: range.end - range.start,
                     });

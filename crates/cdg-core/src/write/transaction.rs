@@ -173,7 +173,7 @@ impl<'a, S: Source> Transaction<'a, S> {
     pub fn extend_message(&mut self, message: DeltaId, text: &str) -> Result<()> {
         self.check_message(message)?;
         self.add_caused_run(
-            Operation::ExtendMessage { message },
+            Operation::ExtendMessage { message, count: 1 },
             RunBody::from_text(text),
             Some((message, false)),
         )?;
@@ -225,7 +225,7 @@ impl<'a, S: Source> Transaction<'a, S> {
         .map_err(Error::InvalidWrite)?;
         let index = &self.document.index;
         for range in &redaction.ranges {
-            index.get_run(range.run)?;
+            index.get_run(range.delta)?;
         }
         let manifest_parts: FxHashSet<_> = index
             .imports
@@ -247,7 +247,8 @@ impl<'a, S: Source> Transaction<'a, S> {
             .chain(blob_batches.map(|blobs| (&[][..], blobs)))
         {
             let actor = self.writer.create_redaction_actor();
-            let run = Run::new_redaction(actor, self.author.clone(), self.time_ms, ranges, blobs);
+            let run =
+                Run::new_redaction(actor, self.author.clone(), self.time_ms, ranges, blobs, &[]);
             run.validate().map_err(Error::InvalidWrite)?;
             runs.push(run);
         }
@@ -303,10 +304,14 @@ impl<'a, S: Source> Transaction<'a, S> {
     ) -> Result<DeltaId> {
         // Validation comes first, so that a refused write does not leave a `system` message.
         let mut run = self.build_run(operation, body)?;
-        (run.header.cause, run.header.is_cause_inferred) = match cause {
+        let is_inferred;
+        (run.header.cause, is_inferred) = match cause {
             Some(cause) => cause,
             None => (self.ensure_default_cause()?, false),
         };
+        if is_inferred {
+            run.header.certainty = cdg_delta::Certainty::Inferred;
+        }
         run.header.id = self.get_next_id();
         run.header.parents = self.commit.version.clone();
         Ok(self.push_run(run))
@@ -341,9 +346,10 @@ impl<'a, S: Source> Transaction<'a, S> {
             parents: self.commit.version.clone(),
             branch: self.writer.get_branch().clone(),
             author: self.author.clone(),
-            time_ms: self.time_ms,
+            time_ms: operation.round_time(self.time_ms),
             cause: id,
-            is_cause_inferred: false,
+            certainty: Default::default(),
+            attribution: None,
             operation,
         };
         let run = Run { header, body };

@@ -324,7 +324,10 @@ impl History {
                 RunBody::from_text("?"),
             ),
             1 => (
-                Operation::ExtendMessage { message: target },
+                Operation::ExtendMessage {
+                    message: target,
+                    count: 1,
+                },
                 RunBody::from_text("?"),
             ),
             2 => (

@@ -99,12 +99,12 @@ impl Model {
             );
             (parents, id) = (id.into(), id.advance_by(1));
         }
-        if let Operation::Redact { ranges, blobs } = &run.header.operation {
+        if let Operation::Redact { ranges, blobs, .. } = &run.header.operation {
             self.redacted_blobs.extend(blobs);
             for delta in self.deltas.values_mut() {
                 for (character, offset) in delta.text.iter_mut().zip(delta.text_offset..) {
                     if ranges.iter().any(|range| {
-                        range.run == delta.header.id
+                        range.delta == delta.header.id
                             && (range.offset..range.offset + range.length).contains(&offset)
                     }) {
                         *character = '*';
@@ -456,7 +456,7 @@ impl Version<'_> {
                 continue;
             };
             let chunks = self.deltas.iter().filter(|chunk| {
-                matches!(chunk.header.operation, Operation::ExtendMessage { message } if self.resolve_alias(message) == delta.id)
+                matches!(chunk.header.operation, Operation::ExtendMessage { message, .. } if self.resolve_alias(message) == delta.id)
             });
             messages.push(Message {
                 message: delta.id,

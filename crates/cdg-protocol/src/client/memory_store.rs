@@ -86,7 +86,7 @@ impl MemoryStore {
         let redactions = self.redactions.iter();
         let ranges: Vec<_> = redactions
             .flat_map(|run| run.header.operation.list_redacted_ranges())
-            .filter(|range| lengths.contains_key(&range.run.actor))
+            .filter(|range| lengths.contains_key(&range.delta.actor))
             .copied()
             .collect();
         if !ranges.is_empty() {
@@ -108,7 +108,7 @@ impl MemoryStore {
     }
 
     fn apply_redaction(&mut self, header: &RunHeader) -> Result<(), DecodeError> {
-        let Operation::Redact { ranges, blobs } = &header.operation else {
+        let Operation::Redact { ranges, blobs, .. } = &header.operation else {
             return Ok(());
         };
         self.redactions.push(header.clone().into());

@@ -126,7 +126,7 @@ impl LogIndex {
             .operation
             .list_redacted_ranges()
             .iter()
-            .map(|range| range.run)
+            .map(|range| range.delta)
         {
             if target.sequence >= self.get_length(target.actor) {
                 let key = (target.actor, header.id.actor);

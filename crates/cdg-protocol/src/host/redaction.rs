@@ -63,7 +63,7 @@ fn list_targets<'a>(redactions: impl IntoIterator<Item = &'a Run>) -> Targets<'a
     let mut targets = Targets::new();
     for run in redactions {
         for range in run.header.operation.list_redacted_ranges() {
-            targets.entry(range.run).or_default().push(run);
+            targets.entry(range.delta).or_default().push(run);
         }
     }
     targets

@@ -12,7 +12,7 @@ use crate::writer::Writer;
 pub fn write_redaction(writer: &mut Writer, run: DeltaId, offset: u32, length: u32) -> Run {
     writer.write_redaction(
         &[TextRange {
-            run,
+            delta: run,
             offset,
             length,
         }],
@@ -29,7 +29,7 @@ pub fn assert_exact_erasure(runs: &[Run]) {
     for Run { header, body } in runs {
         let ranges: Vec<_> = ranges
             .iter()
-            .filter(|range| range.run == header.id)
+            .filter(|range| range.delta == header.id)
             .collect();
         for (character, offset) in body.get_text().chars().zip(0..16) {
             let is_redacted = ranges

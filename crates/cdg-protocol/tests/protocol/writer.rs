@@ -31,7 +31,8 @@ impl Writer {
             author: "author".into(),
             time_ms: 1_700_000_000_000 + 150 * u64::from(self.next_id.sequence),
             cause: DeltaId::new(self.next_id.actor, 0),
-            is_cause_inferred: false,
+            certainty: Default::default(),
+            attribution: None,
             operation,
         };
         self.parent = Some(header.get_last_id());
@@ -42,7 +43,7 @@ impl Writer {
     pub fn write_redaction(&mut self, ranges: &[TextRange], blobs: &[BlobId]) -> Run {
         self.redaction_count += 1;
         let actor = ActorId(self.next_id.actor.0 ^ self.redaction_count << 32);
-        Run::new_redaction(actor, "author".into(), 0, ranges, blobs)
+        Run::new_redaction(actor, "author".into(), 0, ranges, blobs, &[])
     }
 
     pub fn write_message(&mut self, text: &str) -> Run {

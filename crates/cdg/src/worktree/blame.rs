@@ -80,7 +80,7 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
         delta: span.delta,
         authorship: Authorship::load(&worktree, span.delta, header.author)?,
         time: header.time_ms,
-        inferred: header.is_cause_inferred,
+        inferred: header.certainty != cdg_delta::Certainty::Exact,
         messages: MessageView::load_chain(&mut worktree, span.message)?,
         path,
         line: line.number,

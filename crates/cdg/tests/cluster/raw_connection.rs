@@ -98,7 +98,8 @@ pub fn encode_message_upload(text: String, parent_count: usize) -> Vec<u8> {
         author: "author".into(),
         time_ms: 0,
         cause: create_id(0),
-        is_cause_inferred: false,
+        certainty: Default::default(),
+        attribution: None,
         operation: Operation::Message {
             role: Role::User,
             external_id: None,

@@ -144,7 +144,7 @@ impl Recorder<'_> {
             let header = document.get_run_header(span.delta)?;
             let cause = Cause {
                 message: span.message,
-                is_inferred: header.is_cause_inferred,
+                is_inferred: header.certainty != cdg_delta::Certainty::Exact,
                 author: header.author,
             };
             let text = String::from_iter(characters.by_ref().take(span.length as usize));

@@ -1,0 +1,170 @@
+//! The targets of a redaction, and the replacement of their characters.
+
+use std::ops::Range;
+
+use cdg_graph::DeltaId;
+use serde::{Deserialize, Serialize};
+
+use crate::body::{Columns, TextWriter};
+use crate::{BlobId, Run, RunBody, split_at_scalar};
+
+/// The character that replaces each redacted character.
+pub const REDACTION_PLACEHOLDER: char = '*';
+
+/// A range of Unicode scalar values in an actor's text, counted from the text of `delta` on.
+///
+/// A range lies within the text of one save. Runs are only ever cut between saves, so the run that
+/// holds `delta` holds the whole range. Joining hides where a save ends, so a new range must lie
+/// within the text of `delta` itself, as those of [`Run::locate_text`] do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TextRange {
+    pub delta: DeltaId,
+    pub offset: u32,
+    pub length: u32,
+}
+
+/// A range of a blob. The blob keeps its ID when the range is redacted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobRange {
+    pub blob: BlobId,
+    /// Whether `offset` and `length` count Unicode scalar values instead of bytes.
+    pub is_text: bool,
+    pub offset: u32,
+    pub length: u32,
+}
+
+/// Returns a predicate that says, for ascending indexes, whether one of `ranges` has the index.
+fn build_range_filter(mut ranges: Vec<Range<usize>>) -> impl FnMut(usize) -> bool {
+    ranges.sort_unstable_by_key(|range| range.start);
+    let mut ranges = ranges.into_iter().peekable();
+    let mut covered_end = 0;
+    move |index| {
+        while let Some(range) = ranges.next_if(|range| range.start <= index) {
+            covered_end = covered_end.max(range.end);
+        }
+        index < covered_end
+    }
+}
+
+fn build_range(offset: usize, length: u32) -> Range<usize> {
+    offset..offset + length as usize
+}
+
+/// Applies those of `ranges` that name `blob` to its `content`. Returns `None` if nothing changes.
+pub fn redact_blob(blob: BlobId, content: &[u8], ranges: &[BlobRange]) -> Option<Vec<u8>> {
+    let [mut has_byte, mut has_scalar] = [false, true].map(|is_text| {
+        let ranges = ranges
+            .iter()
+            .filter(|range| (range.blob, range.is_text) == (blob, is_text))
+            .map(|range| build_range(range.offset as usize, range.length));
+        build_range_filter(ranges.collect())
+    });
+    let (mut scalar_count, mut is_scalar_redacted) = (0, false);
+    let mut output = Vec::with_capacity(content.len());
+    for (index, &byte) in content.iter().enumerate() {
+        let is_continuation = byte & 0xc0 == 0x80;
+        if !is_continuation {
+            is_scalar_redacted = has_scalar(scalar_count);
+            scalar_count += 1;
+        }
+        if !(is_scalar_redacted && is_continuation) {
+            let is_redacted = is_scalar_redacted || has_byte(index);
+            output.push(if is_redacted {
+                REDACTION_PLACEHOLDER as u8
+            } else {
+                byte
+            });
+        }
+    }
+    (output != content).then_some(output)
+}
+
+impl Run {
+    /// Converts `ranges` of the body's text, in Unicode scalar values, to one range for each delta.
+    pub fn locate_text(&self, ranges: impl IntoIterator<Item = Range<u32>>) -> Vec<TextRange> {
+        let offsets = std::cell::LazyCell::new(|| self.body.list_text_offsets());
+        let mut located = Vec::new();
+        for range in ranges {
+            let (start, end) = (range.start as usize, range.end as usize);
+            let first_index = offsets.partition_point(|&offset| offset <= start) - 1;
+            let bounds = offsets[first_index..].windows(2).zip(first_index..);
+            for (bounds, index) in bounds.take_while(|(bounds, _)| bounds[0] < end) {
+                let overlap = start.max(bounds[0])..end.min(bounds[1]);
+                if !overlap.is_empty() {
+                    located.push(TextRange {
+                        delta: self.header.id.advance_by(index as u32),
+                        offset: (overlap.start - bounds[0]) as u32,
+                        length: overlap.len() as u32,
+                    });
+                }
+            }
+        }
+        located
+    }
+
+    /// Applies those of `ranges` that name a delta of this run. Returns whether the text changed.
+    pub fn redact(&mut self, ranges: &[TextRange]) -> bool {
+        self.body.redact(self.header.id, ranges)
+    }
+}
+
+impl RunBody {
+    /// Returns the scalar offset of each delta's text, then the body's scalar count.
+    fn list_text_offsets(&self) -> Vec<usize> {
+        let mut offsets = vec![0];
+        let add_text = |text: &str| offsets.push(offsets[offsets.len() - 1] + text.chars().count());
+        if self.tags.is_empty() {
+            self.list_texts().for_each(add_text);
+        } else {
+            self.list_splices()
+                .map(|splice| splice.text)
+                .for_each(add_text);
+        }
+        offsets
+    }
+
+    /// As [`Run::redact`], for the body of the run that starts at `id`.
+    pub fn redact(&mut self, id: DeltaId, ranges: &[TextRange]) -> bool {
+        let offsets = std::cell::LazyCell::new(|| self.list_text_offsets());
+        let ranges: Vec<_> = ranges
+            .iter()
+            .filter(|range| range.delta.actor == id.actor)
+            .filter_map(|range| {
+                let index = range.delta.sequence.checked_sub(id.sequence)?;
+                let start = offsets.get(index as usize)?;
+                Some(build_range(start + range.offset as usize, range.length))
+            })
+            .collect();
+        if ranges.is_empty() {
+            return false;
+        }
+        let mut is_redacted = build_range_filter(ranges);
+        let characters = self.get_text().chars().enumerate();
+        let text: String = characters
+            .map(|(index, character)| {
+                if is_redacted(index) {
+                    REDACTION_PLACEHOLDER
+                } else {
+                    character
+                }
+            })
+            .collect();
+        if text == self.get_text() {
+            return false;
+        }
+        let mut columns = self.copy_columns();
+        if self.tags.is_empty() {
+            // The length codes count bytes and refer to line breaks, and both may have changed.
+            let (mut writer, mut remaining_text) = (TextWriter::default(), &text[..]);
+            for old_part in self.list_texts() {
+                let part;
+                (part, remaining_text) = split_at_scalar(remaining_text, old_part.chars().count())
+                    .expect("a redaction keeps the scalar count");
+                writer.push(part);
+            }
+            columns.operands = writer.finish().operands;
+        }
+        *self = Self::from_columns(Columns { text, ..columns });
+        true
+    }
+}

@@ -1,0 +1,210 @@
+//! Joining and slicing keep every field of every delta, and a chunk's two parts work apart.
+
+use cdg_delta::*;
+use cdg_graph::{ActorId, DeltaId};
+use rand::prelude::*;
+
+fn create_id(sequence: u32) -> DeltaId {
+    DeltaId::new(ActorId(1), sequence)
+}
+
+/// Returns `count` runs of one delta each: bursts of keystrokes and of message chunks.
+fn generate_saves(seed: u64, count: u32) -> Vec<Run> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (mut time_ms, mut is_typing) = (1_700_000_000_000u64, true);
+    let generate_save = |sequence| {
+        is_typing ^= rng.random_bool(0.1);
+        time_ms = time_ms.wrapping_add(
+            *[0, 0, 160, 1000, 7000, u64::MAX, 1 << 63]
+                .choose(&mut rng)
+                .unwrap(),
+        );
+        let text = *["", "a", "a", "😀", "a line\n", "two\nlinés\n"]
+            .choose(&mut rng)
+            .unwrap();
+        let (operation, body) = if is_typing {
+            let mut writer = SpliceWriter::default();
+            writer.push(rng.random_range(0..3), rng.random_range(0..2), text);
+            (
+                Operation::Splices {
+                    file: FileId::Imported([1; 16]),
+                    count: 1,
+                },
+                writer.finish(),
+            )
+        } else {
+            (
+                Operation::ExtendMessage {
+                    message: create_id(0),
+                    count: 1,
+                },
+                RunBody::from_text(text),
+            )
+        };
+        let header = RunHeader {
+            id: create_id(sequence),
+            parents: create_id(sequence - 1).into(),
+            branch: "main".into(),
+            author: if rng.random_bool(0.95) {
+                "joelle"
+            } else {
+                "git"
+            }
+            .into(),
+            time_ms: operation.round_time(time_ms),
+            cause: create_id(0),
+            certainty: if rng.random_bool(0.95) {
+                Certainty::Exact
+            } else {
+                Certainty::Inferred
+            },
+            attribution: None,
+            operation,
+        };
+        Run { header, body }
+    };
+    (1..=count).map(generate_save).collect()
+}
+
+fn split_into_deltas(runs: &[Run]) -> Vec<Run> {
+    let split_run = |run: &Run| {
+        let sequences = run.header.id.sequence..run.header.get_end_sequence();
+        Vec::from_iter(sequences.map(|sequence| run.slice(sequence..sequence + 1)))
+    };
+    runs.iter().flat_map(split_run).collect()
+}
+
+fn compute_hash(runs: &[Run]) -> [u8; 16] {
+    let mut hasher = DeltaHasher::default();
+    runs.iter().for_each(|run| hasher.add_run(run));
+    hasher.finish()
+}
+
+#[test]
+fn joined_runs_encode_and_slice_back_to_their_saves() {
+    for seed in 0..500 {
+        let saves = generate_saves(seed, 100);
+        let joined = join_runs(saves.clone());
+        assert!(joined.len() < 60, "seed {seed}");
+        assert_eq!(
+            Chunk::encode(&joined).decode_runs().as_ref(),
+            Ok(&joined),
+            "seed {seed}"
+        );
+        let mut batch = Vec::new();
+        StreamEncoder::default().encode_runs(&joined, &mut batch);
+        assert_eq!(
+            StreamDecoder::default().decode_runs(&batch).as_ref(),
+            Ok(&joined),
+            "seed {seed}"
+        );
+        assert_eq!(split_into_deltas(&joined), saves, "seed {seed}");
+    }
+}
+
+#[test]
+fn comparisons_ignore_run_boundaries_and_notice_a_changed_field() {
+    for seed in 0..200 {
+        let mut saves = generate_saves(seed, 50);
+        let joined = join_runs(saves.clone());
+        let is_consistent = |save: &Run| joined.iter().all(|run| run.has_equal_overlap(save));
+        assert_eq!(compute_hash(&joined), compute_hash(&saves), "seed {seed}");
+        assert!(saves.iter().all(is_consistent), "seed {seed}");
+
+        saves[seed as usize % 50].header.time_ms ^= 1;
+        assert_ne!(compute_hash(&joined), compute_hash(&saves), "seed {seed}");
+        assert!(!saves.iter().all(is_consistent), "seed {seed}");
+    }
+}
+
+#[test]
+fn redaction_commutes_with_joining() {
+    for seed in 0..500 {
+        let mut saves = generate_saves(seed, 60);
+        let joined = join_runs(saves.clone());
+        let ranges: Vec<_> = joined
+            .iter()
+            .flat_map(|run| run.locate_text([1..3, 5..14]))
+            .collect();
+        let redacted = Chunk::encode(&joined)
+            .redact(&ranges)
+            .unwrap()
+            .unwrap()
+            .decode_runs()
+            .unwrap();
+        for (run, original) in redacted.iter().zip(&joined) {
+            let characters = original.body.get_text().chars().enumerate();
+            let expected: String = characters
+                .map(|(index, character)| {
+                    if matches!(index, 1..3 | 5..14) {
+                        '*'
+                    } else {
+                        character
+                    }
+                })
+                .collect();
+            assert_eq!(run.body.get_text(), expected, "seed {seed}");
+        }
+        for save in &mut saves {
+            save.redact(&ranges);
+        }
+        assert_eq!(split_into_deltas(&redacted), saves, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_files_part_reads_alone_and_accepts_only_its_own_transcript() {
+    let runs = join_runs(generate_saves(1, 3000));
+    let chunk = Chunk::encode(&runs);
+    let (files, transcript) = chunk.split_transcript();
+    let (files, transcript) = (
+        Chunk::from_bytes(files.as_bytes().clone()).unwrap(),
+        transcript.unwrap(),
+    );
+    assert_eq!(files.decode_runs(), Err(DecodeError::MissingTranscript));
+    for (partial, run) in files.decode_file_runs().unwrap().iter().zip(&runs) {
+        assert!(partial.body.list_splices().eq(run.body.list_splices()));
+    }
+    assert_eq!(files.attach_transcript(&transcript).as_ref(), Ok(&chunk));
+    assert_eq!(files.fill_transcript(&runs).as_ref(), Ok(&chunk));
+    assert_eq!(
+        files.fill_transcript(&runs[1..]),
+        Err(DecodeError::Checksum)
+    );
+
+    let splice_runs = runs
+        .iter()
+        .filter(|run| !run.header.operation.has_message_text());
+    let ranges: Vec<_> = splice_runs
+        .flat_map(|run| run.locate_text(Some(0..2)))
+        .collect();
+    let redacted_files = files.redact(&ranges).unwrap().unwrap();
+    assert_eq!(
+        redacted_files.attach_transcript(&transcript),
+        Err(DecodeError::Checksum)
+    );
+    assert_eq!(
+        redacted_files.fill_transcript(&runs).ok(),
+        chunk.redact(&ranges).unwrap()
+    );
+}
+
+#[test]
+fn a_blob_range_counts_scalars_or_bytes() {
+    let blob = BlobId([1; 32]);
+    let redact = |is_text, content: &[u8]| {
+        redact_blob(
+            blob,
+            content,
+            &[BlobRange {
+                blob,
+                is_text,
+                offset: 2,
+                length: 2,
+            }],
+        )
+    };
+    assert_eq!(redact(true, "é=😀b;".as_bytes()), Some("é=**;".into()));
+    assert_eq!(redact(false, b"\xe9=\xa0b;"), Some(b"\xe9=**;".into()));
+    assert_eq!(redact(true, "é=**;".as_bytes()), None);
+}
