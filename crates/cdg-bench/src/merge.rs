@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options};
-use cdg_delta::{Chunk, Run};
+use cdg_delta::{Chunk, Run, join_runs};
 use clap::ValueEnum;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -25,8 +25,10 @@ use crate::scratch::ScratchDirectory;
 use crate::system;
 use crate::trace::{Trace, read_single_trace};
 use crate::worker::{Worker, create_worker_command};
+use crate::workload::backlog::{ForkPoint, generate_backlog};
+use crate::workload::deep_thread::DeepThread;
 use crate::workload::{
-    BacklogArguments, Generator, Totals, WorkloadArguments, create_reference_document,
+    BacklogArguments, Generator, Profile, Totals, WorkloadArguments, create_reference_document,
 };
 
 #[derive(clap::Args)]
@@ -316,19 +318,34 @@ fn create_edits(arguments: &Arguments) -> Result<(Edits, Value)> {
     let replica_count = arguments
         .backlog
         .get_replica_count(&arguments.workload.size);
-    let backlogs = generator.generate_concurrent_actors(replica_count, arguments.backlog.deltas)?;
+    let delta_count = arguments.backlog.deltas;
+    let edits = if arguments.workload.profile == Profile::Mixed {
+        // Its forks pull an advancing upstream, so they need the deep thread.
+        ensure!(
+            arguments.engines == [Engine::Cdg],
+            "only cdg can merge the profile `mixed`"
+        );
+        let mut thread = DeepThread::generate(&generator)?;
+        let backlogs = (0..replica_count).map(|index| {
+            let point = ForkPoint::from_index(&thread, index, replica_count);
+            generate_backlog(&generator, &mut thread, index, point, delta_count).map(join_runs)
+        });
+        Edits {
+            backlogs: backlogs.collect::<Result<_>>()?,
+            history: thread.runs,
+        }
+    } else {
+        Edits {
+            backlogs: generator.generate_concurrent_actors(replica_count, delta_count)?,
+            history: generator.base_runs,
+        }
+    };
     let report = json!({
         "workload": arguments.workload,
         "corpus": generator.corpus.source,
         "replica_count": replica_count,
     });
-    Ok((
-        Edits {
-            history: generator.base_runs,
-            backlogs,
-        },
-        report,
-    ))
+    Ok((edits, report))
 }
 
 /// Merges `edits`, checks the result against the model, and adds the sizes to `report`.

@@ -152,6 +152,21 @@ pub fn save_chunks(directory: &Path, thread: &str, chunks: &[Chunk]) -> Result<S
     Ok(store)
 }
 
+/// As [`save_chunks`], with one commit for each run, which leaves the store as real saves do.
+pub fn save_runs_singly(directory: &Path, thread: &str, chunks: &[Chunk]) -> Result<Store> {
+    let store = Store::open(directory, thread)?;
+    for chunk in chunks {
+        for run in chunk.decode_runs()? {
+            store.commit_unsynced(Batch {
+                chunks: vec![Chunk::encode(&[run])],
+                ..Batch::default()
+            })?;
+        }
+    }
+    store.flush()?;
+    Ok(store)
+}
+
 /// Builds the snapshots that a replica builds when it is idle.
 pub fn save_snapshots(store: Store) -> Result<()> {
     Ok(Replica::from_store(store, AUTHOR)?.save_snapshots()?)

@@ -83,6 +83,8 @@ fn storm_replicas_converge_in_every_variant() {
     for options in [
         "",
         "--profile agent",
+        "--profile keystroke",
+        "--profile mixed",
         "--unequal --shared-prefix 500",
         "--kill-host-after-ms 5",
     ] {

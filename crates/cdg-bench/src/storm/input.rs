@@ -5,17 +5,16 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use cdg_core::MAIN_BRANCH;
 use cdg_delta::{Chunk, Run};
-use cdg_graph::{ActorId, Frontier};
-use rand::Rng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{read_archive, write_archive};
 use crate::digest::compute_tree_digest;
 use crate::model::Model;
-use crate::workload::deep_thread::{DeepThread, create_length_reader, merge_actors};
+use crate::workload::backlog::{ForkPoint, generate_backlog};
+use crate::workload::deep_thread::{DeepThread, create_length_reader};
 use crate::workload::{
-    ActorLog, BacklogArguments, Generator, MIN_FORK_DELTA_COUNT, Totals, WorkloadArguments,
+    BacklogArguments, Generator, MIN_FORK_DELTA_COUNT, Totals, WorkloadArguments,
     compute_zipf_weights,
 };
 
@@ -23,7 +22,7 @@ use crate::workload::{
 pub struct Parameters {
     #[command(flatten)]
     #[serde(flatten)]
-    workload: WorkloadArguments,
+    pub workload: WorkloadArguments,
     #[command(flatten)]
     #[serde(flatten)]
     backlog: BacklogArguments,
@@ -43,6 +42,8 @@ pub struct Description {
     pub history: Totals,
     /// The shared prefix and every backlog.
     pub unsynced: Totals,
+    /// The part of `unsynced.bytes` that a replica needs in order to be ready.
+    pub unsynced_file_bytes: u64,
     pub model_checked_file_count: usize,
     /// Of every file's text and provenance at the final version.
     pub digest: String,
@@ -51,7 +52,7 @@ pub struct Description {
 
 pub struct StormInput {
     pub description: Description,
-    /// The deep thread, the shared prefix, then each replica's backlog.
+    /// The deep thread, the shared prefix, then each replica's backlog, with one run for each save.
     groups: Vec<Vec<Chunk>>,
 }
 
@@ -127,27 +128,28 @@ impl StormInput {
     fn generate(parameters: Parameters) -> Result<Self> {
         let generator = Generator::new(parameters.workload)?;
         let mut thread = DeepThread::generate(&generator)?;
-        let mut run_groups = generate_unsynced_runs(&generator, &mut thread, parameters)?;
-        let DeepThread {
-            runs, mut document, ..
-        } = thread;
-        run_groups.insert(0, runs);
-        let groups: Vec<_> = run_groups
+        let mut history = Totals::default();
+        let mut groups = vec![Chunk::encode_all(&thread.runs)];
+        history.add_runs(&thread.runs);
+        history.add_chunks(&groups[0]);
+        let mut unsynced = Totals::default();
+        let mut run_groups = vec![std::mem::take(&mut thread.runs)];
+        generate_unsynced_runs(&generator, &mut thread, parameters, |saves| {
+            unsynced.add_runs(&saves);
+            let save_groups = Vec::from_iter(Chunk::group_runs(&saves));
+            groups.push(save_groups.into_par_iter().map(Chunk::encode).collect());
+            run_groups.push(generator.join_saves(saves));
+        })?;
+        let joined_chunks: Vec<_> = run_groups[1..]
             .par_iter()
-            .map(|runs| Chunk::encode_all(runs))
+            .flat_map(|runs| Chunk::encode_all(runs))
             .collect();
-        let (mut history, mut unsynced) = (Totals::default(), Totals::default());
-        for (index, (runs, chunks)) in run_groups.iter().zip(&groups).enumerate() {
-            let totals = if index == 0 {
-                &mut history
-            } else {
-                &mut unsynced
-            };
-            totals.add_runs(runs);
-            totals.add_chunks(chunks);
-        }
-        for chunk in groups[2..].iter().flatten() {
-            document.add_chunk(chunk.clone())?;
+        unsynced.add_chunks(&joined_chunks);
+        let files_parts = joined_chunks.iter().map(|chunk| chunk.split_transcript().0);
+        let unsynced_file_bytes = files_parts.map(|chunk| chunk.as_bytes().len() as u64).sum();
+        let mut document = thread.document;
+        for chunk in joined_chunks {
+            document.add_chunk(chunk)?;
         }
         // Replicas read through overlays. The expected results come from full merges, so each checks the other.
         document.list_invalid_deltas()?;
@@ -158,6 +160,7 @@ impl StormInput {
             replica_count: groups.len() - 2,
             history,
             unsynced,
+            unsynced_file_bytes,
             digest: compute_tree_digest(&mut document, &version)?.to_string(),
             state_hash: document.compute_state_hash(&version)?.to_string(),
             model_checked_file_count: Model::from_runs(run_groups.iter().flatten())?
@@ -170,21 +173,25 @@ impl StormInput {
     }
 }
 
-/// Returns the shared prefix, then each replica's fork with its merge into `main`.
+/// Visits the saves of the shared prefix, then each replica's fork with its merge into `main`.
 fn generate_unsynced_runs(
     generator: &Generator,
     thread: &mut DeepThread,
     parameters: Parameters,
-) -> Result<Vec<Vec<Run>>> {
+    mut visit: impl FnMut(Vec<Run>),
+) -> Result<()> {
     let mut head = thread.get_head();
-    let mut groups = vec![Vec::new()];
+    let mut prefix = Vec::new();
     if let Some(delta_count) = parameters.shared_prefix {
         let get_length = create_length_reader(&mut thread.document, head.clone())?;
         let mut log = generator.generate_actor(thread.tips.len(), head, delta_count, get_length)?;
         head = log.get_version();
-        groups[0] = log.take_runs();
-        thread.document.add_runs(&groups[0])?;
+        prefix = log.take_runs();
+        thread
+            .document
+            .add_runs(&generator.join_saves(prefix.clone()))?;
     }
+    visit(prefix);
     let replica_count = parameters
         .backlog
         .get_replica_count(&parameters.workload.size);
@@ -194,21 +201,22 @@ fn generate_unsynced_runs(
         .into_iter()
         .enumerate()
     {
-        let version = match parameters.shared_prefix {
-            Some(_) => head.clone(),
-            None => merge_actors(
-                &thread.tips[..(thread.tips.len() * (index + 1)).div_ceil(replica_count)],
-            ),
+        let point = match parameters.shared_prefix {
+            Some(_) => ForkPoint {
+                version: head.clone(),
+                actor_count: thread.tips.len(),
+                main_head: head.clone(),
+            },
+            None => ForkPoint::from_index(thread, index, replica_count),
         };
-        let main_tips =
-            Frontier::from_iter(head.iter().copied().filter(|tip| !version.contains(tip)));
-        let mut editor = generator.create_editor("replica", index);
-        let mut log = ActorLog::start_fork(ActorId(editor.random.random()), version.clone());
         let delta_count = ((total_count * weight).round() as u32).max(MIN_FORK_DELTA_COUNT);
-        let get_length = create_length_reader(&mut thread.document, version)?;
-        generator.fill_log(&mut editor, &mut log, delta_count - 1, get_length)?;
-        log.merge_into_main(ActorId(editor.random.random()), &main_tips);
-        groups.push(log.take_runs());
+        visit(generate_backlog(
+            generator,
+            thread,
+            index,
+            point,
+            delta_count,
+        )?);
     }
-    Ok(groups)
+    Ok(())
 }

@@ -26,7 +26,7 @@ use crate::scratch::copy_directory;
 use crate::system::get_core_count;
 use crate::target::{
     STEP_TIMEOUT, Target, TargetArguments, create_thread_name, get_start_delay, save_chunks,
-    save_snapshots,
+    save_runs_singly, save_snapshots,
 };
 use crate::worker::{Worker, create_worker_command};
 
@@ -157,7 +157,18 @@ fn start_replicas(
     let prepare_store = |index| {
         let directory = target.scratch.join(format!("replica-{index}"));
         copy_directory(&template, &directory)?;
-        save_chunks(&directory, thread, &input.list_unsynced_chunks(index))?;
+        let has_single_saves = input
+            .description
+            .parameters
+            .workload
+            .profile
+            .has_single_saves();
+        let save_backlog = if has_single_saves {
+            save_runs_singly
+        } else {
+            save_chunks
+        };
+        save_backlog(&directory, thread, &input.list_unsynced_chunks(index))?;
         Ok(directory)
     };
     let mut workers = Vec::new();

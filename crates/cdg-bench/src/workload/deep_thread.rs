@@ -62,7 +62,7 @@ impl DeepThread {
             let mut log =
                 generator.generate_actor(index, version, ACTOR_DELTA_COUNT, get_length)?;
             tips.push(log.get_version()[0]);
-            let actor_runs = log.take_runs();
+            let actor_runs = generator.join_saves(log.take_runs());
             document.add_runs(&actor_runs)?;
             runs.extend(actor_runs);
         }

@@ -1,14 +1,20 @@
-//! The five edit profiles.
+//! The edit profiles.
 
 use cdg_delta::{FileId, Operation, Role, SpliceWriter};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::conversation::Conversation;
 use super::corpus::{Keystroke, MAX_TEXT_LENGTH};
 use super::{ActorLog, Corpus};
 
 const MIN_BURST_LENGTH: u32 = 200;
 pub const MAX_BURST_LENGTH: u32 = 2_000;
+/// In `mixed`: the deltas of one actor, the replicas for each laptop, and a laptop's deltas for
+/// each comment.
+const MIXED_ACTOR_DELTA_COUNT: u32 = 1_600;
+const LAPTOP_INTERVAL: usize = 10;
+const COMMENT_INTERVAL: u32 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -23,6 +29,17 @@ pub enum Profile {
     Scattered,
     /// Streamed transcript lines, block edits, whole-file rewrites, renames and comments
     Agent,
+    /// As typing, with one save for each delta and irregular gaps
+    Keystroke,
+    /// Subagents with real transcript sizes, laptops, and forks that pull upstream or nest
+    Mixed,
+}
+
+impl Profile {
+    /// Returns whether a replica commits each run alone, which leaves the joining to the product.
+    pub fn has_single_saves(self) -> bool {
+        matches!(self, Self::Keystroke | Self::Mixed)
+    }
 }
 
 /// Generates the edits of one actor.
@@ -35,17 +52,33 @@ pub struct Editor<'a> {
     keystrokes: &'a [Keystroke],
     /// Added to the recording's offsets.
     shift: i64,
+    /// The agent of `mixed`, once it has started.
+    conversation: Option<Box<Conversation>>,
+    /// For a laptop of `mixed`: its keystrokes minus its other deltas, which it keeps near 0.
+    keystroke_surplus: Option<i64>,
 }
 
 impl<'a> Editor<'a> {
-    pub fn new(corpus: &'a Corpus, profile: Profile, run_length: u32, random: SmallRng) -> Self {
+    pub fn new(
+        corpus: &'a Corpus,
+        profile: Profile,
+        run_length: u32,
+        index: usize,
+        random: SmallRng,
+    ) -> Self {
         Self {
             random,
             corpus,
             profile,
-            run_length,
+            run_length: if profile.has_single_saves() {
+                1
+            } else {
+                run_length
+            },
             keystrokes: &[],
             shift: 0,
+            conversation: None,
+            keystroke_surplus: (index % LAPTOP_INTERVAL == 1).then_some(0),
         }
     }
 
@@ -58,6 +91,15 @@ impl<'a> Editor<'a> {
         length: &mut u32,
         max_count: u32,
     ) {
+        if self.profile.has_single_saves() {
+            log.use_irregular_times();
+        }
+        if self.profile == Profile::Mixed {
+            log.rotate_actor(MIXED_ACTOR_DELTA_COUNT, &mut self.random);
+            if self.keystroke_surplus.is_none_or(|surplus| surplus > 0) {
+                return self.add_conversation(log, file, length, max_count);
+            }
+        }
         if self.profile == Profile::Agent {
             let count = self.random.random_range(10..=40).min(max_count);
             return self.add_agent_turn(log, file, length, count);
@@ -69,6 +111,30 @@ impl<'a> Editor<'a> {
         log.add_message(Role::User, self.draw_line());
         self.keystrokes = &[];
         self.add_edits(log, file, length, count - 1);
+        if let Some(surplus) = &mut self.keystroke_surplus {
+            *surplus += i64::from(count);
+        }
+    }
+
+    fn add_conversation(
+        &mut self,
+        log: &mut ActorLog,
+        file: FileId,
+        length: &mut u32,
+        max_count: u32,
+    ) {
+        let start_count = log.get_delta_count();
+        let conversation = self
+            .conversation
+            .get_or_insert_with(|| Box::new(Conversation::new(self.random.random())));
+        conversation.add_events(log, file, length, start_count + max_count);
+        let count = log.get_delta_count() - start_count;
+        if let Some(surplus) = &mut self.keystroke_surplus {
+            *surplus -= i64::from(count);
+            if count < max_count && self.random.random_range(0..COMMENT_INTERVAL) < 2 * count {
+                conversation.add_comment(log, file, *length);
+            }
+        }
     }
 
     /// Adds `count` splices, continuing the current recording.
@@ -89,9 +155,11 @@ impl<'a> Editor<'a> {
                 log.add_splices(file, std::mem::take(&mut splices));
             }
             match self.profile {
-                Profile::Typing | Profile::Clamped | Profile::OneFile => {
-                    self.push_keystroke(&mut splices, length)
-                }
+                Profile::Typing
+                | Profile::Clamped
+                | Profile::OneFile
+                | Profile::Keystroke
+                | Profile::Mixed => self.push_keystroke(&mut splices, length),
                 Profile::Scattered => self.push_block(&mut splices, length, 0, 1),
                 Profile::Agent => {
                     let delete_count = self.random.random_range(0..=200);

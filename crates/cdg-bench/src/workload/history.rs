@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use anyhow::Result;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options};
-use cdg_delta::{FileId, Role, Run};
+use cdg_delta::{FileId, Role, Run, join_runs};
 use cdg_graph::{ActorId, Frontier};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
@@ -74,7 +74,16 @@ impl Generator {
             run_length,
         } = self.arguments;
         let random = SmallRng::seed_from_u64(compute_hash((size.seed, purpose, index)));
-        Editor::new(&self.corpus, profile, run_length, random)
+        Editor::new(&self.corpus, profile, run_length, index, random)
+    }
+
+    /// Returns `saves` as they are once they have been synced.
+    pub fn join_saves(&self, saves: Vec<Run>) -> Vec<Run> {
+        if self.arguments.profile.has_single_saves() {
+            join_runs(saves)
+        } else {
+            saves
+        }
     }
 
     pub fn draw_file(&self, random: &mut SmallRng) -> FileId {
@@ -102,8 +111,8 @@ impl Generator {
         Ok(())
     }
 
-    /// Returns `delta_count` deltas that start at `version` and end on `main`. In the `agent`
-    /// profile they are a fork that merges back.
+    /// Returns `delta_count` deltas that start at `version` and end on `main`. In `agent` and
+    /// `mixed` they are a fork that merges back.
     pub fn generate_actor(
         &self,
         index: usize,
@@ -113,7 +122,7 @@ impl Generator {
     ) -> Result<ActorLog> {
         let mut editor = self.create_editor("actor", index);
         let actor = ActorId(editor.random.random());
-        if self.arguments.profile != Profile::Agent {
+        if !matches!(self.arguments.profile, Profile::Agent | Profile::Mixed) {
             let mut log = ActorLog::new(actor, version, MAIN_BRANCH);
             self.fill_log(&mut editor, &mut log, delta_count, get_length)?;
             return Ok(log);
@@ -134,9 +143,9 @@ impl Generator {
             .into_par_iter()
             .map(|index| {
                 let version = self.base_version.clone();
-                Ok(self
-                    .generate_actor(index, version, delta_count, |_| Ok(FILE_LENGTH))?
-                    .take_runs())
+                let mut log =
+                    self.generate_actor(index, version, delta_count, |_| Ok(FILE_LENGTH))?;
+                Ok(self.join_saves(log.take_runs()))
             })
             .collect()
     }

@@ -1,10 +1,13 @@
 //! Deterministic generators of edits and histories. Equal arguments give equal runs.
 
 mod actor_log;
+pub mod backlog;
+mod conversation;
 mod corpus;
 pub mod deep_thread;
 mod editor;
 mod history;
+mod text;
 
 use cdg_delta::{Chunk, Run};
 use rand::distr::weighted::WeightedIndex;
@@ -90,7 +93,8 @@ pub fn parse_positive_number(text: &str) -> Result<f64, String> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     pub deltas: u64,
-    pub runs: u64,
+    /// The runs before any are joined.
+    pub saves: u64,
     /// Unicode scalar values inserted into files, messages and comments.
     pub characters: u64,
     /// Encoded size.
@@ -100,7 +104,7 @@ pub struct Totals {
 impl Totals {
     pub fn add_totals(&mut self, other: Self) {
         self.deltas += other.deltas;
-        self.runs += other.runs;
+        self.saves += other.saves;
         self.characters += other.characters;
         self.bytes += other.bytes;
     }
@@ -108,7 +112,7 @@ impl Totals {
     pub fn add_runs<'a>(&mut self, runs: impl IntoIterator<Item = &'a Run>) {
         for run in runs {
             self.deltas += u64::from(run.header.get_delta_count());
-            self.runs += 1;
+            self.saves += 1;
             self.characters += run.body.get_text().chars().count() as u64;
         }
     }
