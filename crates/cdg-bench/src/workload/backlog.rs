@@ -109,7 +109,10 @@ impl BacklogBuilder<'_> {
         let get_length = create_length_reader(&mut self.thread.document, version)?;
         let end_count = log.get_delta_count() + delta_count;
         self.generator
-            .fill_log(&mut self.editor, log, end_count, get_length)
+            .fill_log(&mut self.editor, log, end_count, get_length)?;
+        // The next fork continues the conversation, so it may name these messages as parents.
+        self.saves.extend(log.take_runs());
+        Ok(())
     }
 
     fn add_work(&mut self, log: &mut ActorLog, delta_count: u32) -> Result<()> {
