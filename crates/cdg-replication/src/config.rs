@@ -35,7 +35,9 @@ pub(crate) const MAX_STALLED_TICKS: u64 = 10;
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Equal on all nodes. Packets and checkpoints of another cluster are refused.
-    pub cluster_id: u64,
+    pub cluster_id: u128,
+    /// Zero unless the cluster was restored from a backup, and then random. Equal on all nodes.
+    pub restore_id: u64,
     pub node_id: NodeId,
     /// Addresses of this node and of the founding members, or of any current members.
     pub seeds: BTreeMap<NodeId, String>,
@@ -54,9 +56,10 @@ pub struct Config {
 }
 
 impl Config {
-    pub fn new(cluster_id: u64, node_id: NodeId, seeds: BTreeMap<NodeId, String>) -> Self {
+    pub fn new(cluster_id: u128, node_id: NodeId, seeds: BTreeMap<NodeId, String>) -> Self {
         Self {
             cluster_id,
+            restore_id: 0,
             node_id,
             seeds,
             shard_count: DEFAULT_SHARD_COUNT,
@@ -71,7 +74,7 @@ impl Config {
     /// The values that a checkpoint or an incoming packet must match.
     pub(crate) fn list_identity_fields(&self) -> [(&'static str, u64); 3] {
         [
-            ("cluster_id", self.cluster_id),
+            ("cluster_id", self.cluster_id as u64 ^ self.restore_id),
             ("node_id", self.node_id),
             ("shard_count", self.shard_count.into()),
         ]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{read_text_file, write_private_file};
 use crate::secret::{ClusterSecret, TokenHash};
-use crate::{NodeAddress, ServerError};
+use crate::{ClusterId, NodeAddress, RestoreId, ServerError};
 
 pub(crate) const MIB: usize = 1 << 20;
 
@@ -23,6 +23,10 @@ pub struct Config {
     pub listen_ip: IpAddr,
     pub data_directory: PathBuf,
     pub shard_count: u32,
+    /// Absent in format 1; see [`Self::get_cluster_id`].
+    pub cluster_id: Option<ClusterId>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub restore_id: RestoreId,
     pub cluster_secret: ClusterSecret,
     /// The hash of the token that has every role and needs no quorum to be verified.
     pub admin_token_hash: TokenHash,
@@ -147,6 +151,11 @@ impl Config {
         Ok(config)
     }
 
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+            .unwrap_or_else(|| self.cluster_secret.derive_format1_cluster_id())
+    }
+
     pub fn get_address(&self) -> Result<&NodeAddress, ServerError> {
         let member = self.nodes.iter().find(|member| member.id == self.node_id);
         member.map(|member| &member.address).ok_or_else(|| {
@@ -169,10 +178,11 @@ impl Config {
             .nodes
             .iter()
             .map(|member| (member.id, member.address.to_string()));
-        let cluster_id = self.cluster_secret.derive_cluster_id();
+        let cluster_id = u128::from_le_bytes(self.get_cluster_id().0);
         let mut replication =
             cdg_replication::Config::new(cluster_id, self.node_id, seeds.collect());
         replication.shard_count = self.shard_count;
+        replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
         config.host.receipt_key = self.cluster_secret.derive_receipt_key();
         for (size_mib, size_bytes) in [

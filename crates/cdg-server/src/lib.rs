@@ -17,6 +17,7 @@ mod budget;
 mod bulk_pacer;
 mod certificates;
 mod client;
+mod cluster_id;
 pub mod config;
 mod counters;
 mod descriptors;
@@ -37,6 +38,7 @@ mod viewer;
 mod write_buffer;
 
 pub use address::{AddressError, NodeAddress, Service};
+pub use cluster_id::{ClusterId, RestoreId};
 pub use error::ServerError;
 pub use secret::{ClusterSecret, TokenHash};
 pub use server::run_server;

@@ -23,7 +23,7 @@ use crate::files::{create_private_directory, read_text_file, write_private_file}
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
 use crate::tls::read_certificate_pin;
-use crate::{ClusterSecret, NodeAddress, ServerError, TokenHash};
+use crate::{ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash};
 
 pub use cdg_replication::DEFAULT_SHARD_COUNT;
 
@@ -62,6 +62,10 @@ pub enum InitialContent {
 
 #[derive(Serialize, Deserialize)]
 struct ClusterRecord {
+    /// Absent in format 1.
+    cluster_id: Option<ClusterId>,
+    #[serde(default)]
+    restore_id: RestoreId,
     shard_count: u32,
     tls_mode: TlsMode,
     cluster_secret: ClusterSecret,
@@ -101,7 +105,12 @@ impl ClusterDirectory {
             .map(|(id, address)| Member { id, address })
             .collect();
         check_addresses(&nodes)?;
+        let previous_id = previous_directory.as_ref().map(Self::get_cluster_id);
         let record = ClusterRecord {
+            cluster_id: Some(previous_id.unwrap_or_else(|| ClusterId(rand::random()))),
+            restore_id: backup
+                .as_ref()
+                .map_or_else(RestoreId::default, |_| RestoreId(rand::random())),
             shard_count,
             tls_mode: spec.tls_mode,
             cluster_secret: ClusterSecret::generate(),
@@ -132,6 +141,13 @@ impl ClusterDirectory {
         }
         cluster.save_record()?;
         Ok(cluster)
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        let record = &self.record;
+        record
+            .cluster_id
+            .unwrap_or_else(|| record.cluster_secret.derive_format1_cluster_id())
     }
 
     pub fn list_members(&self) -> &[Member] {
@@ -292,6 +308,8 @@ impl ClusterDirectory {
             listen_ip: choose_listen_ip(&member.address),
             data_directory: "data".into(),
             shard_count: self.record.shard_count,
+            cluster_id: Some(self.get_cluster_id()),
+            restore_id: self.record.restore_id,
             cluster_secret: self.record.cluster_secret.clone(),
             admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
             allow_plaintext: tls_mode == TlsMode::Plaintext,

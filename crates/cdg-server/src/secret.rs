@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterId;
+
 /// Lets secret scanners recognize a leaked token.
 const TOKEN_PREFIX: &str = "cdg_";
 
@@ -14,9 +16,10 @@ impl ClusterSecret {
         Self(rand::random())
     }
 
-    pub(crate) fn derive_cluster_id(&self) -> u64 {
+    /// The ID of a cluster that was created with format 1, whose configuration has no `cluster_id`.
+    pub(crate) fn derive_format1_cluster_id(&self) -> ClusterId {
         let key = blake3::derive_key("cdg cluster id v1", &self.0);
-        u64::from_le_bytes(*key.first_chunk().expect("the key has 32 bytes"))
+        ClusterId(*key.first_chunk().expect("the key has 32 bytes"))
     }
 
     /// Returns the token with which a node acts as a client of its own cluster.

@@ -32,4 +32,4 @@ pub use job::{Job, JobKind, JobResult};
 pub use key::{ShardId, get_successor};
 pub use quarantine::quarantine_files;
 pub use storage::{RecoveredState, Storage, StorageEvent, StorageMetrics};
-pub use store::SegmentStore;
+pub use store::{SegmentStore, ShardSnapshot};

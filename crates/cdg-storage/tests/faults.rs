@@ -246,3 +246,20 @@ fn a_real_directory_is_locked_and_reopens() {
     assert_eq!(recovered.records.last(), Some(&create_value(109)));
     assert!(path.join("notes.log").exists());
 }
+
+#[test]
+fn snapshot_is_unchanged_by_writes_erasures_and_compactions() {
+    let (mut storage, _) = open_storage(&SimulatedDisk::default()).unwrap();
+    write_entries(&mut storage, 100);
+    let snapshot = storage.get_store().create_snapshot(0);
+    storage.get_store().erase_range(0, &[], None);
+    run_checkpoint(&mut storage);
+    write_entries(&mut storage, 300);
+    let mut actual = Vec::new();
+    let visit = |_: &[u8], value| {
+        actual.push(value);
+        true
+    };
+    snapshot.scan(&[], None, visit).unwrap();
+    assert_eq!(actual, Vec::from_iter((0..100).map(create_value)));
+}

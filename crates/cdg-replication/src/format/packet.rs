@@ -144,7 +144,7 @@ pub(crate) fn write_header(
     write_varints(
         output,
         [
-            config.cluster_id,
+            config.cluster_id as u64 ^ config.restore_id,
             receiver,
             config.shard_count.into(),
             header.sender,

@@ -299,6 +299,20 @@ impl Replication {
         self.context.peers.get_address(node)
     }
 
+    pub fn get_cluster_id(&self) -> [u8; 16] {
+        self.context.config.cluster_id.to_le_bytes()
+    }
+
+    /// Zero until the first restore or forced recovery. Each of those, in any shard, gives it a new
+    /// random value. `None` until this node knows every group.
+    pub fn get_timeline(&self) -> Option<u64> {
+        let is_known = |group: &Group| !group.get_replicas().voters.is_empty();
+        self.groups
+            .iter()
+            .all(is_known)
+            .then_some(self.context.config.restore_id)
+    }
+
     pub fn get_status(&self) -> ClusterStatus {
         compute_status(&self.context, &self.groups)
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::block::Block;
@@ -15,10 +16,15 @@ type BlockId = (u64, u64);
 /// The default cache has no capacity, which suits a sequential scan.
 #[derive(Default)]
 pub(crate) struct BlockCache {
+    state: Mutex<CacheState>,
+    capacity_bytes: usize,
+}
+
+#[derive(Default)]
+struct CacheState {
     blocks: FxHashMap<BlockId, CachedBlock>,
     eviction_queue: VecDeque<BlockId>,
     used_bytes: usize,
-    capacity_bytes: usize,
 }
 
 struct CachedBlock {
@@ -34,29 +40,35 @@ impl BlockCache {
         }
     }
 
+    /// Runs `load_block` without the lock, so that a slow read delays no other reader.
     pub(super) fn get_or_load(
-        &mut self,
+        &self,
         id: BlockId,
         load_block: impl FnOnce() -> Result<Block>,
     ) -> Result<Arc<Block>> {
-        if let Some(cached) = self.blocks.get_mut(&id) {
+        if let Some(cached) = self.state.lock().blocks.get_mut(&id) {
             cached.is_referenced = true;
             return Ok(cached.block.clone());
         }
         let block = Arc::new(load_block()?);
-        if let Some(max_bytes) = self.capacity_bytes.checked_sub(block.get_memory_bytes()) {
-            self.evict_blocks(max_bytes);
-            self.used_bytes += block.get_memory_bytes();
-            self.eviction_queue.push_back(id);
+        let mut state = self.state.lock();
+        if let Some(max_bytes) = self.capacity_bytes.checked_sub(block.get_memory_bytes())
+            && !state.blocks.contains_key(&id)
+        {
+            state.evict_blocks(max_bytes);
+            state.used_bytes += block.get_memory_bytes();
+            state.eviction_queue.push_back(id);
             let cached = CachedBlock {
                 block: block.clone(),
                 is_referenced: false,
             };
-            self.blocks.insert(id, cached);
+            state.blocks.insert(id, cached);
         }
         Ok(block)
     }
+}
 
+impl CacheState {
     fn evict_blocks(&mut self, max_bytes: usize) {
         while self.used_bytes > max_bytes {
             let id = self.eviction_queue.pop_front().expect("a block is cached");

@@ -17,11 +17,7 @@ pub(crate) struct SegmentCursor<'a> {
 
 impl<'a> SegmentCursor<'a> {
     /// Returns a cursor at the first key in `range`. It may continue past the end of `range`.
-    pub fn seek(
-        segments: &'a [Segment],
-        range: KeyRange<'_>,
-        cache: &mut BlockCache,
-    ) -> Result<Self> {
+    pub fn seek(segments: &'a [Segment], range: KeyRange<'_>, cache: &BlockCache) -> Result<Self> {
         let is_before_start = |segment: &Segment| segment.metadata.last_key.as_ref() < range.start;
         let is_before_end = |segment: &Segment| segment.metadata.first_key.as_ref() < range.end;
         let segments = &segments[segments.partition_point(is_before_start)..];
@@ -51,7 +47,7 @@ impl<'a> SegmentCursor<'a> {
         }
     }
 
-    pub fn advance(&mut self, cache: &mut BlockCache) -> Result<()> {
+    pub fn advance(&mut self, cache: &BlockCache) -> Result<()> {
         self.path[TREE_HEIGHT - 1].1 += 1;
         self.complete_path(KeyRange::ALL.start, cache)
     }
@@ -62,7 +58,7 @@ impl<'a> SegmentCursor<'a> {
     }
 
     /// Leaves exhausted blocks and descends to a data entry, skipping keys less than `min_key`.
-    fn complete_path(&mut self, min_key: KeyRef<'_>, cache: &mut BlockCache) -> Result<()> {
+    fn complete_path(&mut self, min_key: KeyRef<'_>, cache: &BlockCache) -> Result<()> {
         while let Some(segment) = self.segments.first() {
             let location = match self.get_entry() {
                 None if self.path.is_empty() => segment.metadata.root,

@@ -99,7 +99,7 @@ impl Segment {
         Err(StorageError::new_corrupt(self.get_file_name(), reason))
     }
 
-    fn load_block(&self, location: Location, cache: &mut BlockCache) -> Result<Arc<Block>> {
+    fn load_block(&self, location: Location, cache: &BlockCache) -> Result<Arc<Block>> {
         cache.get_or_load((self.metadata.number, location.offset), || {
             Block::decode(&self.read_location(location)?)
                 .map_err(|error| StorageError::from_decode(self.get_file_name(), error))

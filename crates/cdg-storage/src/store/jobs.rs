@@ -98,8 +98,8 @@ impl SegmentOutput {
 
 impl FlushJob {
     pub fn run(&mut self, directory: &Directory) -> Result<()> {
-        let mut cache = BlockCache::default();
-        let mut merger = Merger::new(KeyRange::ALL, &[], &mut cache);
+        let cache = BlockCache::default();
+        let mut merger = Merger::new(KeyRange::ALL, &[], &cache);
         let entries = self.memtable.iterate_range(KeyRange::ALL);
         merger.add_memtable(self.memtable.generation, entries);
         self.output.write_segment(directory, merger)
@@ -112,8 +112,8 @@ impl CompactionJob {
             start: self.start_key.as_ref(),
             ..KeyRange::ALL
         };
-        let mut cache = BlockCache::default();
-        let mut merger = Merger::new(range, &self.tombstones, &mut cache);
+        let cache = BlockCache::default();
+        let mut merger = Merger::new(range, &self.tombstones, &cache);
         for layer in self.layers.iter().rev() {
             merger.add_layer(layer)?;
         }
@@ -124,11 +124,11 @@ impl CompactionJob {
 impl ErasureJob {
     pub fn run(&mut self, directory: &Directory) -> Result<()> {
         let layer = slice::from_ref(&self.segment);
-        let mut cache = BlockCache::default();
+        let cache = BlockCache::default();
         for range in self.tombstones.iter().map(RangeTombstone::get_range) {
-            let cursor = SegmentCursor::seek(layer, range, &mut cache)?;
+            let cursor = SegmentCursor::seek(layer, range, &cache)?;
             if cursor.get_key().is_some_and(|key| key < range.end) {
-                let mut merger = Merger::new(KeyRange::ALL, &self.tombstones, &mut cache);
+                let mut merger = Merger::new(KeyRange::ALL, &self.tombstones, &cache);
                 merger.add_layer(layer)?;
                 return self.output.write_segment(directory, merger);
             }
@@ -141,8 +141,8 @@ impl ErasureJob {
 
 impl ScrubJob {
     pub fn run(&self) -> Result<()> {
-        let mut cache = BlockCache::default();
-        let mut merger = Merger::new(KeyRange::ALL, &[], &mut cache);
+        let cache = BlockCache::default();
+        let mut merger = Merger::new(KeyRange::ALL, &[], &cache);
         merger.add_layer(slice::from_ref(&self.segment))?;
         merger.visit_entries(|_, source| source.read_value().map(|_| true))
     }

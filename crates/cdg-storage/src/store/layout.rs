@@ -8,6 +8,7 @@
 
 use std::mem;
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::jobs::{CompactionJob, ErasureJob, SegmentOutput};
 use super::tombstone::RangeTombstone;
@@ -41,10 +42,10 @@ pub(crate) struct Layout {
     /// The generation of the last flushed memtable.
     generation: u64,
     next_segment_number: u64,
-    /// From oldest to newest.
-    pub(super) layers: Vec<Layer>,
+    /// From oldest to newest. Snapshots share this and `tombstones`.
+    pub(super) layers: Arc<Vec<Layer>>,
     /// Includes the tombstones of memtables that are not flushed yet.
-    pub(super) tombstones: Vec<RangeTombstone>,
+    pub(super) tombstones: Arc<Vec<RangeTombstone>>,
     /// Unfinished compactions. Each has newer input layers than the one before it.
     compactions: Vec<Compaction>,
     /// Replaced segments that the durable manifest may still refer to.
@@ -72,8 +73,8 @@ impl Layout {
             config,
             generation: metadata.generation,
             next_segment_number: metadata.next_segment_number,
-            layers: layers.collect::<Result<_>>()?,
-            tombstones: metadata.tombstones,
+            layers: Arc::new(layers.collect::<Result<_>>()?),
+            tombstones: Arc::new(metadata.tombstones),
             compactions: Vec::new(),
             obsolete_segments: Vec::new(),
             is_changed: false,
@@ -109,7 +110,7 @@ impl Layout {
         }
         self.remove_completed_tombstones();
         if self.compactions.is_empty() {
-            self.layers.retain(|layer| !layer.is_empty());
+            Arc::make_mut(&mut self.layers).retain(|layer| !layer.is_empty());
         }
         let get_metadata = |segment: &Segment| segment.metadata.clone();
         let list_metadata = |layer: &Layer| layer.iter().map(get_metadata).collect();
@@ -137,8 +138,7 @@ impl Layout {
 
     pub(super) fn complete_flush(&mut self, output: SegmentOutput) {
         self.generation = output.generation;
-        self.layers
-            .extend(output.segment.map(|segment| vec![segment]));
+        Arc::make_mut(&mut self.layers).extend(output.segment.map(|segment| vec![segment]));
         self.is_changed = true;
     }
 
@@ -159,7 +159,7 @@ impl Layout {
     pub fn complete_erasure(&mut self, job: ErasureJob) {
         let is_input = |segment: &Segment| segment.metadata.number == job.segment.metadata.number;
         let is_file_kept = job.output.segment.as_ref().is_some_and(is_input);
-        let (index, layer) = (self.layers.iter_mut())
+        let (index, layer) = (Arc::make_mut(&mut self.layers).iter_mut())
             .find_map(|layer| Some((layer.iter().position(is_input)?, layer)))
             .expect("no other job replaces a segment during an erasure");
         layer.splice(index..=index, job.output.segment);
@@ -198,8 +198,7 @@ impl Layout {
             compaction.next_key = next_key;
             self.compactions.push(compaction);
         } else {
-            let inputs = self
-                .layers
+            let inputs = Arc::make_mut(&mut self.layers)
                 .splice(compaction.layer_indexes, [compaction.output]);
             self.obsolete_segments.extend(inputs.flatten());
             self.is_changed = true;
@@ -221,7 +220,7 @@ impl Layout {
     }
 
     fn remove_completed_tombstones(&mut self) {
-        self.tombstones.retain(|tombstone| {
+        Arc::make_mut(&mut self.tombstones).retain(|tombstone| {
             let outputs = self.compactions.iter().map(|compaction| &compaction.output);
             let mut segments = self.layers.iter().chain(outputs).flatten();
             tombstone.generation > self.generation

@@ -4,12 +4,12 @@
 //! flush job. Followers rarely read, so most sorting happens outside the node thread. A shard that
 //! has been read will probably be read again, and sorts each block of writes when it is full.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Bound;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use imbl::OrdMap;
 
 use crate::key::{KeyRange, KeyRef, ShardId};
 
@@ -18,8 +18,8 @@ const BLOCK_ENTRY_COUNT: usize = 128;
 /// The estimated memory of an entry, without its key and value bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
-/// A value of `None` is a deletion.
-type SortedEntries = BTreeMap<Bytes, Option<Bytes>>;
+/// A persistent map, so that a snapshot shares it. A value of `None` is a deletion.
+pub(super) type SortedEntries = OrdMap<Bytes, Option<Bytes>>;
 type SortFunction = Box<dyn FnOnce() -> SortedEntries + Send>;
 pub(super) type MemtableEntry<'a> = (KeyRef<'a>, &'a Option<Bytes>);
 pub(super) type MemtableIterator<'a> = Box<dyn Iterator<Item = MemtableEntry<'a>> + 'a>;
@@ -96,19 +96,16 @@ impl Memtable {
         };
         let entries = table.sort_entries();
         let bounds = (Bound::Included(range.start.bytes), Bound::Unbounded);
-        while let Some((key, _)) = entries.range::<[u8], _>(bounds).next()
+        while let Some((key, _)) = entries.range::<_, [u8]>(bounds).next()
             && KeyRef::new(shard, key) < range.end
         {
             entries.remove(&key.clone());
         }
     }
 
-    /// Iterates from `start` to the end of its shard.
-    pub fn iterate_from(&mut self, start: KeyRef<'_>) -> MemtableIterator<'_> {
-        match self.shards.get_mut(start.shard as usize) {
-            Some(table) => Box::new(iterate_shard(table.sort_entries(), start)),
-            None => Box::new(std::iter::empty()),
-        }
+    pub fn clone_entries(&mut self, shard: ShardId) -> SortedEntries {
+        let table = self.shards.get_mut(shard as usize);
+        table.map_or_else(SortedEntries::new, |table| table.sort_entries().clone())
     }
 
     /// Returns the current entries, and starts the next generation.
@@ -139,12 +136,13 @@ impl FrozenMemtable {
     }
 }
 
-fn iterate_shard<'a>(
+/// Iterates from `start` to the end of its shard.
+pub(super) fn iterate_shard<'a>(
     entries: &'a SortedEntries,
     start: KeyRef<'_>,
 ) -> impl Iterator<Item = MemtableEntry<'a>> + use<'a> {
     let shard = start.shard;
     entries
-        .range::<[u8], _>((Bound::Included(start.bytes), Bound::Unbounded))
+        .range::<_, [u8]>((Bound::Included(start.bytes), Bound::Unbounded))
         .map(move |(key, value)| (KeyRef::new(shard, key), value))
 }

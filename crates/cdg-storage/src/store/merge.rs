@@ -24,7 +24,7 @@ pub(super) enum Source<'a> {
 pub(super) struct Merger<'a> {
     range: KeyRange<'a>,
     filter: TombstoneFilter<'a>,
-    cache: &'a mut BlockCache,
+    cache: &'a BlockCache,
     sources: Vec<Source<'a>>,
 }
 
@@ -51,7 +51,7 @@ impl Source<'_> {
         }
     }
 
-    fn advance(&mut self, cache: &mut BlockCache) -> Result<()> {
+    fn advance(&mut self, cache: &BlockCache) -> Result<()> {
         match self {
             Self::Memtable {
                 current, remaining, ..
@@ -66,7 +66,7 @@ impl<'a> Merger<'a> {
     pub fn new(
         range: KeyRange<'a>,
         tombstones: &'a [RangeTombstone],
-        cache: &'a mut BlockCache,
+        cache: &'a BlockCache,
     ) -> Self {
         Self {
             range,

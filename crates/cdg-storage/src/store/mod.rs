@@ -9,6 +9,7 @@ mod layout;
 mod memtable;
 mod merge;
 mod scrubber;
+mod snapshot;
 mod tombstone;
 
 use std::sync::Arc;
@@ -19,8 +20,8 @@ pub(crate) use self::jobs::{CompactionJob, ErasureJob, FlushJob, ScrubJob};
 pub(crate) use self::layout::{Layout, LayoutMetadata};
 pub(crate) use self::memtable::FrozenMemtable;
 use self::memtable::Memtable;
-use self::merge::Merger;
 pub(crate) use self::scrubber::Scrubber;
+pub use self::snapshot::ShardSnapshot;
 pub(crate) use self::tombstone::RangeTombstone;
 use crate::error::Result;
 use crate::key::{KeyRange, ShardId, get_successor};
@@ -31,7 +32,7 @@ pub struct SegmentStore {
     memtable: Memtable,
     frozen_memtable: Option<Arc<FrozenMemtable>>,
     pub(crate) layout: Layout,
-    cache: BlockCache,
+    cache: Arc<BlockCache>,
 }
 
 impl SegmentStore {
@@ -40,7 +41,7 @@ impl SegmentStore {
             memtable: Memtable::new(layout.get_generation() + 1),
             frozen_memtable: None,
             layout,
-            cache: BlockCache::new(block_cache_bytes),
+            cache: Arc::new(BlockCache::new(block_cache_bytes)),
         }
     }
 
@@ -63,47 +64,39 @@ impl SegmentStore {
     pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
         let range = KeyRange::new(shard, start, end);
         self.memtable.remove_range(range);
-        self.layout.tombstones.push(RangeTombstone {
+        Arc::make_mut(&mut self.layout.tombstones).push(RangeTombstone {
             start: range.start.to_key(),
             end: range.end.to_key(),
             generation: self.memtable.generation,
         });
     }
 
-    pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>> {
-        let mut result = None;
-        self.scan(shard, key, Some(&get_successor(key)), |_, value| {
-            result = Some(value);
-            false
-        })?;
-        Ok(result)
+    /// Returns the current state of `shard`, without copying entries or reading the disk.
+    pub fn create_snapshot(&mut self, shard: ShardId) -> ShardSnapshot {
+        ShardSnapshot {
+            shard,
+            generation: self.memtable.generation,
+            entries: self.memtable.clone_entries(shard),
+            frozen_memtable: self.frozen_memtable.clone(),
+            layers: self.layout.layers.clone(),
+            tombstones: self.layout.tombstones.clone(),
+            cache: self.cache.clone(),
+        }
     }
 
-    /// Calls `visit` for the keys in `start..end`, in ascending order, until it returns `false`.
-    /// Without `end`, the range extends to the end of `shard`.
+    pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>> {
+        self.create_snapshot(shard).get(key)
+    }
+
+    /// See [`ShardSnapshot::scan`].
     pub fn scan(
         &mut self,
         shard: ShardId,
         start: &[u8],
         end: Option<&[u8]>,
-        mut visit: impl FnMut(&[u8], Bytes) -> bool,
+        visit: impl FnMut(&[u8], Bytes) -> bool,
     ) -> Result<()> {
-        let range = KeyRange::new(shard, start, end);
-        let mut merger = Merger::new(range, &self.layout.tombstones, &mut self.cache);
-        merger.add_memtable(
-            self.memtable.generation,
-            self.memtable.iterate_from(range.start),
-        );
-        if let Some(frozen) = &self.frozen_memtable {
-            merger.add_memtable(frozen.generation, frozen.iterate_range(range));
-        }
-        for layer in self.layout.layers.iter().rev() {
-            merger.add_layer(layer)?;
-        }
-        merger.visit_entries(|key, source| {
-            let value = source.read_value()?;
-            Ok(value.is_none_or(|value| visit(key.bytes, value)))
-        })
+        self.create_snapshot(shard).scan(start, end, visit)
     }
 
     pub(crate) fn get_memtable_bytes(&self) -> usize {
