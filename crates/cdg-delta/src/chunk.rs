@@ -23,7 +23,8 @@ use crate::binary::{Reader, append_checksum, verify_checksum, write_compressed, 
 use crate::body::Columns;
 use crate::header_codec::{HeaderDecoder, HeaderEncoder};
 use crate::limits::{
-    MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, MAX_HEADER_SECTION_BYTES, TARGET_CHUNK_BYTES, check_limit,
+    MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, MAX_HEADER_SECTION_BYTES, TARGET_CHUNK_BYTES,
+    TARGET_TRANSCRIPT_BYTES, check_limit,
 };
 use crate::transcript::{TranscriptColumns, TranscriptDigest};
 use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange};
@@ -77,8 +78,9 @@ impl Chunk {
         Self::parse(bytes.into_boxed_slice().into()).expect("the encoder writes valid framing")
     }
 
-    /// Encodes valid `runs`, in order, into chunks of about [`TARGET_CHUNK_BYTES`] before
-    /// compression. Pass them through [`crate::join_runs`] first if they were saved one by one.
+    /// Encodes valid `runs`, in order, into chunks of up to [`TARGET_CHUNK_BYTES`] and
+    /// [`TARGET_TRANSCRIPT_BYTES`].
+    /// Pass them through [`crate::join_runs`] first if they were saved one by one.
     pub fn encode_all(runs: &[Run]) -> Vec<Self> {
         Self::group_runs(runs).map(Self::encode).collect()
     }
@@ -86,11 +88,13 @@ impl Chunk {
     /// Divides `runs` into the groups that [`Self::encode_all`] encodes.
     pub fn group_runs(mut runs: &[Run]) -> impl Iterator<Item = &[Run]> {
         std::iter::from_fn(move || {
-            let mut byte_count = 0;
+            let mut byte_counts = [0; 2];
             let fitting_runs = runs.iter().take_while(|run| {
                 // The header bound is far above the usual size, so it gets a lower weight.
-                byte_count += run.body.get_byte_count() + run.header.get_max_encoded_bytes() / 8;
-                byte_count <= TARGET_CHUNK_BYTES
+                byte_counts[0] += run.header.get_max_encoded_bytes() / 8;
+                byte_counts[usize::from(run.header.operation.has_message_text())] +=
+                    run.body.get_byte_count();
+                byte_counts[0] <= TARGET_CHUNK_BYTES && byte_counts[1] <= TARGET_TRANSCRIPT_BYTES
             });
             let run_count = fitting_runs.count().max(1);
             runs.split_off(..run_count)

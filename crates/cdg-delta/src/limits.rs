@@ -14,7 +14,10 @@ pub const MAX_CHUNK_BYTES: usize = 80 << 20;
 pub const MAX_HEADER_SECTION_BYTES: usize = 16 << 20;
 /// The most runs in one chunk or stream batch.
 pub const MAX_CHUNK_RUN_COUNT: usize = 1 << 18;
-/// The uncompressed size at which [`crate::Chunk::encode_all`] starts a new chunk.
+/// The uncompressed size of message text at which [`crate::Chunk::encode_all`] starts a new chunk.
+/// It lets an agent's code, a ninth of its text, fill a block that compresses well.
+pub const TARGET_TRANSCRIPT_BYTES: usize = 3 << 20;
+/// The uncompressed size of all else at which [`crate::Chunk::encode_all`] starts a new chunk.
 pub const TARGET_CHUNK_BYTES: usize = 512 << 10;
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = 64 << 20;
