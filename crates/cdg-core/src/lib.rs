@@ -32,8 +32,9 @@ pub use document::{Document, Options};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use query::{
-    BlameSpan, ChangeSpan, Comment, Conflict, ConflictKind, FileDiff, FileReader, HistoryFilter,
-    Message, OriginSpan, Redaction, StateHash,
+    BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
+    Conflict, ConflictKind, FileDiff, FileReader, HistoryFilter, Message, OriginSpan, Redaction,
+    StateHash,
 };
 pub use source::{Source, SourceError};
 pub use tree::FileEntry;

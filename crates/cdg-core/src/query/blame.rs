@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
@@ -17,6 +18,21 @@ pub struct BlameSpan {
     pub length: u64,
     pub delta: DeltaId,
     pub message: DeltaId,
+    /// How the link from `delta` to `message` was established.
+    pub certainty: Certainty,
+    /// Set if `delta` restored or moved earlier text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin: Option<BlameOrigin>,
+}
+
+/// The earlier text behind a [`BlameSpan`]. [`Document::trace_character`] gives all of its fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct BlameOrigin {
+    pub delta: DeltaId,
+    pub message: DeltaId,
+    pub certainty: Certainty,
+    /// Whether `delta` and `message` belong to another thread.
+    pub is_foreign: bool,
 }
 
 /// A maximal range of characters that one message caused.
@@ -45,6 +61,8 @@ impl FileReader<'_> {
                         length,
                         delta,
                         message: span.message,
+                        certainty: Certainty::Exact,
+                        origin: None,
                     }),
                 }
                 offset += length;
@@ -89,7 +107,7 @@ impl<S: Source> Document<S> {
         length: Option<u64>,
         unit: Unit,
     ) -> Result<Vec<BlameSpan>> {
-        self.map_file(version, path, |reader| {
+        let mut spans = self.map_file(version, path, |reader| -> Result<_> {
             let offsets = reader.build_offset_map(unit);
             let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
             let mut spans = reader.list_blame_spans(offsets.convert_to_scalars(offset, length)?);
@@ -100,7 +118,23 @@ impl<S: Source> Document<S> {
                 }
             }
             Ok(spans)
-        })?
+        })??;
+        let mut header: Option<cdg_delta::RunHeader> = None;
+        for span in &mut spans {
+            let current = match header.take().filter(|header| header.contains(span.delta)) {
+                Some(header) => header,
+                None => self.get_run_header(span.delta)?,
+            };
+            span.certainty = current.certainty;
+            span.origin = current.get_origin().map(|origin| BlameOrigin {
+                delta: origin.character.delta,
+                message: origin.message,
+                certainty: origin.certainty,
+                is_foreign: origin.thread.is_some(),
+            });
+            header = Some(current);
+        }
+        Ok(spans)
     }
 
     /// Lists the text that `message` caused and that is visible at `version`, by path and offset.

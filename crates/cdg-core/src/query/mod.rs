@@ -1,6 +1,7 @@
 //! The reads of a [`crate::Document`], one module for each kind.
 
 mod blame;
+mod characters;
 mod comments;
 mod conflicts;
 mod diff;
@@ -12,7 +13,8 @@ mod redaction;
 mod state_hash;
 mod transcript;
 
-pub use blame::{BlameSpan, ChangeSpan};
+pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
+pub use characters::{CharacterPosition, CharacterSpan, CharacterTrace};
 pub use comments::Comment;
 pub use conflicts::{Conflict, ConflictKind};
 pub use diff::FileDiff;

@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_RUN_BYTES, check_limit};
 use cdg_delta::{
-    BlobId, FileId, FileMode, ManifestEntry, Operation, RunBody, SpliceWriter, encode_manifest,
-    validate_path,
+    BlobId, FileId, FileMode, ManifestEntry, Operation, Origin, RunBody, SpliceWriter,
+    encode_manifest, validate_path,
 };
 use cdg_graph::DeltaId;
 
@@ -74,7 +74,7 @@ impl<S: Source> Transaction<'_, S> {
         let mut offsets = OffsetMap::default();
         let body = encode_splices(&mut offsets, &[(0, 0, text)])?;
         let file = self.add_file(path, mode, None)?;
-        self.add_splices(file, u32::from(!text.is_empty()), body, &offsets)
+        self.add_splices(file, u32::from(!text.is_empty()), body, &offsets, None)
     }
 
     pub fn create_binary_file(&mut self, path: &str, bytes: Bytes, mode: FileMode) -> Result<()> {
@@ -92,10 +92,38 @@ impl<S: Source> Transaction<'_, S> {
         splices: &[(u64, u64, T)],
         unit: Unit,
     ) -> Result<u64> {
+        self.apply_splices(path, splices, None, unit)
+    }
+
+    /// As [`Self::edit_file`], for one `splice` whose text restores or moves the characters from
+    /// `origin` on.
+    pub fn edit_file_with_origin(
+        &mut self,
+        path: &str,
+        splice: (u64, u64, &str),
+        origin: Origin,
+        unit: Unit,
+    ) -> Result<u64> {
+        self.apply_splices(path, &[splice], Some(origin), unit)
+    }
+
+    fn apply_splices<T: AsRef<str>>(
+        &mut self,
+        path: &str,
+        splices: &[(u64, u64, T)],
+        origin: Option<Origin>,
+        unit: Unit,
+    ) -> Result<u64> {
         let state = self.load_tree()?.get_text_file(path)?;
         let mut offsets = self.build_offset_map(&state, unit)?;
         let body = encode_splices(&mut offsets, splices)?;
-        self.add_splices(state.entry.file, splices.len() as u32, body, &offsets)?;
+        self.add_splices(
+            state.entry.file,
+            splices.len() as u32,
+            body,
+            &offsets,
+            origin,
+        )?;
         Ok(offsets.get_unit_count())
     }
 
@@ -108,7 +136,7 @@ impl<S: Source> Transaction<'_, S> {
             let mut offsets = self.build_offset_map(&state, Unit::Scalar)?;
             let old_length = offsets.get_scalar_count();
             let body = encode_splices(&mut offsets, &[(0, old_length, "")])?;
-            self.add_splices(file, u32::from(old_length > 0), body, &offsets)?;
+            self.add_splices(file, u32::from(old_length > 0), body, &offsets, None)?;
         }
         state.entry.blob = new_blob.as_ref().map(|(blob, _)| *blob);
         self.add_run(
@@ -295,12 +323,13 @@ impl<S: Source> Transaction<'_, S> {
         count: u32,
         body: RunBody,
         offsets: &OffsetMap,
+        origin: Option<Origin>,
     ) -> Result<()> {
         if count > 0 {
             let character_count = self.pending_texts.entry(file).or_default().character_count;
             let options = &self.document.options;
             options.check_history_length(file, character_count, std::iter::once(&body))?;
-            self.add_run(Operation::Splices { file, count }, body.clone())?;
+            self.add_run_with_origin(Operation::Splices { file, count }, body.clone(), origin)?;
             let pending = self.pending_texts.entry(file).or_default();
             pending.character_count += body.get_text().chars().count() as u32;
             pending.bodies.push(body);

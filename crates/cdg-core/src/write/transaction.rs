@@ -3,8 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_delta::limits::{MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT, check_limit};
-use cdg_delta::{BlobId, FileId, Operation, Role, Run, RunBody, RunHeader};
+use cdg_delta::limits::{
+    MAX_CANDIDATE_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT,
+    check_limit,
+};
+use cdg_delta::{
+    Attribution, BlobId, Certainty, FileId, GitRecord, Operation, Origin, Role, Run, RunBody,
+    RunHeader,
+};
 use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -23,6 +29,25 @@ pub struct Commit {
     pub version: Frontier,
 }
 
+/// The message behind a write, and the evidence for it.
+#[derive(Clone, Default)]
+pub(super) struct Cause {
+    /// `None` stands for a `system` message that names the author.
+    message: Option<DeltaId>,
+    certainty: Certainty,
+    attribution: Attribution,
+}
+
+impl Cause {
+    fn new(message: DeltaId, certainty: Certainty) -> Self {
+        Self {
+            message: Some(message),
+            certainty,
+            attribution: Attribution::default(),
+        }
+    }
+}
+
 /// A chain of writes, each of which sees the earlier ones.
 ///
 /// A refused write adds nothing. The document's deltas change only when the caller ingests the runs
@@ -37,8 +62,8 @@ pub struct Transaction<'a, S> {
     redactions: Vec<Run>,
     time_ms: u64,
     author: Arc<str>,
-    /// The cause of the next writes, and whether it is inferred.
-    cause: Option<(DeltaId, bool)>,
+    /// The cause of the next writes.
+    pub(super) cause: Cause,
     default_cause: Option<(DeltaId, Arc<str>)>,
     new_messages: FxHashSet<DeltaId>,
     new_external_ids: FxHashMap<Arc<str>, DeltaId>,
@@ -111,7 +136,7 @@ impl<'a, S: Source> Transaction<'a, S> {
             },
             redactions: Vec::new(),
             time_ms,
-            cause: None,
+            cause: Cause::default(),
             default_cause,
             new_messages: FxHashSet::default(),
             new_external_ids: FxHashMap::default(),
@@ -122,8 +147,35 @@ impl<'a, S: Source> Transaction<'a, S> {
 
     /// Sets the cause of the later writes. With `None`, it is a `system` message that names the author.
     pub fn set_cause(&mut self, cause: Option<DeltaId>, is_inferred: bool) -> Result<()> {
-        cause.map_or(Ok(()), |cause| self.check_message(cause))?;
-        self.cause = cause.map(|cause| (cause, is_inferred));
+        let certainty = if is_inferred && cause.is_some() {
+            Certainty::Inferred
+        } else {
+            Certainty::Exact
+        };
+        self.set_attributed_cause(cause, certainty, &[])
+    }
+
+    /// As [`Self::set_cause`], with the `certainty` of the link and the `candidates` for it.
+    pub fn set_attributed_cause(
+        &mut self,
+        cause: Option<DeltaId>,
+        certainty: Certainty,
+        candidates: &[DeltaId],
+    ) -> Result<()> {
+        check_limit("candidate count", candidates.len(), MAX_CANDIDATE_COUNT)
+            .map_err(Error::InvalidWrite)?;
+        for &message in cause.iter().chain(candidates) {
+            self.check_message(message)?;
+        }
+        let attribution = Attribution {
+            candidates: candidates.into(),
+            origin: None,
+        };
+        self.cause = Cause {
+            message: cause,
+            certainty,
+            attribution,
+        };
         Ok(())
     }
 
@@ -155,15 +207,14 @@ impl<'a, S: Source> Transaction<'a, S> {
         }
         parent.map_or(Ok(()), |parent| self.check_message(parent))?;
         let external_id = external_id.map(Arc::<str>::from);
-        let mut run = self.build_run(
+        let run = self.build_run(
             Operation::Message {
                 role,
                 external_id: external_id.clone(),
             },
             RunBody::from_text(text),
         )?;
-        run.header.cause = parent.unwrap_or(run.header.id);
-        let message = self.push_run(run);
+        let message = self.push_run(run, parent);
         self.new_messages.insert(message);
         self.new_external_ids
             .extend(external_id.map(|external_id| (external_id, message)));
@@ -175,9 +226,37 @@ impl<'a, S: Source> Transaction<'a, S> {
         self.add_caused_run(
             Operation::ExtendMessage { message, count: 1 },
             RunBody::from_text(text),
-            Some((message, false)),
+            Cause::new(message, Certainty::Exact),
         )?;
         Ok(())
+    }
+
+    /// Gives `message` the `parent` that was unknown when it was written.
+    pub fn set_message_parent(
+        &mut self,
+        message: DeltaId,
+        parent: DeltaId,
+        certainty: Certainty,
+    ) -> Result<()> {
+        self.check_message(message)?;
+        self.check_message(parent)?;
+        let operation = Operation::SetMessageParent { message };
+        self.add_caused_run(operation, RunBody::default(), Cause::new(parent, certainty))?;
+        Ok(())
+    }
+
+    /// Records a change that git made, which the message `parent` may have led to. Without a
+    /// parent, the returned ID is a cause of its own; with one, it stands for that parent.
+    pub fn add_git_record(
+        &mut self,
+        record: GitRecord,
+        parent: Option<DeltaId>,
+    ) -> Result<DeltaId> {
+        parent.map_or(Ok(()), |parent| self.check_message(parent))?;
+        let run = self.build_run(Operation::Git(record.into()), RunBody::default())?;
+        let id = self.push_run(run, parent);
+        self.new_messages.insert(id);
+        Ok(id)
     }
 
     /// Merges the head of `branch`. Returns `false`, and writes nothing, if it is already merged.
@@ -281,40 +360,78 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(())
     }
 
-    /// Adds a fork or merge marker. A marker must not change the state, so without a cause it
-    /// takes the message behind the last delta of `version` instead of adding a `system` message.
     fn add_marker(&mut self, operation: Operation, version: &[DeltaId]) -> Result<DeltaId> {
+        self.add_caused_run(
+            operation,
+            RunBody::default(),
+            self.get_marker_cause(version),
+        )
+    }
+
+    /// A fork or a merge must not add a `system` message, so without a cause it takes the message
+    /// behind the last delta of `version`.
+    pub(super) fn get_marker_cause(&self, version: &[DeltaId]) -> Cause {
         let index = &self.document.index;
-        let last_delta = version.iter().max_by_key(|&&id| index.get_order_key(id));
-        let inferred_cause =
-            last_delta.map(|&id| (index.messages[index.runs[id].message].id, true));
-        self.add_caused_run(operation, RunBody::default(), self.cause.or(inferred_cause))
+        match version.iter().max_by_key(|&&id| index.get_order_key(id)) {
+            Some(&id) if self.cause.message.is_none() => {
+                Cause::new(self.get_stored_cause(id), Certainty::Inferred)
+            }
+            _ => self.cause.clone(),
+        }
+    }
+
+    fn get_stored_cause(&self, id: DeltaId) -> DeltaId {
+        let index = &self.document.index;
+        index.messages[index.runs[id].message].id
     }
 
     /// Validates and adds a run with the current cause. Returns the ID of its first delta.
     pub(super) fn add_run(&mut self, operation: Operation, body: RunBody) -> Result<DeltaId> {
-        self.add_caused_run(operation, body, self.cause)
+        self.add_run_with_origin(operation, body, None)
+    }
+
+    pub(super) fn add_run_with_origin(
+        &mut self,
+        operation: Operation,
+        body: RunBody,
+        origin: Option<Origin>,
+    ) -> Result<DeltaId> {
+        if let Some(origin) = origin.as_ref().filter(|origin| origin.thread.is_none()) {
+            self.check_message(origin.message)?;
+            let delta = origin.character.delta;
+            if let Err(error) = self.document.index.get_run(delta)
+                && !self
+                    .commit
+                    .runs
+                    .iter()
+                    .any(|run| run.header.contains(delta))
+            {
+                return Err(error);
+            }
+        }
+        let mut cause = self.cause.clone();
+        cause.attribution.origin = origin;
+        self.add_caused_run(operation, body, cause)
     }
 
     fn add_caused_run(
         &mut self,
         operation: Operation,
         body: RunBody,
-        cause: Option<(DeltaId, bool)>,
+        cause: Cause,
     ) -> Result<DeltaId> {
         // Validation comes first, so that a refused write does not leave a `system` message.
         let mut run = self.build_run(operation, body)?;
-        let is_inferred;
-        (run.header.cause, is_inferred) = match cause {
-            Some(cause) => cause,
-            None => (self.ensure_default_cause()?, false),
-        };
-        if is_inferred {
-            run.header.certainty = cdg_delta::Certainty::Inferred;
+        run.header.certainty = cause.certainty;
+        if cause.attribution != Attribution::default() {
+            run.header.attribution = Some(cause.attribution.into());
+            run.validate().map_err(Error::InvalidWrite)?;
         }
-        run.header.id = self.get_next_id();
-        run.header.parents = self.commit.version.clone();
-        Ok(self.push_run(run))
+        let message = match cause.message {
+            Some(message) => message,
+            None => self.ensure_default_cause()?,
+        };
+        Ok(self.push_run(run, Some(message)))
     }
 
     fn ensure_default_cause(&mut self) -> Result<DeltaId> {
@@ -338,12 +455,12 @@ impl<'a, S: Source> Transaction<'a, S> {
         }
     }
 
-    /// Returns the next run, validated, with itself as the cause.
+    /// Returns a validated run, which [`Self::push_run`] completes.
     fn build_run(&mut self, operation: Operation, body: RunBody) -> Result<Run> {
         let id = self.get_next_id();
         let header = RunHeader {
             id,
-            parents: self.commit.version.clone(),
+            parents: Frontier::default(),
             branch: self.writer.get_branch().clone(),
             author: self.author.clone(),
             time_ms: operation.round_time(self.time_ms),
@@ -357,10 +474,36 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(run)
     }
 
-    fn push_run(&mut self, run: Run) -> DeltaId {
-        let id = run.header.id;
-        self.commit.version = run.header.get_last_id().into();
+    /// Appends `run` to the chain of writes. Without `cause`, it is its own cause.
+    fn push_run(&mut self, mut run: Run, cause: Option<DeltaId>) -> DeltaId {
+        if self.commit.version.len() > MAX_PARENT_COUNT {
+            self.merge_tips(&run.header);
+        }
+        let id = self.get_next_id();
+        run.header.id = id;
+        run.header.cause = cause.unwrap_or(id);
+        run.header.parents =
+            std::mem::replace(&mut self.commit.version, run.header.get_last_id().into());
         self.commit.runs.push(run);
         id
+    }
+
+    /// Joins parents that are too many for the first write, `header`, with a chain of merge markers.
+    fn merge_tips(&mut self, header: &RunHeader) {
+        // The first marker may not descend from the last delta of the current actor.
+        self.writer.rotate_actor();
+        let tips = std::mem::take(&mut self.commit.version);
+        for stage in tips.chunks(MAX_PARENT_COUNT - 1) {
+            self.commit.version = self.commit.version.iter().chain(stage).copied().collect();
+            let marker = RunHeader {
+                certainty: Certainty::Inferred,
+                attribution: None,
+                operation: Operation::Merge {
+                    source_branch: header.branch.clone(),
+                },
+                ..header.clone()
+            };
+            self.push_run(marker.into(), Some(self.get_stored_cause(stage[0])));
+        }
     }
 }

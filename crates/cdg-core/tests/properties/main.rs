@@ -121,6 +121,8 @@ fn check_version(
         for group in origins.chunk_by(PartialEq::eq) {
             let (length, message) = (group.len() as u64, expected.get_cause(group[0]));
             spans.push(BlameSpan {
+                certainty: Default::default(),
+                origin: None,
                 offset,
                 length,
                 delta: group[0],

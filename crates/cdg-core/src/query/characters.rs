@@ -1,0 +1,227 @@
+//! Conversions between offsets, which belong to one version, and [`CharacterId`]s, which never change.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_delta::{Certainty, CharacterId, FileId, Origin};
+use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::{Fragment, Weave};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use crate::{Document, Result, Source, Unit};
+
+/// Visible characters that are consecutive in the text of one delta. Offsets count scalars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CharacterSpan {
+    pub offset: u64,
+    pub length: u64,
+    /// The first character.
+    pub character: CharacterId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CharacterPosition {
+    /// The path of the file, or its last path if it is removed.
+    pub path: Arc<str>,
+    /// The length of the visible text before the character.
+    pub offset: u64,
+    /// Whether the character is deleted, or its file is removed or binary.
+    pub is_deleted: bool,
+}
+
+/// All that the inserting delta of a character says about its cause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CharacterTrace {
+    pub file: FileId,
+    pub character: CharacterId,
+    pub message: DeltaId,
+    pub author: Arc<str>,
+    pub certainty: Certainty,
+    pub candidates: Vec<DeltaId>,
+    /// The origin of this character, which need not be the first of its splice.
+    pub origin: Option<Origin>,
+}
+
+/// Visits the fragments of `clock`, each with the index of its first character in its delta's text.
+pub(super) fn visit_indexed_fragments(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    mut visit: impl FnMut(Fragment<'_>, u32),
+) {
+    // The characters of one delta keep their order, so counting them gives their indexes.
+    let mut visited_counts = FxHashMap::<Option<DeltaId>, u32>::default();
+    weave.visit_fragments(graph, clock, |fragment| {
+        if fragment.span.is_typed {
+            return visit(fragment, 0);
+        }
+        let visited_count = visited_counts.entry(fragment.span.origin).or_default();
+        visit(fragment, *visited_count);
+        *visited_count += fragment.span.length;
+    });
+}
+
+/// Identifies the visible characters in `range`. Base text belongs to `import`.
+fn collect_character_spans(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    import: Option<DeltaId>,
+    range: Range<u32>,
+) -> Vec<CharacterSpan> {
+    let mut spans = Vec::new();
+    visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+        let start = range.start.max(fragment.offset);
+        let end = range.end.min(fragment.offset + fragment.span.length);
+        if start >= end || !fragment.deleters.is_empty() {
+            return;
+        }
+        let delta = fragment
+            .span
+            .origin
+            .or(import)
+            .expect("only an imported file has base text");
+        let mut add_span = |offset: u32, length: u32, delta, index| {
+            let character = CharacterId {
+                delta,
+                offset: index,
+            };
+            spans.push(CharacterSpan {
+                offset: offset.into(),
+                length: length.into(),
+                character,
+            });
+        };
+        if fragment.span.is_typed {
+            for offset in start..end {
+                add_span(offset, 1, delta.advance_by(offset - fragment.offset), 0);
+            }
+        } else {
+            add_span(
+                start,
+                end - start,
+                delta,
+                first_index + start - fragment.offset,
+            );
+        }
+    });
+    spans.dedup_by(|next, span| {
+        let is_consecutive = next.character.delta == span.character.delta
+            && u64::from(next.character.offset) == u64::from(span.character.offset) + span.length;
+        if is_consecutive {
+            span.length += next.length;
+        }
+        is_consecutive
+    });
+    spans
+}
+
+impl<S: Source> Document<S> {
+    /// Identifies the characters of a range, in scalars. Without `length`, it runs to the end.
+    pub fn list_characters(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<CharacterSpan>> {
+        let (clock, state) = self.open_text_file(version, path)?;
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let offsets = offsets.get_map(weave, &index.graph, clock, Unit::Scalar);
+            let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
+            let range = offsets.convert_to_scalars(offset, length)?;
+            Ok(collect_character_spans(
+                weave,
+                &index.graph,
+                clock,
+                state.import,
+                range,
+            ))
+        })?
+    }
+
+    /// Returns the identity and the cause of the character at `offset`, in scalars.
+    pub fn trace_character(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+    ) -> Result<CharacterTrace> {
+        let character = self.list_characters(version, path, offset, Some(1))?[0].character;
+        let span = self.blame_file(version, path, offset, Some(1), Unit::Scalar)?[0];
+        let header = self.get_run_header(character.delta)?;
+        let mut attribution = header.attribution.as_deref().cloned().unwrap_or_default();
+        if let Some(origin) = &mut attribution.origin {
+            origin.character.offset = origin.character.offset.saturating_add(character.offset);
+        }
+        Ok(CharacterTrace {
+            file: self.tree.get_file(path)?.entry.file,
+            character,
+            message: span.message,
+            author: header.author,
+            certainty: header.certainty,
+            candidates: attribution.candidates.into(),
+            origin: attribution.origin,
+        })
+    }
+
+    /// Returns where each of the `characters` of `file` is, or was before its deletion. The result
+    /// is `None` for a character that `version` never had.
+    pub fn locate_characters(
+        &mut self,
+        version: &[DeltaId],
+        file: FileId,
+        characters: &[CharacterId],
+        unit: Unit,
+    ) -> Result<Vec<Option<CharacterPosition>>> {
+        let clock = self.check_out(version)?;
+        let visible_state = self.tree.find_state(file);
+        let is_hidden = visible_state
+            .as_ref()
+            .is_none_or(|state| state.entry.blob.is_some());
+        let Some(state) = visible_state.or_else(|| self.tree.compute_state(file, &self.index))
+        else {
+            return Ok(vec![None; characters.len()]);
+        };
+        // Concurrent imports of one file share its base text, which has no delta in the weave.
+        let is_splice = |id: &DeltaId| self.index.imports.iter().all(|import| import.id != *id);
+        let keys = characters
+            .iter()
+            .map(|character| (Some(character.delta).filter(is_splice), character.offset));
+        let mut requests: Vec<_> = keys.zip(0..).collect();
+        requests.sort_unstable();
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let offsets = offsets.get_map(weave, &index.graph, clock, unit);
+            let mut positions = vec![None; characters.len()];
+            visit_indexed_fragments(weave, &index.graph, clock, |fragment, first_index| {
+                let Fragment {
+                    offset,
+                    span,
+                    deleters,
+                } = fragment;
+                let end = match span.origin {
+                    Some(origin) if span.is_typed => (Some(origin.advance_by(span.length)), 0),
+                    origin => (origin, first_index + span.length),
+                };
+                let start = requests.partition_point(|(key, _)| *key < (span.origin, first_index));
+                for &((delta, text_index), request_index) in
+                    requests[start..].iter().take_while(|(key, _)| *key < end)
+                {
+                    let distance = match delta.zip(span.origin).filter(|_| span.is_typed) {
+                        Some(_) if text_index > 0 => continue,
+                        Some((delta, origin)) => delta.sequence - origin.sequence,
+                        None => text_index - first_index,
+                    };
+                    let offset = offset + if deleters.is_empty() { distance } else { 0 };
+                    positions[request_index] = Some(CharacterPosition {
+                        path: state.entry.path.clone(),
+                        offset: offsets.convert_to_units(offset..offset).0,
+                        is_deleted: is_hidden || !deleters.is_empty(),
+                    });
+                }
+            });
+            positions
+        })
+    }
+}
