@@ -157,6 +157,7 @@ impl Socket {
                     self.idle_ping_interval_ms =
                         (2 * self.idle_ping_interval_ms).min(MAX_IDLE_PING_INTERVAL_MS);
                 }
+                Some(ServerFrame::Progress | ServerFrame::Relayed { .. }) => {}
                 Some(ServerFrame::CreditRequest(byte_count)) => {
                     self.send_frame(&ClientFrame::Credit(byte_count))
                 }

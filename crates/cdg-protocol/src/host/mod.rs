@@ -71,6 +71,10 @@ pub enum HostOutput {
 
 struct Connection {
     identity: Arc<Identity>,
+    /// Whether the client reaches this node through another one.
+    is_relayed: bool,
+    /// Whether that node is a member, so that its requests are not forwarded again.
+    is_final: bool,
     credit: Credit,
     session: Option<Session>,
     /// The number of barriers and requests that wait for a read index.
@@ -127,6 +131,8 @@ impl Host {
     pub fn handle_connect(&mut self, connection: ConnectionId, identity: Arc<Identity>) {
         let state = Connection {
             identity,
+            is_relayed: false,
+            is_final: false,
             credit: Credit::default(),
             session: None,
             pending_read_count: 0,
@@ -174,6 +180,14 @@ impl Host {
                 {
                     thread.negotiation.renew_lease(connection, self.now_ms);
                 }
+                self.outbox.send_frame(connection, ServerFrame::Progress);
+            }
+            ClientFrame::Relayed { is_final } => {
+                (state.is_relayed, state.is_final) = (true, is_final)
+            }
+            ClientFrame::Route { thread } => {
+                let shard = crate::get_thread_shard(&thread, self.config.shard_count);
+                self.shards[shard as usize].check_leader()?;
                 self.outbox.send_frame(connection, ServerFrame::Pong);
             }
             ClientFrame::Credit(byte_count) => {

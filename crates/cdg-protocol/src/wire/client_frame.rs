@@ -39,6 +39,8 @@ mod tag {
     pub const REQUEST: u8 = 14;
     pub const DIGEST: u8 = 15;
     pub const BLOB_RECEIPT: u8 = 16;
+    pub const ROUTE: u8 = 32;
+    pub const RELAYED: u8 = 33;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +48,15 @@ pub enum ClientFrame {
     /// The first frame. The node's driver authenticates it, and replies only to refuse.
     Hello {
         token: String,
+    },
+    /// Follows Hello on a connection that a node has opened for a client. With `is_final` that node
+    /// is a member, and the receiver forwards nothing further.
+    Relayed {
+        is_final: bool,
+    },
+    /// Connects to the host of `thread` without starting a session. The host answers with a pong.
+    Route {
+        thread: ThreadName,
     },
     /// Starts a session with the host of `thread`. Both cursors must be prefixes of its log.
     /// Downloads start at `downloaded`.
@@ -169,6 +180,11 @@ impl ClientEncoder {
                 output.push(tag::CREDIT);
                 write_varint(output, *byte_count);
             }
+            ClientFrame::Relayed { is_final } => output.extend([tag::RELAYED, (*is_final).into()]),
+            ClientFrame::Route { thread } => {
+                output.push(tag::ROUTE);
+                write_str(output, thread.as_str());
+            }
             ClientFrame::Ping => output.push(tag::PING),
             ClientFrame::Progress => output.push(tag::PROGRESS),
             ClientFrame::Fetch {
@@ -240,9 +256,14 @@ impl ServerDecoder {
 
     /// Returns the total size of the incomplete frame at the start of `input`, once it is known.
     pub fn get_pending_frame_bytes(&self, input: &[u8]) -> Option<usize> {
-        let mut reader = Reader::new(input);
-        let length = reader.read_u32().ok().filter(|_| self.has_preface)?;
-        Some(input.len() - reader.get_remaining().len() + length as usize)
+        super::get_frame_bytes(input).filter(|_| self.has_preface)
+    }
+
+    /// Returns whether `frame`, with its length prefix, is a request. Requests use no codec state,
+    /// so a node can answer them and relay the other frames.
+    pub fn is_request(frame: &[u8]) -> bool {
+        let mut reader = Reader::new(frame);
+        reader.read_u32().and_then(|_| reader.read_u8()) == Ok(tag::REQUEST)
     }
 
     fn take_preface(&mut self, input: &mut BytesMut) -> Result<bool, Refusal> {
@@ -303,6 +324,12 @@ impl ServerDecoder {
             },
             tag::SUBSCRIBE => ClientFrame::Subscribe(read_bool(reader)?),
             tag::CREDIT => ClientFrame::Credit(reader.read_varint()?),
+            tag::RELAYED => ClientFrame::Relayed {
+                is_final: read_bool(reader)?,
+            },
+            tag::ROUTE => ClientFrame::Route {
+                thread: read_thread_name(reader)?,
+            },
             tag::PING => ClientFrame::Ping,
             tag::PROGRESS => ClientFrame::Progress,
             tag::FETCH => ClientFrame::Fetch {

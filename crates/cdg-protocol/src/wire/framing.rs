@@ -21,6 +21,13 @@ pub(super) fn write_frame_head<'a>(
     payload
 }
 
+/// Returns the total size of the frame at the start of `input`, once its length prefix is complete.
+pub fn get_frame_bytes(input: &[u8]) -> Option<usize> {
+    let mut reader = Reader::new(input);
+    let length = reader.read_u32().ok()?;
+    Some(input.len() - reader.get_remaining().len() + length as usize)
+}
+
 /// Removes one frame from `input`, or returns `None` if the frame is incomplete.
 pub(super) fn take_frame(
     input: &mut BytesMut,

@@ -13,6 +13,7 @@
 mod client_frame;
 mod digest;
 mod framing;
+pub mod negotiation;
 mod receipt;
 mod redactions;
 mod request;
@@ -22,6 +23,7 @@ mod uploaders;
 
 pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder, StateHashReport};
 pub use digest::RunDigest;
+pub use framing::get_frame_bytes;
 pub use receipt::{BlobKind, BlobReceipt};
 pub use redactions::Redactions;
 pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};

@@ -39,6 +39,8 @@ mod tag {
     pub const RESPONSE: u8 = 15;
     pub const RECALL: u8 = 16;
     pub const DIGEST_MISMATCH: u8 = 17;
+    pub const PROGRESS: u8 = 32;
+    pub const RELAYED: u8 = 33;
 }
 
 /// How a client should reconnect if its host fails.
@@ -110,6 +112,13 @@ pub enum ServerFrame {
     /// The payload bytes sent so far, for the client to echo.
     CreditRequest(u64),
     Pong,
+    /// A large frame from the client is still arriving.
+    Progress,
+    /// This node relays the session to `host`, which the client may dial itself. A site node names
+    /// none, and its clients stay with it. `None` is encoded as empty.
+    Relayed {
+        host: Option<String>,
+    },
     /// Another replica reported a different state hash for the same key.
     StateHashMismatch,
     Response {
@@ -239,6 +248,11 @@ impl ServerEncoder {
                 write_varint(output, *byte_count);
             }
             ServerFrame::Recall => output.push(tag::RECALL),
+            ServerFrame::Progress => output.push(tag::PROGRESS),
+            ServerFrame::Relayed { host } => {
+                output.push(tag::RELAYED);
+                write_str(output, host.as_deref().unwrap_or_default());
+            }
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
             ServerFrame::Response { id, result } => {
@@ -338,6 +352,10 @@ impl ClientDecoder {
             },
             tag::CREDIT_REQUEST => ServerFrame::CreditRequest(reader.read_varint()?),
             tag::RECALL => ServerFrame::Recall,
+            tag::PROGRESS => ServerFrame::Progress,
+            tag::RELAYED => ServerFrame::Relayed {
+                host: Some(reader.read_str()?.to_owned()).filter(|host| !host.is_empty()),
+            },
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {
