@@ -55,20 +55,24 @@ impl Replica {
     }
 
     pub fn with_options(store: Store, author: &str, options: Options) -> Result<Self, Error> {
+        let mut replica = Self::new_unrefreshed(store, author, options);
+        replica.refresh().map(|_| replica)
+    }
+
+    /// Leaves it to the first read or write to ingest the store's deltas, and to report their damage.
+    pub fn new_unrefreshed(store: Store, author: &str, options: Options) -> Self {
         let mut checkpointer = Checkpointer::default();
         let (document, end_position) = checkpointer
             .load_document(&store, options)
             .unwrap_or_else(|| (Document::new(store, options), 0));
-        let mut replica = Self {
+        Self {
             document,
             writer: Writer::new(ActorId(rand::random()), author, MAIN_BRANCH),
             end_position,
             prepare_position: None,
             checkpointer,
             is_flush_deferred: false,
-        };
-        replica.refresh()?;
-        Ok(replica)
+        }
     }
 
     pub fn get_store(&self) -> &Store {
@@ -87,8 +91,7 @@ impl Replica {
     /// Ingests the runs that others have stored. Returns whether there were any.
     pub fn refresh(&mut self) -> Result<bool, Error> {
         let erasure_count = self.get_store().get_foreign_erasure_count()?;
-        self.document
-            .set_foreign_erasure_count(erasure_count as usize);
+        self.document.set_foreign_erasure_count(erasure_count);
         let start = self.end_position;
         self.get_store()
             .clone()

@@ -200,7 +200,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
 }
 
 fn read_image(directory: &Path) -> StoreImage {
-    let entries = [directory, &directory.join("snapshots")].map(fs::read_dir);
+    let entries = ["", "data", "snapshots"].map(|name| fs::read_dir(directory.join(name)));
     let paths = entries
         .into_iter()
         .flatten()
@@ -222,7 +222,9 @@ fn read_image(directory: &Path) -> StoreImage {
 /// Uses a copy of `image`, in which `flip` gives the index of a file and of a bit to invert.
 fn collect_answers(image: &StoreImage, flip: Option<(usize, usize)>) -> Vec<Option<Answer>> {
     let directory = tempfile::tempdir().unwrap();
-    fs::create_dir(directory.path().join("snapshots")).unwrap();
+    for name in ["data", "snapshots"] {
+        fs::create_dir(directory.path().join(name)).unwrap();
+    }
     let mut image = image.clone();
     if let Some((file_index, bit_index)) = flip {
         image[file_index].1[bit_index / 8] ^= 1 << (bit_index % 8);
@@ -327,7 +329,7 @@ fn flips_in_an_existing_store_give_no_wrong_answer() {
     let image = read_image(std::env::var("CDG_FLIP_STORE").unwrap().as_ref());
     let stride = std::env::var("CDG_FLIP_STRIDE").map_or(1, |value| value.parse().unwrap());
     let failures = flip_bits(&image, |path, bit_count| match path.to_str() {
-        Some("store.db" | "store.db-wal") => stride,
+        Some(name) if name.ends_with(".log") => stride,
         _ => bit_count / 2000,
     });
     assert!(failures.is_empty(), "{failures:#?}");

@@ -1,98 +1,77 @@
-//! Content-addressed blobs. The ID is the checksum.
+//! Content-addressed blobs, in the store itself or in a blob store that several threads share.
+//!
+//! A blob keeps its ID when a range of it is redacted, so its extent's checksum verifies it.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cdg_delta::BlobId;
-use rusqlite::Connection;
+use cdg_delta::{BlobId, BlobRange};
 
 use super::Store;
-use super::database::CachedQueries;
-use super::error::{Result, StoreError};
+use super::error::Result;
 
 impl Store {
+    /// Lists this store, and then its shared blob store if it has one.
+    fn list_blob_stores(&self) -> impl Iterator<Item = &Store> {
+        std::iter::once(self).chain(&self.shared.blob_store)
+    }
+
+    fn holds_for_any_blob_store(&self, predicate: impl Fn(&Store) -> Result<bool>) -> Result<bool> {
+        for store in self.list_blob_stores() {
+            if predicate(store)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether the blob needs no download: it is stored, or it was redacted.
     pub fn has_blob(&self, id: BlobId) -> Result<bool> {
-        self.shared
-            .database
-            .use_connection(|connection| has_blob(connection, id))
+        let is_stored = |store: &Store| Ok(store.find_item(&id.0)?.is_some());
+        Ok(self.holds_for_any_blob_store(is_stored)? || self.is_blob_redacted(id)?)
     }
 
+    /// Returns false only if no blob is stored.
     pub(super) fn has_blobs(&self) -> Result<bool> {
-        let sql = "SELECT 1 FROM blobs LIMIT 1";
-        let row: Option<(bool,)> = self
-            .shared
-            .database
-            .use_connection(|connection| connection.find_row(sql, []))?;
-        Ok(row.is_some())
+        self.holds_for_any_blob_store(|store| {
+            let items = &store.lock_state()?.items;
+            Ok(!items.recent.is_empty() || !items.tables.is_empty())
+        })
     }
 
+    /// Returns whether the blob was erased as a whole.
     pub fn is_blob_redacted(&self, id: BlobId) -> Result<bool> {
-        let sql = "SELECT pack_offset IS NULL AND data IS NULL FROM blobs WHERE id = ?1";
-        let row = self
-            .shared
-            .database
-            .use_connection(|connection| connection.find_row(sql, [id.0]))?;
-        Ok(row == Some((true,)))
+        self.holds_for_any_blob_store(|store| {
+            Ok(store.lock_state()?.redactions.erased_blobs.contains(&id))
+        })
+    }
+
+    /// Lists the redacted ranges of the blob, whether or not it is stored.
+    pub fn list_blob_ranges(&self, id: BlobId) -> Result<Vec<BlobRange>> {
+        let mut ranges = BTreeSet::new();
+        for store in self.list_blob_stores() {
+            let state = store.lock_state()?;
+            ranges.extend(state.redactions.blob_ranges.get(&id).into_iter().flatten());
+        }
+        Ok(ranges.into_iter().collect())
     }
 
     pub(crate) fn count_redacted_blobs(&self) -> Result<usize> {
-        let sql = "SELECT count(*) FROM blobs WHERE pack_offset IS NULL AND data IS NULL";
-        self.shared
-            .database
-            .use_connection(|connection| Ok(connection.query_row(sql, [], |row| row.get(0))?))
+        let mut blobs = BTreeSet::<BlobId>::new();
+        for store in self.list_blob_stores() {
+            blobs.extend(&store.lock_state()?.redactions.erased_blobs);
+        }
+        Ok(blobs.len())
     }
 
-    /// Returns the blob's content, or `None` when it is absent or redacted.
+    /// Returns the blob's content, or `None` when it is absent or erased.
     pub fn read_blob(&self, id: BlobId) -> Result<Option<Bytes>> {
-        let sql = "SELECT byte_count, pack_offset, data FROM blobs WHERE id = ?1";
-        let content = self.shared.database.use_connection(|connection| {
-            let mut statement = connection.prepare_cached(sql)?;
-            match statement.query([id.0])?.next()? {
-                Some(row) => self.shared.pack.read_payload(row, 0),
-                None => Ok(None),
-            }
-        })?;
-        if content
-            .as_ref()
-            .is_some_and(|content| BlobId::compute(content) != id)
-        {
-            return Err(StoreError::new_corrupt(
-                format!("blob {id}"),
-                "hash mismatch",
-            ));
+        let mut contents = (self.list_blob_stores()).map(|store| store.read_item(&id.0));
+        let mut content = contents.find_map(Result::transpose).transpose()?;
+        for store in self.list_blob_stores() {
+            let redactions = store.lock_state()?.redactions.clone();
+            content = content.and_then(|content| redactions.redact_blob(id, content));
         }
         Ok(content)
     }
-}
-
-pub(super) fn has_blob(connection: &Connection, id: BlobId) -> Result<bool> {
-    let row: Option<(bool,)> = connection.find_row("SELECT 1 FROM blobs WHERE id = ?1", [id.0])?;
-    Ok(row.is_some())
-}
-
-/// Stores `content` inline, unless it is at `pack_offset`. A known or redacted blob is skipped.
-pub(super) fn insert_blob(
-    connection: &Connection,
-    id: BlobId,
-    content: &[u8],
-    pack_offset: Option<u64>,
-) -> Result<()> {
-    let sql = "INSERT OR IGNORE INTO blobs (id, byte_count, pack_offset, data)
-               VALUES (?1, ?2, ?3, ?4)";
-    let data = pack_offset.is_none().then_some(content);
-    connection.execute_cached(sql, (id.0, content.len(), pack_offset, data))
-}
-
-/// Records that the server no longer has the blob, unless it is stored.
-pub(super) fn insert_tombstone(connection: &Connection, id: BlobId) -> Result<()> {
-    connection.execute_cached(
-        "INSERT OR IGNORE INTO blobs (id, byte_count) VALUES (?1, 0)",
-        [id.0],
-    )
-}
-
-pub(super) fn redact_blob(connection: &Connection, id: BlobId) -> Result<()> {
-    connection.execute_cached(
-        "INSERT OR REPLACE INTO blobs (id, byte_count) VALUES (?1, 0)",
-        [id.0],
-    )
 }

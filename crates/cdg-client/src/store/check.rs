@@ -1,83 +1,52 @@
 //! The full consistency check of the stored history.
 
-use std::ops::ControlFlow;
-
-use cdg_delta::{BlobId, RunSeries, SeriesTable};
 use cdg_graph::ActorId;
-use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
 use super::Store;
-use super::actors::{ActorTable, list_actors};
-use super::boundary::{Boundary, read_end};
-use super::chunks::{ChunkFilter, read_chunk, report_corrupt_chunk, scan_chunks};
-use super::database::CachedQueries;
-use super::error::{Result, StoreError};
+use super::chunks::{ChunkEntry, report_corrupt_chunk};
+use super::error::Result;
+use super::items::visit_items;
+use super::outline::ChunkOutline;
 
 impl Store {
-    /// Checks the database's structure, every checksum, and the indexes against the chunks.
+    /// Checks every checksum, and that each chunk has the deltas that the log says it has.
     pub fn check_integrity(&self) -> Result<()> {
-        let blobs: Vec<([u8; 32],)> = self.shared.database.use_connection(|connection| {
-            let transaction = connection.transaction()?;
-            let result: String =
-                transaction.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-            if result != "ok" {
-                return Err(StoreError::new_corrupt("database", result));
+        let files = &self.shared.files;
+        self.shared.log.retry_read(|| {
+            let state = self.lock_state()?;
+            let entries = state.chunks.clone();
+            let (tables, items) = (state.items.tables.clone(), state.items.recent.clone());
+            drop(state);
+            let mut lengths = FxHashMap::default();
+            for entry in entries {
+                self.check_chunk(&entry, &lengths)?;
+                lengths.extend(entry.ranges.iter().map(|range| (range.actor, range.end)));
             }
-            self.check_chunks(&transaction)?;
-            transaction.list_rows("SELECT id FROM blobs", [])
+            visit_items(files, &tables, items, |(_, payload)| {
+                files.read_payload(&payload).map(drop)
+            })
         })?;
-        for (id,) in blobs {
-            self.read_blob(BlobId(id))?;
-        }
-        self.list_metadata("").map(drop)
+        (self.shared.blob_store.iter()).try_for_each(Store::check_integrity)
     }
 
-    fn check_chunks(&self, connection: &Connection) -> Result<()> {
-        let mut actors = ActorTable::new(connection);
-        let mut lengths = FxHashMap::<ActorId, u32>::default();
-        let mut end = Boundary::default();
-        scan_chunks(connection, ChunkFilter::All, 0, |positions, series| {
-            let position = positions.start;
-            if position != end.position {
-                return Err(report_corrupt_chunk(end.position, "missing"));
-            }
-            let (_, chunk) = read_chunk(connection, &self.shared.pack, position)?;
-            let runs = chunk
-                .decode_runs()
-                .map_err(|error| report_corrupt_chunk(position, error))?;
-            let headers: Vec<_> = runs.into_iter().map(|run| run.header).collect();
-            if !series
-                .iter()
-                .eq(SeriesTable::group_headers(&headers).iter())
-            {
-                return Err(report_corrupt_chunk(position, "differs from its summary"));
-            }
-            let sql = "SELECT is_pending FROM chunks WHERE position = ?1";
-            if actors.is_any_unacknowledged(series.iter().map(RunSeries::get_last_id))?
-                && connection.find_row(sql, [position])? != Some((true,))
-            {
-                return Err(report_corrupt_chunk(
-                    position,
-                    "unacknowledged but not pending",
-                ));
-            }
-            lengths.extend(
-                headers
-                    .iter()
-                    .map(|header| (header.id.actor, header.get_end_sequence())),
-            );
-            end = headers.iter().fold(end, Boundary::advance);
-            Ok(ControlFlow::<()>::Continue(()))
-        })?;
-        let stored_lengths = list_actors(connection)?
-            .into_iter()
-            .map(|(actor, state)| (actor, state.length));
-        if end != read_end(connection)? || lengths != stored_lengths.collect() {
-            return Err(StoreError::new_corrupt(
-                "running totals",
-                "differ from the chunks",
-            ));
+    /// `lengths` has the length of each actor in the chunks before `entry`.
+    fn check_chunk(&self, entry: &ChunkEntry, lengths: &FxHashMap<ActorId, u32>) -> Result<()> {
+        let chunk = entry.read_chunk(&self.shared.files, true)?;
+        let runs = match entry.is_pending() {
+            true => chunk.decode_file_runs(),
+            false => chunk.decode_runs(),
+        };
+        let outline = (runs.and_then(|_| ChunkOutline::new(chunk)))
+            .map_err(|error| report_corrupt_chunk(entry, error))?;
+        let get_length = |actor| lengths.get(&actor).copied().unwrap_or(0);
+        let new_ranges = (outline.ranges.iter())
+            .filter_map(|range| range.intersect(get_length(range.actor), u32::MAX));
+        let mut dependencies = outline.dependencies.values();
+        if !new_ranges.eq(entry.ranges.iter().copied())
+            || dependencies.any(|(id, _)| id.sequence >= get_length(id.actor))
+        {
+            return Err(report_corrupt_chunk(entry, "differs from its log record"));
         }
         Ok(())
     }

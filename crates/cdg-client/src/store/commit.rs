@@ -1,72 +1,74 @@
 //! The store's only write: an atomic batch of chunks, blobs, acknowledgements and metadata.
-//!
-//! Decoding, compression and the pack file's write and fsync all happen before the write lock is
-//! taken, and the database's fsync after it is released.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, RunHeader, limits};
-use cdg_graph::DeltaId;
-use rusqlite::Connection;
+use cdg_delta::{BlobId, BlobRange, Chunk, limits};
+use cdg_graph::{ActorId, DeltaId};
+use rustc_hash::FxHashMap;
 
-use super::Store;
-use super::actors::{ActorTable, Upload, record_uploads, reset_acknowledgements};
-use super::blobs::{has_blob, insert_blob, insert_tombstone};
-use super::boundary::read_end;
-use super::chunks::{DecodedChunk, clear_pending_flags, compare_pending_runs};
-use super::erasure::Redactions;
+use super::data_files::{DataWriter, Payload};
 use super::error::{Result, StoreError};
-use super::metadata::{read_metadata, write_metadata};
-use super::pack::{Pack, PackWriter};
-use super::redactions::list_redacted_ranges;
-use super::repack::{join_small_chunks, repack_window};
-
-/// A batch with at least this many payload bytes goes to the pack file, at the cost of a second
-/// fsync. See journal/local-store.md.
-const PACK_THRESHOLD_BYTES: usize = 64 * 1024;
+use super::items::Item;
+use super::outline::ChunkOutline;
+use super::plan::ChunkPlan;
+use super::state::{Edit, State};
+use super::users::Upload;
+use super::{RequestKey, Store};
 
 /// Changes that commit atomically, in the order of the fields.
 #[derive(Clone, Default)]
 pub struct Batch {
     /// Preconditions: the batch fails unless each key has this value, where `None` means absent.
     pub expected_metadata: Vec<(String, Option<Vec<u8>>)>,
+    /// A value for [`Store::read_request`]. The batch fails if the key has one.
+    pub request: Option<(RequestKey, Bytes)>,
     /// Marks every stored delta as unacknowledged, because the host has lost history.
     pub should_reset_acknowledgements: bool,
-    /// The caller has computed or checked each ID. Known and redacted blobs are skipped.
+    /// The caller has computed or checked each ID. Known and redacted blobs are skipped. A shared blob
+    /// store keeps them even if the batch fails.
     pub blobs: Vec<(BlobId, Bytes)>,
     /// Blobs that were redacted on the server before they could be downloaded.
     pub redacted_blobs: Vec<BlobId>,
-    /// Known runs are skipped. A run with a missing dependency fails the batch.
+    /// Blobs, and ranges of blobs, that another thread has redacted.
+    pub erased_blobs: Vec<BlobId>,
+    pub erased_blob_ranges: Vec<BlobRange>,
+    /// Known deltas are skipped, and a missing dependency fails the batch. A chunk may lack its
+    /// transcript. Complete chunks replace each stored one that lacks it, if they have all its deltas.
     pub chunks: Vec<Chunk>,
+    /// Transcript parts, each after any delta of its chunk. One that fits no pending chunk is skipped.
+    pub transcripts: Vec<(DeltaId, Bytes)>,
     /// Acknowledges each of these deltas, and the earlier ones of its actor.
     pub acknowledged: Vec<DeltaId>,
     /// The downloaded ranges, in log order. Each extends its actor's acknowledged prefix, up to
-    /// the first stored run that differs from the one in `chunks`.
+    /// the first stored delta that is not known to equal the one in `chunks`.
     pub uploads: Vec<Upload>,
     /// Keys with their new values; `None` deletes the key.
     pub metadata: Vec<(String, Option<Vec<u8>>)>,
 }
 
-/// The runs that a commit added.
+/// What a commit added.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
     pub positions: Range<u64>,
     pub new_delta_count: u64,
 }
 
-struct PreparedBatch<'a> {
-    pack: &'a Pack,
-    /// Its chunks have moved to `chunks`.
+/// A validated batch. Its decoding and its data file serve any number of attempts to commit it.
+pub(crate) struct PreparedBatch<'a> {
+    store: &'a Store,
+    /// Its chunks have moved to `outlines`.
     batch: Batch,
-    chunks: Vec<DecodedChunk>,
-    /// Where the blobs start in the pack file, in order and back to back.
-    blob_pack_offset: Option<u64>,
-    /// The skipped runs that differ from the stored, unacknowledged ones.
-    different_runs: BTreeSet<DeltaId>,
-    /// A store never loses a run, so the check holds in later transactions.
-    has_checked_dependencies: bool,
+    outlines: Vec<ChunkOutline>,
+    payloads: Option<Payloads<'a>>,
+}
+
+/// The new payloads of a batch.
+struct Payloads<'a> {
+    plan: ChunkPlan,
+    blobs: Vec<Item>,
+    tombstones: Vec<BlobId>,
+    writer: DataWriter<'a>,
 }
 
 impl Store {
@@ -80,208 +82,214 @@ impl Store {
     /// Applies `batch` atomically. It is visible at once and survives the death of the process,
     /// but survives power loss only after [`Store::flush`]. After an error nothing has changed.
     pub fn commit_unsynced(&self, batch: Batch) -> Result<Commit> {
-        self.commit_with_headers(batch, Vec::new())
+        self.prepare_batch(batch)?.commit(None)
     }
 
-    /// As [`Store::commit_unsynced`], given the decoded `headers` of any number of leading chunks.
-    pub(super) fn commit_with_headers(
-        &self,
-        batch: Batch,
-        headers: Vec<Vec<RunHeader>>,
-    ) -> Result<Commit> {
-        let mut prepared = PreparedBatch::new(batch, headers, &self.shared.pack)?;
-        let pack_writer = self.write_to_pack(&mut prepared)?;
-        let mut redactions = Redactions::default();
-        let commit = self.shared.database.write(|connection| {
-            let commit = prepared.apply(connection, &mut redactions)?;
-            redactions.apply(connection, &self.shared.pack)?;
-            Ok(commit)
-        })?;
-        drop(pack_writer);
-        if !commit.positions.is_empty() {
-            self.shared.watermark.record_save(commit.positions.end);
-        }
-        if !redactions.is_empty() {
-            self.try_finish_erasure();
-        }
-        self.shared.listeners.notify(&commit);
-        Ok(commit)
-    }
-
-    /// Appends the new payloads of a large batch to the pack file.
-    fn write_to_pack(&self, prepared: &mut PreparedBatch) -> Result<Option<PackWriter<'_>>> {
-        if !prepared.is_large() {
-            return Ok(None);
-        }
-        let writer = self.shared.pack.lock()?;
-        self.shared.database.use_connection(|connection| {
-            prepared.drop_known_payloads(&*connection.transaction()?)
-        })?;
-        if !prepared.is_large() {
-            return Ok(None);
-        }
-        let mut offset = writer.append(prepared.list_payloads())?;
-        for decoded in &mut prepared.chunks {
-            decoded.pack_offset = Some(offset);
-            offset += decoded.chunk.as_bytes().len() as u64;
-        }
-        prepared.blob_pack_offset = Some(offset);
-        Ok(Some(writer))
-    }
-}
-
-impl<'a> PreparedBatch<'a> {
-    fn new(mut batch: Batch, headers: Vec<Vec<RunHeader>>, pack: &'a Pack) -> Result<Self> {
+    pub(crate) fn prepare_batch(&self, mut batch: Batch) -> Result<PreparedBatch<'_>> {
         let mut blob_sizes = batch.blobs.iter().map(|(_, content)| content.len());
         if let Some(byte_count) = blob_sizes.find(|&size| size > limits::MAX_BLOB_BYTES) {
             return Err(StoreError::BlobTooLarge(byte_count));
         }
         batch.blobs.sort_unstable_by_key(|(id, _)| id.0);
         batch.blobs.dedup_by_key(|(id, _)| *id);
-        let mut headers = headers.into_iter();
-        let decode_chunk = |chunk| match headers.next() {
-            Some(headers) => Ok(DecodedChunk {
-                chunk,
-                headers,
-                pack_offset: None,
-            }),
-            None => DecodedChunk::new(chunk),
-        };
-        let chunks: Result<Vec<_>, _> = batch.chunks.drain(..).map(decode_chunk).collect();
-        let chunks = chunks
-            .and_then(join_small_chunks)
-            .map_err(StoreError::InvalidChunk)?;
-        Ok(Self {
-            pack,
+        let outlines: Result<_, _> = batch.chunks.drain(..).map(ChunkOutline::new).collect();
+        let outlines = outlines.map_err(StoreError::InvalidChunk)?;
+        if let (Some(blob_store), false) = (&self.shared.blob_store, batch.blobs.is_empty()) {
+            let redactions = self.lock_state()?.redactions.clone();
+            let blobs = (batch.blobs.drain(..))
+                .filter_map(|(id, content)| Some((id, redactions.redact_blob(id, content)?)));
+            blob_store.commit(Batch {
+                blobs: blobs.collect(),
+                ..Batch::default()
+            })?;
+        }
+        Ok(PreparedBatch {
+            store: self,
             batch,
-            chunks,
-            blob_pack_offset: None,
-            different_runs: BTreeSet::new(),
-            has_checked_dependencies: false,
+            outlines,
+            payloads: None,
+        })
+    }
+}
+
+impl<'a> PreparedBatch<'a> {
+    /// Commits the batch as [`Store::commit_unsynced`] does. If the store does not have
+    /// `expected_delta_count` deltas, the error is [`StoreError::Outdated`].
+    pub fn commit(&mut self, expected_delta_count: Option<u64>) -> Result<Commit> {
+        let store = self.store;
+        (store.shared.log).retry_read(|| self.commit_with_current_files(expected_delta_count))
+    }
+
+    /// Replaces the metadata of the batch by a compare-and-swap of `key`.
+    pub(super) fn swap_metadata(&mut self, key: &str, expected: Option<Vec<u8>>, value: Vec<u8>) {
+        self.batch.expected_metadata = vec![(key.into(), expected)];
+        self.batch.metadata = vec![(key.into(), Some(value))];
+    }
+
+    fn commit_with_current_files(&mut self, expected_delta_count: Option<u64>) -> Result<Commit> {
+        let store = self.store;
+        loop {
+            let payloads = match self.payloads.take() {
+                Some(payloads) => payloads,
+                None => self.write_payloads()?,
+            };
+            let mut start = 0;
+            let result = store.shared.log.commit(|state, _| {
+                if expected_delta_count.is_some_and(|count| count != state.actors.delta_count) {
+                    return Err(StoreError::Outdated);
+                }
+                self.check_preconditions(state)?;
+                start = state
+                    .chunks
+                    .iter()
+                    .map(|entry| u64::from(entry.run_count))
+                    .sum();
+                Ok(self.list_edits(state, &payloads))
+            });
+            let appended = match result {
+                Ok(Some(appended)) => appended,
+                Ok(None) => continue,
+                Err(error) => {
+                    self.payloads = Some(payloads);
+                    return Err(error);
+                }
+            };
+            let Payloads { plan, writer, .. } = payloads;
+            writer.mark_referenced();
+            let commit = Commit {
+                positions: start
+                    ..start
+                        + plan
+                            .new_entries
+                            .iter()
+                            .map(|entry| u64::from(entry.run_count))
+                            .sum::<u64>(),
+                new_delta_count: plan.count_new_deltas(),
+            };
+            store.shared.listeners.notify(&commit);
+            if plan.has_redactions()
+                || !self.batch.erased_blobs.is_empty()
+                || !self.batch.erased_blob_ranges.is_empty()
+            {
+                store.try_finish_erasure();
+            } else if appended.is_seal_due
+                && let Err(error) = store.seal()
+            {
+                tracing::debug!(%error, "failed to seal the log");
+            }
+            return Ok(commit);
+        }
+    }
+
+    fn write_payloads(&self) -> Result<Payloads<'a>> {
+        let store = self.store;
+        let mut plan = ChunkPlan::new(store, &self.outlines, &self.batch.transcripts)?;
+        let (mut blobs, mut tombstones) = (Vec::new(), Vec::new());
+        for (id, content) in &self.batch.blobs {
+            if !store.has_blob(*id)? {
+                let content = plan.redactions.redact_blob(*id, content.clone());
+                blobs.extend(content.map(|content| (id.0, Payload::Inline(content))));
+            }
+        }
+        for &id in &self.batch.redacted_blobs {
+            if !store.has_blob(id)? && blobs.binary_search_by_key(&id.0, |blob| blob.0).is_err() {
+                tombstones.push(id);
+            }
+        }
+        let replacements = plan.replacements.values_mut().map(|(_, entry)| entry);
+        let payloads: Vec<_> = (plan.new_entries.iter_mut().chain(replacements))
+            .flat_map(|entry| entry.list_payloads_mut())
+            .chain(blobs.iter_mut().map(|(_, payload)| payload))
+            .filter(|payload| matches!(payload, Payload::Inline(_)))
+            .collect();
+        let byte_count: usize = payloads.iter().map(|payload| payload.get_length()).sum();
+        let mut writer = store.shared.files.create_writer();
+        for payload in payloads {
+            if byte_count >= store.shared.tuning.min_data_file_bytes {
+                writer.move_payload(payload)?;
+            } else if let Payload::Inline(bytes) = payload {
+                // The state must not keep a larger buffer alive.
+                *bytes = Bytes::copy_from_slice(bytes);
+            }
+        }
+        writer.sync()?;
+        Ok(Payloads {
+            plan,
+            blobs,
+            tombstones,
+            writer,
         })
     }
 
-    fn list_payloads(&self) -> impl Iterator<Item = &Bytes> {
-        let chunks = self.chunks.iter().map(|decoded| decoded.chunk.as_bytes());
-        chunks.chain(self.batch.blobs.iter().map(|(_, content)| content))
-    }
-
-    fn is_large(&self) -> bool {
-        self.list_payloads().map(Bytes::len).sum::<usize>() >= PACK_THRESHOLD_BYTES
-    }
-
-    fn drop_known_payloads(&mut self, connection: &Connection) -> Result<()> {
-        for (id, content) in std::mem::take(&mut self.batch.blobs) {
-            if !has_blob(connection, id)? {
-                self.batch.blobs.push((id, content));
-            }
-        }
-        self.drop_known_runs(connection, &mut ActorTable::new(connection))
-    }
-
-    /// Adds the new runs to `actors`, and removes the others from the batch.
-    fn drop_known_runs(&mut self, connection: &Connection, actors: &mut ActorTable) -> Result<()> {
-        let mut pending_duplicates = BTreeMap::new();
-        for decoded in std::mem::take(&mut self.chunks) {
-            let mut mask = Vec::with_capacity(decoded.headers.len());
-            let mut has_pending_duplicate = false;
-            for header in &decoded.headers {
-                let is_new = actors.add_run(header, self.has_checked_dependencies)?;
-                has_pending_duplicate |= !is_new && actors.was_pending(header.get_last_id());
-                mask.push(is_new);
-            }
-            if has_pending_duplicate {
-                let mut runs = decoded
-                    .chunk
-                    .decode_runs()
-                    .map_err(StoreError::InvalidChunk)?;
-                runs.retain(|run| actors.was_pending(run.header.get_last_id()));
-                pending_duplicates.extend(runs.into_iter().map(|run| (run.header.id, run)));
-            }
-            self.chunks.extend(
-                decoded
-                    .retain_runs(&mask)
-                    .map_err(StoreError::InvalidChunk)?,
-            );
-        }
-        let different = compare_pending_runs(connection, self.pack, pending_duplicates)?;
-        self.different_runs.extend(different);
-        self.has_checked_dependencies = true;
-        Ok(())
-    }
-
-    fn apply(&mut self, connection: &Connection, redactions: &mut Redactions) -> Result<Commit> {
-        for (key, value) in &self.batch.expected_metadata {
-            if read_metadata(connection, key)? != *value {
+    fn check_preconditions(&self, state: &State) -> Result<()> {
+        for (key, expected) in &self.batch.expected_metadata {
+            if state.metadata.get(key).map(|value| &value[..]) != expected.as_deref() {
                 return Err(StoreError::MetadataChanged(key.clone()));
             }
         }
-        if self.batch.should_reset_acknowledgements {
-            reset_acknowledgements(connection)?;
+        if let Some((key, _)) = &self.batch.request
+            && (state.items.find_payload(&self.store.shared.files, &key.0)?).is_some()
+        {
+            return Err(StoreError::RequestExists);
         }
-        let mut pack_offset = self.blob_pack_offset;
-        for (id, content) in &self.batch.blobs {
-            insert_blob(connection, *id, content, pack_offset)?;
-            pack_offset = pack_offset.map(|offset| offset + content.len() as u64);
-        }
-        for id in &self.batch.redacted_blobs {
-            insert_tombstone(connection, *id)?;
-        }
-        let commit = self.apply_runs(connection, redactions)?;
-        record_uploads(connection, std::mem::take(&mut self.batch.uploads))?;
-        for (key, value) in &self.batch.metadata {
-            write_metadata(connection, key, value.as_deref())?;
-        }
-        Ok(commit)
+        Ok(())
     }
 
-    fn apply_runs(
-        &mut self,
-        connection: &Connection,
-        redactions: &mut Redactions,
-    ) -> Result<Commit> {
-        let mut actors = ActorTable::new(connection);
-        self.drop_known_runs(connection, &mut actors)?;
-        for id in &self.batch.acknowledged {
-            actors.acknowledge(*id)?;
+    /// Returns `None` if `payloads` no longer fit `state`.
+    fn list_edits(&self, state: &State, payloads: &Payloads) -> Option<Vec<Edit>> {
+        let batch = &self.batch;
+        let mut edits = payloads.plan.list_edits(state)?;
+        if batch.should_reset_acknowledgements {
+            edits.push(Edit::ResetAcknowledgements);
         }
-        for &Upload {
-            actor,
-            ref sequences,
-            ..
-        } in &self.batch.uploads
-        {
-            let ids = DeltaId::new(actor, 0)..DeltaId::new(actor, sequences.end);
-            let different = self.different_runs.range(ids).next();
-            let end = different.map_or(sequences.end, |id| id.sequence);
-            actors.acknowledge_download(actor, sequences.start..end)?;
+        let mut items = payloads.blobs.clone();
+        items.extend((batch.request.clone()).map(|(key, value)| (key.0, Payload::Inline(value))));
+        if !items.is_empty() {
+            edits.push(Edit::AddItems(items));
         }
-        if actors.has_acknowledged_stored_delta() {
-            clear_pending_flags(connection, &mut actors)?;
+        if !payloads.tombstones.is_empty() {
+            edits.push(Edit::AddTombstones(payloads.tombstones.clone()));
         }
-        let start = read_end(connection)?;
-        let mut end = start;
-        for decoded in &mut self.chunks {
-            // After a restore, the host can send text whose redaction only this store still has.
-            let ranges = list_redacted_ranges(connection, &decoded.headers)?;
-            if !ranges.is_empty()
-                && let Some(chunk) = decoded
-                    .chunk
-                    .redact(&ranges)
-                    .map_err(StoreError::InvalidChunk)?
-            {
-                decoded.chunk = chunk;
-                redactions.has_packed_target |= decoded.pack_offset.take().is_some();
+        let targets =
+            (state.redactions).select_new_targets(&batch.erased_blobs, &batch.erased_blob_ranges);
+        edits.extend(targets.map(|targets| Edit::Redact(None, targets)));
+        let lengths = self.list_acknowledged_lengths(state, &payloads.plan);
+        if !lengths.is_empty() {
+            edits.push(Edit::Acknowledge(lengths));
+        }
+        edits.extend(state.users.list_upload_edits(&batch.uploads));
+        let is_unchanged = |(key, value): &(String, Option<Vec<u8>>)| {
+            state.metadata.get(key).map(|stored| &stored[..]) == value.as_deref()
+        };
+        if !batch.metadata.iter().all(is_unchanged) {
+            let metadata = batch.metadata.iter().cloned();
+            edits.extend(
+                metadata.map(|(key, value)| Edit::SetMetadata(key, value.map(Bytes::from))),
+            );
+        }
+        Some(edits)
+    }
+
+    /// Lists the acknowledged lengths that the batch raises.
+    fn list_acknowledged_lengths(&self, state: &State, plan: &ChunkPlan) -> Vec<(ActorId, u32)> {
+        let get_stored_length = |actor| match self.batch.should_reset_acknowledgements {
+            true => 0,
+            false => state.actors.get_state(actor).acknowledged_length,
+        };
+        let acknowledged =
+            (self.batch.acknowledged.iter()).map(|id| (id.actor, 0..id.sequence.saturating_add(1)));
+        let downloaded = self.batch.uploads.iter().map(|upload| {
+            let limit = plan.first_differences.get(&upload.actor);
+            let end = upload.sequences.end.min(limit.copied().unwrap_or(u32::MAX));
+            (upload.actor, upload.sequences.start..end)
+        });
+        let mut lengths = FxHashMap::default();
+        for (actor, sequences) in acknowledged.chain(downloaded) {
+            let length = lengths.get(&actor).copied();
+            if sequences.contains(&length.unwrap_or_else(|| get_stored_length(actor))) {
+                lengths.insert(actor, sequences.end);
             }
-            redactions.add_runs(connection, &decoded.headers, end.position)?;
-            end = decoded.write_row(connection, &mut actors, end)?;
         }
-        let positions = start.position..end.position;
-        repack_window(connection, &mut actors, &positions)?;
-        actors.save(start.position)?;
-        Ok(Commit {
-            positions,
-            new_delta_count: end.delta_count - start.delta_count,
-        })
+        lengths.into_iter().collect()
     }
 }

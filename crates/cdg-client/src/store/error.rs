@@ -34,11 +34,19 @@ pub enum StoreError {
     BlobTooLarge(usize),
     #[error("the store is corrupt: {object}: {reason}")]
     Corrupt { object: String, reason: String },
-    #[error("an earlier fsync of the store failed; reopen the store")]
+    #[error("delta {0} is not stored")]
+    UnknownDelta(DeltaId),
+    #[error("the request ID was already used")]
+    RequestExists,
+    #[error("another process changed the store during the write")]
+    Outdated,
+    #[error("a write error lost commits that this process had read; reopen the store")]
     Poisoned,
-    #[error("the store is read-only, because the disk is full or has failed")]
-    ReadOnly,
-    #[error("the store's database failed: {0}")]
+    #[error("the store in {0} is read-only")]
+    ReadOnly(PathBuf),
+    #[error("another process is writing a file that may hold redacted bytes")]
+    ErasureBlocked,
+    #[error("failed to migrate the format 1 store: {0}")]
     Database(rusqlite::Error),
     #[error("failed to {operation} {path}: {cause}")]
     Io {
@@ -51,17 +59,20 @@ pub enum StoreError {
 impl StoreError {
     pub fn get_kind(&self) -> ErrorKind {
         match self {
-            Self::NotFound(_) => ErrorKind::NotFound,
+            Self::NotFound(_) | Self::UnknownDelta(_) => ErrorKind::NotFound,
             Self::ThreadMismatch { .. }
             | Self::MissingDependency { .. }
             | Self::ConflictingRun(_)
             | Self::InvalidChunk(_) => ErrorKind::InvalidArgument,
             Self::BlobTooLarge(_) => ErrorKind::LimitExceeded,
-            Self::MetadataChanged(_) => ErrorKind::Unavailable,
+            Self::RequestExists => ErrorKind::AlreadyExists,
+            Self::MetadataChanged(_) | Self::Outdated | Self::ErasureBlocked => {
+                ErrorKind::Unavailable
+            }
             Self::Corrupt { .. } => ErrorKind::Corrupt,
             Self::UnsupportedFormat(_)
             | Self::Poisoned
-            | Self::ReadOnly
+            | Self::ReadOnly(_)
             | Self::Database(_)
             | Self::Io { .. } => ErrorKind::Storage,
         }
@@ -105,10 +116,13 @@ pub(super) trait IoContext<T> {
 
 impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
-        self.map_err(|cause| StoreError::Io {
-            operation,
-            path: path.to_owned(),
-            cause,
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::UnexpectedEof => StoreError::new_corrupt(path.display(), "truncated"),
+            _ => StoreError::Io {
+                operation,
+                path: path.to_owned(),
+                cause,
+            },
         })
     }
 }

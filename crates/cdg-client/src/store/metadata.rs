@@ -1,44 +1,44 @@
-//! Small values that commit atomically with runs, such as the sync cursor.
+//! Small values that commit atomically with runs: named ones, such as the sync cursor, and the results
+//! of requests.
 
-use rusqlite::Connection;
+use std::ops::Bound;
+
+use bytes::Bytes;
 
 use super::Store;
-use super::database::CachedQueries;
 use super::error::Result;
+use super::items::ItemKey;
+
+/// Identifies a write request within a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestKey(pub(super) ItemKey);
+
+impl RequestKey {
+    pub fn new(branch: &str, request_id: &str) -> Self {
+        let branch_key = blake3::derive_key("cdg request ID", branch.as_bytes());
+        Self(blake3::keyed_hash(&branch_key, request_id.as_bytes()).into())
+    }
+}
 
 impl Store {
     pub fn get_metadata(&self, key: &str) -> Result<Option<Vec<u8>>> {
-        self.shared
-            .database
-            .use_connection(|connection| read_metadata(connection, key))
+        let state = self.lock_state()?;
+        Ok(state.metadata.get(key).map(|value| value.to_vec()))
     }
 
     /// Returns the entries whose key starts with `prefix`, sorted by key.
     pub fn list_metadata(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
-        // No UTF-8 string contains the byte 0xff, so it bounds every key with the prefix.
-        let sql = "SELECT key, value FROM metadata
-                   WHERE key >= ?1 AND key < ?1 || x'ff' ORDER BY key";
-        self.shared
-            .database
-            .use_connection(|connection| connection.list_rows(sql, [prefix]))
+        let state = self.lock_state()?;
+        let entries = (state.metadata)
+            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
+            .take_while(|(key, _)| key.starts_with(prefix));
+        Ok(Vec::from_iter(
+            entries.map(|(key, value)| (key.clone(), value.to_vec())),
+        ))
     }
-}
 
-pub(super) fn read_metadata(connection: &Connection, key: &str) -> Result<Option<Vec<u8>>> {
-    let row = connection.find_row("SELECT value FROM metadata WHERE key = ?1", [key])?;
-    Ok(row.map(|(value,)| value))
-}
-
-pub(super) fn write_metadata(
-    connection: &Connection,
-    key: &str,
-    value: Option<&[u8]>,
-) -> Result<()> {
-    let Some(value) = value else {
-        return connection.execute_cached("DELETE FROM metadata WHERE key = ?1", [key]);
-    };
-    connection.execute_cached(
-        "INSERT OR REPLACE INTO metadata VALUES (?1, ?2)",
-        (key, value),
-    )
+    /// Returns the value that [`super::Batch::request`] stored under `key`.
+    pub fn read_request(&self, key: RequestKey) -> Result<Option<Bytes>> {
+        self.read_item(&key.0)
+    }
 }

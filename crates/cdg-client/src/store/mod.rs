@@ -1,79 +1,158 @@
 //! The local store: the durable bytes of one thread, shared by processes and threads.
 //!
 //! ```text
-//! store.db     SQLite: chunk index, small chunks and blobs, acknowledgements, metadata
-//! pack         append-only payloads of large commits, referenced from store.db
+//! N.log        the only source of truth: generation N of the append-only log of commits
+//! data/        large and sealed payloads, to which the log refers
 //! snapshots/   one checksummed cache file for each snapshot; safe to delete
-//! saved        lower bounds on the saved commits and runs, to detect their loss
-//! *.lock       empty files that carry advisory locks
+//! watermark    a lower bound on the durable commits, to detect their loss
+//! *.lease      empty files that carry leases
+//! store.db     an empty database that makes a format 1 process refuse the store
 //! ```
 //!
 //! Invariants:
-//! - Each run is stored once, after its dependencies. Its ordinal is its *position*, which never
-//!   changes. Chunk boundaries do change, because small chunks are repacked.
+//! - Each delta is stored after its dependencies. Chunk and run boundaries change when the log is sealed.
 //! - The store holds a prefix of each actor's deltas, and a prefix of that is acknowledged.
-//! - A payload is durable in `pack` before `store.db` refers to it.
-//! - No file names a path, a process or a writer's identity, so a store can be moved or copied.
+//! - A data file is durable before a commit refers to it.
+//! - No file names an absolute path, a process or a writer's identity, so a store can be moved or copied.
 
 mod actors;
 mod blobs;
-mod boundary;
 mod check;
 mod chunks;
 mod commit;
-mod commit_number;
-mod connections;
-mod database;
+mod data_files;
+mod disk;
+mod duplicates;
 mod erasure;
 mod error;
+mod format1;
+mod items;
+mod joining;
+mod lease;
 mod listeners;
-mod lock;
+mod log;
+mod log_file;
 mod metadata;
-mod pack;
+mod outline;
+mod plan;
+mod ranges;
+mod record;
 mod redactions;
-mod repack;
+mod seal;
 mod snapshots;
 mod source;
+mod state;
 mod sync_progress;
-mod vfs;
+mod users;
 mod watermark;
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
-pub use actors::{ActorState, Counts, Upload};
+pub use actors::{ActorState, Counts};
+pub use chunks::PendingTranscript;
 pub use commit::{Batch, Commit};
 pub use error::StoreError;
+pub use format1::{register_vfs, reserve_checksum_bytes};
+pub use lease::{Lease, LeaseKind};
 pub use listeners::Listener;
-pub use vfs::{register_vfs, reserve_checksum_bytes};
+pub use metadata::RequestKey;
+pub use users::Upload;
 
-use database::Database;
+use data_files::{DATA_DIRECTORY, DataFiles};
+use disk::{Disk, SystemDisk, create_directory_durably};
 use error::{IoContext, Result};
 use listeners::Listeners;
-use pack::Pack;
-use watermark::Watermark;
+use log::Log;
+use log_file::{create_log_file, find_last_generation};
+use parking_lot::MappedMutexGuard;
+use state::{Edit, Identity, State};
 
-/// A handle to a local store. Clones share connections, locks and listeners.
+/// A handle to a local store. Clones share its state and its listeners.
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<SharedState>,
 }
 
 struct SharedState {
+    disk: Arc<dyn Disk>,
+    tuning: Tuning,
     directory: PathBuf,
     thread: String,
-    database: Database,
-    pack: Pack,
-    watermark: Watermark,
+    log: Log,
+    files: DataFiles,
+    blob_store: Option<Store>,
     listeners: Listeners,
 }
 
+#[derive(Clone, Copy)]
+struct Tuning {
+    /// The growth of the log after which it is sealed. Opening replays at most about this much.
+    seal_interval_bytes: u64,
+    /// A batch with this many payload bytes gets a data file, at the cost of two more fsyncs.
+    min_data_file_bytes: usize,
+}
+
+const TUNING: Tuning = Tuning {
+    seal_interval_bytes: 256 << 10,
+    min_data_file_bytes: 64 << 10,
+};
+
 impl Store {
+    /// Returns whether `directory` holds a store, of any format.
+    pub fn exists(directory: &Path) -> bool {
+        format1::has_database(directory)
+            || matches!(find_last_generation(&SystemDisk, directory), Ok(Some(_)))
+    }
+
     /// Opens the store of `thread` in `directory`, and creates it on first use.
     pub fn open(directory: &Path, thread: &str) -> Result<Self> {
-        if !Database::exists(directory) {
-            create_directory_durably(directory).add_context("create", directory)?;
-            Database::create(directory, thread)?;
+        Self::open_or_create(directory, thread, None)
+    }
+
+    /// As [`Self::open`], but new blobs go to the blob store in `blob_directory`, which any number of
+    /// threads can share. The store records that directory, relative to its own.
+    pub fn open_with_shared_blobs(
+        directory: &Path,
+        thread: &str,
+        blob_directory: &Path,
+    ) -> Result<Self> {
+        Self::open(blob_directory, "")?;
+        create_directory_durably(&resolve_path(directory)?).add_context("create", directory)?;
+        let relative_path = compute_relative_path(directory, blob_directory)?;
+        let store = Self::open_or_create(directory, thread, Some(relative_path.clone()))?;
+        if store.shared.blob_store.is_some() || store.is_read_only() {
+            return Ok(store);
+        }
+        store.change_identity(|identity| identity.blob_directory = Some(relative_path.clone()))
+    }
+
+    /// Makes the store hold `thread`, and returns a new handle. Other handles keep the old name.
+    pub fn rename_thread(&self, thread: &str) -> Result<Self> {
+        self.change_identity(|identity| identity.thread = thread.to_owned())
+    }
+
+    fn change_identity(&self, change: impl Fn(&mut Identity)) -> Result<Self> {
+        self.shared.log.commit(|state, _| {
+            let mut identity = state.identity.clone();
+            identity.iter_mut().for_each(&change);
+            Ok(identity.map(|identity| vec![Edit::SetIdentity(identity)]))
+        })?;
+        self.flush()?;
+        Self::open_existing(self.get_directory())
+    }
+
+    fn open_or_create(
+        directory: &Path,
+        thread: &str,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<Self> {
+        if !Self::exists(directory) {
+            let directory = &resolve_path(directory)?;
+            create_directory_durably(&directory.join(DATA_DIRECTORY))
+                .add_context("create", directory)?;
+            create_first_log_file(&SystemDisk, directory, thread, blob_directory)?;
+            format1::write_refusal_database(directory)?;
         }
         let store = Self::open_existing(directory)?;
         if store.get_thread() != thread {
@@ -86,43 +165,44 @@ impl Store {
         Ok(store)
     }
 
-    /// Opens the store in `directory`, whichever thread it holds.
+    /// Opens the store in `directory`, whichever thread it holds, and migrates it from format 1.
     pub fn open_existing(directory: &Path) -> Result<Self> {
-        if !Database::exists(directory) {
+        if !Self::exists(directory) {
             return Err(StoreError::NotFound(directory.to_owned()));
         }
-        let directory = std::path::absolute(directory).add_context("resolve", directory)?;
-        let watermark = Watermark::open(&directory)?;
-        // It is read first, so that a concurrent save is not mistaken for a rollback.
-        let saved = watermark.read_bounds();
-        let (database, thread) = Database::open(&directory)?;
-        if saved.is_some_and(|saved| database.get_last_commit().is_before(saved.commit)) {
-            return Err(watermark.report_loss());
-        }
+        let directory = resolve_path(directory)?;
+        format1::migrate_store(&directory)?;
+        Self::open_on_disk(Arc::new(SystemDisk), directory, TUNING)
+    }
+
+    fn open_on_disk(disk: Arc<dyn Disk>, directory: PathBuf, tuning: Tuning) -> Result<Self> {
+        let log = Log::open(disk.clone(), &directory, tuning.seal_interval_bytes)?;
+        let identity = log.lock_state()?.identity.clone();
+        let identity = identity.expect("an open log has an identity");
+        let blob_directory = identity.blob_directory.map(|path| directory.join(path));
         let shared = Arc::new(SharedState {
-            pack: Pack::open(&directory)?,
-            watermark,
+            blob_store: (blob_directory.as_deref().map(Self::open_existing)).transpose()?,
+            files: DataFiles::new(disk.clone(), &directory),
             listeners: Listeners::default(),
+            thread: identity.thread,
+            disk,
+            tuning,
             directory,
-            thread,
-            database,
+            log,
         });
         let store = Self { shared };
-        store.try_finish_erasure();
-        if let Err(error) = store.flush_earlier_commits() {
+        if !store.is_read_only() {
+            store.try_finish_erasure();
+        }
+        // A process can die between a commit and its fsync. Its caller then finds that write in the
+        // reopened store and does not repeat it, so it must be durable by then.
+        if store.extend_flush_to_all_runs()?
+            && let Err(error) = store.flush()
+        {
             // A store on a full disk must still open for reading.
             tracing::debug!(%error, "failed to fsync the commits of an earlier process");
         }
         Ok(store)
-    }
-
-    /// A process can die between a commit and its fsync. Its caller then finds that write in the
-    /// reopened store and does not repeat it, so it must be durable by then.
-    fn flush_earlier_commits(&self) -> Result<()> {
-        if self.extend_flush_to_all_runs()? {
-            self.flush()?;
-        }
-        Ok(())
     }
 
     pub fn get_thread(&self) -> &str {
@@ -133,44 +213,54 @@ impl Store {
         &self.shared.directory
     }
 
+    /// Returns whether the file system or the permissions allow only reads.
+    pub fn is_read_only(&self) -> bool {
+        self.shared.log.is_read_only()
+    }
+
+    fn lock_state(&self) -> Result<MappedMutexGuard<'_, State>> {
+        self.shared.log.lock_state()
+    }
+
     /// Makes the next [`Store::flush`] also cover the runs that other processes have stored.
     /// Returns false if all runs are known to be durable already.
     pub fn extend_flush_to_all_runs(&self) -> Result<bool> {
-        let SharedState {
-            watermark,
-            database,
-            ..
-        } = &*self.shared;
-        let end_position = self.get_end_position()?;
-        if watermark.read_bounds().map_or(0, |saved| saved.position) >= end_position {
-            return Ok(false);
-        }
-        // All processes append to one log, so the fsync of an empty commit covers theirs.
-        database.write(|_| Ok(()))?;
-        watermark.record_save(end_position);
-        Ok(true)
+        self.shared.log.require_all_chunks()
     }
 
     /// Makes every commit of this handle and its clones survive power loss.
     pub fn flush(&self) -> Result<()> {
-        self.shared
-            .watermark
-            .advance_after(|| self.shared.database.flush())
+        self.shared.log.flush()
     }
 }
 
-/// Creates `directory` and its missing ancestors, and syncs each new directory entry.
-fn create_directory_durably(directory: &Path) -> std::io::Result<()> {
-    let directory = std::path::absolute(directory)?;
-    let missing_count = directory
-        .ancestors()
-        .take_while(|path| !path.exists())
-        .count();
-    std::fs::create_dir_all(&directory)?;
-    let mut parents = directory.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(sync_path)
+fn create_first_log_file(
+    disk: &dyn Disk,
+    directory: &Path,
+    thread: &str,
+    blob_directory: Option<PathBuf>,
+) -> Result<()> {
+    let identity = Identity {
+        thread: thread.to_owned(),
+        blob_directory,
+    };
+    create_log_file(disk, directory, 1, (1, &[Edit::SetIdentity(identity)]))
 }
 
-fn sync_path(path: &Path) -> std::io::Result<()> {
-    std::fs::File::open(path)?.sync_all()
+fn resolve_path(path: &Path) -> Result<PathBuf> {
+    std::path::absolute(path).add_context("resolve", path)
+}
+
+/// Returns the path from the directory `source` to the directory `target`.
+fn compute_relative_path(source: &Path, target: &Path) -> Result<PathBuf> {
+    let source = source.canonicalize().add_context("resolve", source)?;
+    let target = target.canonicalize().add_context("resolve", target)?;
+    let pairs = source.components().zip(target.components());
+    let common_count = pairs.take_while(|(left, right)| left == right).count();
+    let parents = (source.components().skip(common_count)).map(|_| Component::ParentDir);
+    let path: PathBuf = (parents.chain(target.components().skip(common_count))).collect();
+    match path.to_str() {
+        Some(_) => Ok(path),
+        None => Err(std::io::ErrorKind::InvalidFilename.into()).add_context("record", &target),
+    }
 }

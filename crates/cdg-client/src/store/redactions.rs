@@ -1,15 +1,121 @@
-//! The index of redaction runs. They are uploaded before all other runs, and they also apply to
-//! runs that arrive after them.
+//! The targets of the stored redactions.
+//!
+//! A redaction takes effect when it is committed: reads apply it until erasure has rewritten the stored
+//! payloads, and later payloads are redacted before they are stored.
 
-use cdg_delta::{Run, RunHeader, TextRange};
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Run, TextRange, redact_blob};
 use cdg_graph::{ActorId, DeltaId};
-use rusqlite::Connection;
-use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::Store;
-use super::chunks::{read_headers, report_corrupt_chunk};
-use super::database::CachedQueries;
+use super::chunks::report_corrupt_chunk;
 use super::error::Result;
+use super::ranges::SequenceRange;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct RedactionTargets {
+    pub ranges: Vec<TextRange>,
+    pub blobs: Vec<BlobId>,
+    pub blob_ranges: Vec<BlobRange>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct TextRanges(BTreeSet<TextRange>);
+
+impl TextRanges {
+    /// Lists the ranges that name one of `deltas`.
+    pub fn find_ranges(&self, deltas: impl IntoIterator<Item = SequenceRange>) -> Vec<TextRange> {
+        let get_bound = |delta| TextRange {
+            delta,
+            offset: 0,
+            length: 0,
+        };
+        let find_in = |range: SequenceRange| {
+            (self.0).range(get_bound(range.get_first_id())..get_bound(range.get_end_id()))
+        };
+        deltas.into_iter().flat_map(find_in).copied().collect()
+    }
+}
+
+pub(super) fn redact_chunk(chunk: Chunk, ranges: &[TextRange]) -> Result<Chunk, DecodeError> {
+    if ranges.is_empty() {
+        return Ok(chunk);
+    }
+    Ok(chunk.redact(ranges)?.unwrap_or(chunk))
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Redactions {
+    /// The actor of each redaction delta.
+    pub actors: Vec<ActorId>,
+    /// The number of erasures by other threads.
+    pub foreign_count: usize,
+    /// The text that the redactions name, whether or not it is stored.
+    pub ranges: TextRanges,
+    /// Those of `ranges` that stored chunks may still show.
+    pub unapplied_ranges: TextRanges,
+    pub erased_blobs: BTreeSet<BlobId>,
+    pub blob_ranges: BTreeMap<BlobId, Vec<BlobRange>>,
+    /// Whether a stored blob may still show redacted content.
+    pub has_unapplied_blobs: bool,
+    /// The redaction count, including that of the shared blob store, at the last complete erasure.
+    pub erased_count: usize,
+}
+
+impl Redactions {
+    pub fn get_count(&self) -> usize {
+        self.actors.len() + self.foreign_count
+    }
+
+    pub fn add_redaction(&mut self, actor: Option<ActorId>, targets: RedactionTargets) {
+        self.actors.extend(actor);
+        self.foreign_count += usize::from(actor.is_none());
+        self.ranges.0.extend(&targets.ranges);
+        self.unapplied_ranges.0.extend(targets.ranges);
+        self.has_unapplied_blobs |= !targets.blobs.is_empty() || !targets.blob_ranges.is_empty();
+        self.erased_blobs.extend(targets.blobs);
+        for range in targets.blob_ranges {
+            self.blob_ranges.entry(range.blob).or_default().push(range);
+        }
+    }
+
+    pub fn mark_rewritten(&mut self, count: usize) {
+        if count == self.get_count() {
+            (self.unapplied_ranges, self.has_unapplied_blobs) = (TextRanges::default(), false);
+        }
+    }
+
+    /// Returns those of `blobs` and `ranges` that no stored redaction names, if there are any.
+    pub fn select_new_targets(
+        &self,
+        blobs: &[BlobId],
+        ranges: &[BlobRange],
+    ) -> Option<RedactionTargets> {
+        let is_new_range = |range: &&BlobRange| {
+            (self.blob_ranges.get(&range.blob)).is_none_or(|known| !known.contains(range))
+        };
+        let is_new_blob = |blob: &&BlobId| !self.erased_blobs.contains(blob);
+        let targets = RedactionTargets {
+            ranges: Vec::new(),
+            blobs: blobs.iter().filter(is_new_blob).copied().collect(),
+            blob_ranges: ranges.iter().filter(is_new_range).copied().collect(),
+        };
+        (!targets.blobs.is_empty() || !targets.blob_ranges.is_empty()).then_some(targets)
+    }
+
+    /// Returns what remains of the `content` of the blob `id`.
+    pub fn redact_blob(&self, id: BlobId, content: Bytes) -> Option<Bytes> {
+        if self.erased_blobs.contains(&id) {
+            return None;
+        }
+        let ranges = self.blob_ranges.get(&id);
+        let redacted = ranges.and_then(|ranges| redact_blob(id, &content, ranges));
+        Some(redacted.map_or(content, Bytes::from))
+    }
+}
 
 impl Store {
     /// Returns the unacknowledged redactions whose actor has a `get_sent_length` of 0.
@@ -17,81 +123,24 @@ impl Store {
         &self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
     ) -> Result<Vec<Run>> {
-        let sql = "SELECT actor, position FROM redactions CROSS JOIN actors USING (actor)
-                   WHERE acknowledged_length = 0";
-        self.shared.database.use_connection(|connection| {
-            let mut rows: Vec<(i64, u64)> = connection.list_rows(sql, [])?;
-            rows.sort_unstable_by_key(|&(_, position)| position);
-            let (mut runs, mut headers) = (Vec::new(), Vec::new().into_iter());
-            for (actor, position) in rows {
-                let id = DeltaId::new(ActorId(actor.cast_unsigned()), 0);
-                if get_sent_length(id.actor) > 0 {
-                    continue;
-                }
-                let has_id = |header: &RunHeader| header.id == id;
-                let mut header = headers.find(has_id);
-                if header.is_none() {
-                    headers = read_headers(connection, &self.shared.pack, position)?.into_iter();
-                    header = headers.find(has_id);
-                }
-                let report_missing = || report_corrupt_chunk(position, "lacks its redaction");
-                runs.push(header.ok_or_else(report_missing)?.into());
+        self.shared.log.retry_read(|| {
+            let state = self.lock_state()?;
+            let ids: BTreeSet<_> = (state.redactions.actors.iter())
+                .filter(|&&actor| state.actors.get_state(actor).acknowledged_length == 0)
+                .filter(|&&actor| get_sent_length(actor) == 0)
+                .map(|&actor| DeltaId::new(actor, 0))
+                .collect();
+            let entries = state.find_chunks(ids.iter().map(|&id| id.into()));
+            drop(state);
+            let mut runs = Vec::new();
+            // A redaction without its transcript has no time, so it can only be sent in its chunk.
+            for entry in entries.iter().filter(|entry| !entry.is_pending()) {
+                let headers = entry.read_chunk(&self.shared.files, true)?.decode_headers();
+                let headers = headers.map_err(|error| report_corrupt_chunk(entry, error))?;
+                let headers = (headers.into_iter()).filter(|header| ids.contains(&header.id));
+                runs.extend(headers.map(Run::from));
             }
             Ok(runs)
         })
     }
-}
-
-pub(super) fn insert_redaction(
-    connection: &Connection,
-    header: &RunHeader,
-    position: u64,
-) -> Result<()> {
-    let row = (header.id.actor.0.cast_signed(), position);
-    connection.execute_cached("INSERT INTO redactions VALUES (?1, ?2)", row)?;
-    for &TextRange {
-        delta: run,
-        offset,
-        length,
-    } in header.operation.list_redacted_ranges()
-    {
-        let sql = "INSERT OR IGNORE INTO redacted_ranges VALUES (?1, ?2, ?3, ?4)";
-        connection.execute_cached(
-            sql,
-            (run.actor.0.cast_signed(), run.sequence, offset, length),
-        )?;
-    }
-    Ok(())
-}
-
-/// Lists the ranges of the runs `headers` that the stored redactions name.
-pub(super) fn list_redacted_ranges(
-    connection: &Connection,
-    headers: &[RunHeader],
-) -> Result<Vec<TextRange>> {
-    let mut ranges = Vec::new();
-    if connection
-        .find_row::<(bool,)>("SELECT 1 FROM redacted_ranges LIMIT 1", [])?
-        .is_none()
-    {
-        return Ok(ranges);
-    }
-    let mut bounds = FxHashMap::default();
-    for &RunHeader { id, .. } in headers {
-        bounds.entry(id.actor).or_insert([id.sequence; 2])[1] = id.sequence;
-    }
-    let sql = "SELECT sequence, offset, length FROM redacted_ranges
-               WHERE actor = ?1 AND sequence BETWEEN ?2 AND ?3";
-    for (actor, [first, last]) in bounds {
-        let rows = connection.list_rows(sql, (actor.0.cast_signed(), first, last))?;
-        ranges.extend(
-            rows.into_iter()
-                .map(|(sequence, offset, length)| TextRange {
-                    delta: DeltaId::new(actor, sequence),
-                    offset,
-                    length,
-                }),
-        );
-    }
-    Ok(ranges)
 }

@@ -10,7 +10,8 @@
 //! Fixed-width integers are little-endian, and the others are varints. An update appends the
 //! changed blocks and a new index, then overwrites the index offset, so it shares unchanged blocks
 //! and readers need no lock. A file with too many unreferenced bytes is replaced by a rename. So the
-//! blocks of an open file never change, and can be read on demand.
+//! blocks of an open file never change, and can be read on demand. A writer locks the file, and
+//! skips a snapshot that another process is writing.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
@@ -26,13 +27,12 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Store;
+use super::disk::{Disk, DiskFile, SystemDisk, ignore_not_found, is_linked_at};
 use super::error::{IoContext, Result};
-use super::lock::LockableFile;
 
-const MAGIC: [u8; 8] = *b"cdgs\x01\0\0\0";
+const MAGIC: [u8; 8] = *b"cdgs\x02\0\0\0";
 const HEADER_BYTES: u64 = 16;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
-const LOCK_FILE: &str = "snapshots.lock";
 /// A smaller snapshot is read at once.
 const MIN_OPEN_FILE_BYTES: u64 = 32 << 10;
 /// The descriptors that a process keeps for reading blocks on demand.
@@ -183,9 +183,7 @@ impl Store {
         snapshots: &[(String, &[Bytes])],
         redaction_count: usize,
     ) -> Result<()> {
-        let lock = LockableFile::open(self.get_directory(), LOCK_FILE)?;
-        let _guard = lock.lock()?;
-        if redaction_count != self.get_redaction_count()? {
+        if self.is_read_only() || redaction_count != self.get_redaction_count()? {
             return Ok(());
         }
         let write = |(name, blocks): &(String, &[Bytes])| {
@@ -199,7 +197,18 @@ impl Store {
         }
     }
 
-    /// The caller holds the lock.
+    /// Opens and locks the file at `path`, unless another process is writing it or the store holds more
+    /// than `redaction_count` redactions. The erasure for any later redaction removes the file.
+    fn lock_snapshot_file(&self, path: &Path, redaction_count: usize) -> Result<Option<File>> {
+        let mut options = File::options();
+        let file = options.write(true).create(true).truncate(false).open(path);
+        let file = file.add_context("open", path)?;
+        let is_writable = DiskFile::try_lock(&file).add_context("lock", path)?
+            && is_linked_at(&file, path)
+            && redaction_count == self.get_redaction_count()?;
+        Ok(is_writable.then_some(file))
+    }
+
     fn write_snapshot_file(
         &self,
         name: &str,
@@ -219,6 +228,10 @@ impl Store {
                 stored_offsets,
             )
         };
+        fs::create_dir_all(&directory).add_context("create", &directory)?;
+        let Some(file) = self.lock_snapshot_file(&path, redaction_count)? else {
+            return Ok(());
+        };
         if let Ok(previous) = SnapshotFile::open(&path, name, redaction_count) {
             let suffix = encode(
                 previous.byte_count,
@@ -226,27 +239,27 @@ impl Store {
             );
             let live_bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64;
             if suffix.index_offset <= live_bytes + live_bytes / 2 {
-                let file = File::options().write(true).open(&path);
-                return file
-                    .and_then(|file| suffix.write_to(&file))
-                    .add_context("append to", &path);
+                return suffix.write_to(&file).add_context("append to", &path);
             }
         }
-        let suffix = encode(HEADER_BYTES, vec![None; blocks.len()]);
         // An incomplete file reads as absent, so only a replacement needs a temporary name. A name
         // that disappears would fail a concurrent copy of the store.
-        let output_path = if path.exists() {
-            directory.join(format!(".{name}"))
-        } else {
-            path.clone()
-        };
-        let result = fs::create_dir_all(&directory)
-            .and_then(|()| File::create(&output_path))
-            .and_then(|file| suffix.write_to(&file))
-            .and_then(|()| fs::rename(&output_path, &path));
-        if result.is_err() && output_path.exists() {
+        let (mut output, mut output_path) = (&file, path.clone());
+        let replacement;
+        if file.get_length().add_context("stat", &path)? > 0 {
+            output_path = directory.join(format!(".{name}"));
+            replacement = self.lock_snapshot_file(&output_path, redaction_count)?;
+            let Some(replacement) = &replacement else {
+                return Ok(());
+            };
+            output = replacement;
+        }
+        let result = (output.set_len(0))
+            .and_then(|()| encode(HEADER_BYTES, vec![None; blocks.len()]).write_to(output))
+            .and_then(|()| ignore_not_found(fs::rename(&output_path, &path)).map(drop));
+        if result.is_err() {
             // A partial cache file must not take the space that saves need.
-            fs::remove_file(&output_path).add_context("remove", &output_path)?;
+            (SystemDisk.remove(&output_path)).add_context("remove", &output_path)?;
         }
         result.add_context("write", &path)
     }
@@ -254,28 +267,25 @@ impl Store {
     /// Returns the names of all snapshot files, valid or not.
     pub fn list_snapshots(&self) -> Result<Vec<String>> {
         let directory = self.get_snapshot_directory();
-        let entries = match fs::read_dir(&directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries
-                .and_then(Iterator::collect::<io::Result<Vec<_>>>)
-                .add_context("list", &directory)?,
-        };
-        let names = entries
-            .iter()
-            .map(|entry| entry.file_name().to_string_lossy().into_owned());
-        Ok(names.filter(|name| !name.starts_with('.')).collect())
+        let mut names = (SystemDisk.list_names(&directory)).add_context("list", &directory)?;
+        names.retain(|name| !name.starts_with('.'));
+        Ok(names)
     }
 
+    /// Removes all snapshot files, unless the store is read-only.
     pub fn remove_snapshots(&self) -> Result<()> {
-        let lock = LockableFile::open(self.get_directory(), LOCK_FILE)?;
-        let _guard = lock.lock()?;
         let directory = self.get_snapshot_directory();
-        match fs::remove_dir_all(&directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result
-                .and_then(|()| super::sync_path(self.get_directory()))
-                .add_context("remove", &directory),
+        let mut names = (SystemDisk.list_names(&directory)).add_context("list", &directory)?;
+        if names.is_empty() || self.is_read_only() {
+            return Ok(());
         }
+        // A temporary file goes first, so that no writer renames it to a name that was just removed.
+        names.sort_unstable_by_key(|name| !name.starts_with('.'));
+        (names
+            .iter()
+            .try_for_each(|name| SystemDisk.remove(&directory.join(name))))
+        .and_then(|()| SystemDisk.sync_directory(&directory))
+        .add_context("remove the files of", &directory)
     }
 
     fn get_snapshot_directory(&self) -> PathBuf {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
-use cdg_delta::{BlobId, Chunk, Run, RunHeader};
+use cdg_delta::{BlobId, Chunk, Run};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::DeltaRange;
 use cdg_protocol::client::{self, Progress, ReplicaStore, SyncState};
@@ -30,20 +30,16 @@ impl Store {
     /// of new deltas. Starts again when another process changes the state in between.
     fn commit_with_state(
         &self,
-        batch: &Batch,
-        mut headers: Vec<Vec<RunHeader>>,
+        batch: Batch,
         update: impl Fn(&mut SyncState) -> Result<()>,
     ) -> Result<u64> {
+        let mut batch = self.prepare_batch(batch)?;
         loop {
             let stored = self.get_metadata(STATE_KEY)?;
             let mut state = decode_state(stored.as_deref())?;
             update(&mut state)?;
-            let mut batch = batch.clone();
-            batch.expected_metadata.push((STATE_KEY.into(), stored));
-            batch
-                .metadata
-                .push((STATE_KEY.into(), Some(state.to_bytes())));
-            match self.commit_with_headers(batch, std::mem::take(&mut headers)) {
+            batch.swap_metadata(STATE_KEY, stored, state.to_bytes());
+            match batch.commit(None) {
                 Err(StoreError::MetadataChanged(_)) => {}
                 result => return Ok(result?.new_delta_count),
             }
@@ -89,16 +85,14 @@ impl ReplicaStore for Store {
 
     fn commit_progress(&mut self, progress: Progress) -> Result<u64> {
         let mut batch = Batch::default();
-        let mut headers = Vec::new();
         for download in progress.downloads {
-            let (chunk, chunk_headers) = download.payload.into_chunk();
-            batch.chunks.push(chunk);
-            headers.push(chunk_headers);
+            batch.chunks.push(download.payload.into_chunk().0);
             for (DeltaRange { actor, start, end }, uploader) in download.uploaders {
                 batch.uploads.push(Upload {
                     actor,
                     sequences: start..end,
                     uploader,
+                    restorer: None,
                 });
             }
         }
@@ -107,7 +101,7 @@ impl ReplicaStore for Store {
                 .acknowledged
                 .extend(length.checked_sub(1).map(|last| DeltaId::new(actor, last)));
         }
-        self.commit_with_state(&batch, headers, |state| {
+        self.commit_with_state(batch, |state| {
             state
                 .merge(&progress.state)
                 .then_some(())
@@ -120,7 +114,7 @@ impl ReplicaStore for Store {
             should_reset_acknowledgements: true,
             ..Batch::default()
         };
-        self.commit_with_state(&batch, Vec::new(), |state| {
+        self.commit_with_state(batch, |state| {
             state.reset();
             Ok(())
         })?;
@@ -140,7 +134,14 @@ impl ReplicaStore for Store {
     }
 
     fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<()> {
-        Ok(Store::erase_blobs(self, ids)?)
+        let mut batch = Batch::default();
+        for &id in ids {
+            if self.has_blob(id)? && !self.is_blob_redacted(id)? {
+                batch.erased_blobs.push(id);
+            }
+        }
+        self.commit_unsynced(batch)?;
+        Ok(())
     }
 
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use cdg_client::{Counts, Upload};
-use cdg_delta::{BlobId, SeriesTable};
+use cdg_delta::BlobId;
 use rand::Rng;
 
 use super::*;
@@ -87,6 +87,7 @@ fn a_download_acknowledges_only_the_runs_before_one_with_different_text() {
             actor: ActorId(1),
             sequences,
             uploader: "ann".into(),
+            restorer: None,
         });
         store.commit(batch).unwrap();
         assert_eq!(store.get_actor(ActorId(1)).unwrap().acknowledged_length, 1);
@@ -134,8 +135,8 @@ fn random_commits_match_a_list_of_runs() {
             let store = &stores[random.random_range(0..2)];
             let commit = store.commit_unsynced(batch).unwrap();
             assert_eq!(
-                commit.positions,
-                known_count as u64..runs.len() as u64,
+                commit.new_delta_count,
+                (runs.len() - known_count) as u64,
                 "seed {seed}"
             );
 
@@ -158,6 +159,7 @@ fn random_commits_match_a_list_of_runs() {
             let counts = Counts {
                 delta_count: runs.len() as u64,
                 unacknowledged_count: expected.len() as u64,
+                pending_transcript_bytes: 0,
             };
             assert_eq!(store.get_counts().unwrap(), counts, "seed {seed}");
         }
@@ -173,24 +175,19 @@ fn random_commits_match_a_list_of_runs() {
 }
 
 #[test]
-fn single_runs_are_repacked_without_changing_positions() {
-    let (_directory, store) = create_store();
-    for sequence in 0..4200 {
-        store
-            .commit_unsynced(create_batch(&[create_message(1, sequence, "k")]))
-            .unwrap();
+fn sealing_joins_chunks_up_to_a_decoded_size() {
+    for (text, run_count, expected_run_count) in
+        [("k".into(), 4200, 4200), ("k".repeat(1_200_000), 12, 2)]
+    {
+        let (_directory, store) = create_store();
+        for sequence in 0..run_count {
+            let batch = create_batch(&[create_message(1, sequence, &text)]);
+            store.commit_unsynced(batch).unwrap();
+        }
+        store.seal().unwrap();
+        let chunk = store.find_chunk(create_id(1, 7), true).unwrap();
+        assert_eq!(chunk.get_run_count(), expected_run_count);
     }
-    let mut chunk_sizes = Vec::new();
-    let visit = |positions: std::ops::Range<u64>, series: SeriesTable| {
-        assert_eq!(
-            u64::from(series.iter().next().unwrap().id.sequence),
-            positions.start
-        );
-        chunk_sizes.push(positions.count());
-        Ok::<_, StoreError>(())
-    };
-    store.read_series(96, visit).unwrap();
-    assert_eq!(chunk_sizes, [&[4000, 64][..], &[1; 40]].concat());
 }
 
 #[test]
@@ -211,7 +208,7 @@ fn concurrent_handles_create_and_fill_one_store() {
         }
     });
     let store = Store::open_existing(path).unwrap();
-    assert_eq!(store.get_end_position().unwrap(), 240);
+    assert_eq!(store.get_delta_count().unwrap(), 240);
     store.check_integrity().unwrap();
 }
 
@@ -236,7 +233,9 @@ fn blobs_of_any_size_are_stored_once() {
         }
     }
     assert_eq!(
-        fs::metadata(directory.path().join("pack")).unwrap().len(),
+        fs::metadata(find_data_file(directory.path()))
+            .unwrap()
+            .len(),
         200_007
     );
 }
@@ -260,13 +259,14 @@ fn metadata_is_listed_by_prefix() {
 }
 
 #[test]
-fn the_first_reported_uploader_of_a_delta_is_kept() {
+fn the_last_reported_users_of_a_delta_are_kept() {
     let (_directory, store) = create_store();
-    for (start, end, uploader) in [(1, 2, "ann"), (2, 3, "ann"), (1, 5, "bob"), (6, 7, "bob")] {
+    for (start, end, uploader) in [(1, 2, "ann"), (2, 5, "ann"), (3, 4, "bob"), (6, 7, "bob")] {
         let uploads = vec![Upload {
             actor: ActorId(1),
             sequences: start..end,
             uploader: uploader.into(),
+            restorer: (start == 6).then(|| "eve".into()),
         }];
         store
             .commit(Batch {
@@ -275,6 +275,7 @@ fn the_first_reported_uploader_of_a_delta_is_kept() {
             })
             .unwrap();
     }
+    store.seal().unwrap();
     let get_uploader = |sequence| {
         store
             .get_uploader(create_id(1, sequence))
@@ -283,8 +284,10 @@ fn the_first_reported_uploader_of_a_delta_is_kept() {
     };
     assert_eq!(
         (0..8).map(get_uploader).collect::<Vec<_>>(),
-        ["", "ann", "ann", "bob", "bob", "", "bob", ""]
+        ["", "ann", "ann", "bob", "ann", "", "bob", ""]
     );
+    let restorers = [3, 6].map(|sequence| store.get_restorer(create_id(1, sequence)).unwrap());
+    assert_eq!(restorers, [None, Some("eve".into())]);
 }
 
 #[test]

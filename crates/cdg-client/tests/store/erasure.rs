@@ -1,7 +1,5 @@
 //! A redaction leaves no copy of its target in any file of the store.
 
-use std::io::Write;
-
 use bytes::Bytes;
 use cdg_delta::{BlobId, TextRange};
 
@@ -107,11 +105,7 @@ fn a_redacted_blob_leaves_snapshots_and_the_remains_of_a_crashed_commit() {
         store.write_snapshot("file", &[SECRET.into()], 0).unwrap();
     };
     store_copies();
-    let mut pack = fs::File::options()
-        .append(true)
-        .open(directory.path().join("pack"))
-        .unwrap();
-    pack.write_all(SECRET.as_bytes()).unwrap();
+    fs::write(directory.path().join("data/0123456789abcdef"), SECRET).unwrap();
 
     store.commit(create_redaction(&[], &[blob])).unwrap();
     store_copies();

@@ -6,7 +6,7 @@ mod erasure;
 mod snapshots;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cdg_client::{Batch, Store, StoreError};
 use cdg_delta::{Chunk, Operation, Role, Run, RunBody, RunHeader};
@@ -73,6 +73,21 @@ fn read_all_runs(store: &Store) -> Result<Vec<Run>, StoreError> {
         Ok::<_, StoreError>(())
     })?;
     Ok(runs)
+}
+
+fn find_only_file(directory: &Path, extension: Option<&str>) -> PathBuf {
+    let paths = (fs::read_dir(directory).unwrap()).map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.extension() == extension.map(AsRef::as_ref));
+    let [path] = Vec::from_iter(paths).try_into().unwrap();
+    path
+}
+
+fn find_data_file(store: &Path) -> PathBuf {
+    find_only_file(&store.join("data"), None)
+}
+
+fn find_log_file(store: &Path) -> PathBuf {
+    find_only_file(store, Some("log"))
 }
 
 /// Returns whether any file below `path` contains `pattern`.

@@ -97,9 +97,9 @@ fn limit_file_size(replica: &RpcProcess, byte_count: u64) {
 fn a_full_disk_refuses_writes_until_space_returns() {
     let (directory, mut replica) = create_replica(None);
     replica.create_file("");
-    limit_file_size(&replica, 256 * 1024);
+    limit_file_size(&replica, 64 * 1024);
     let mut expected = String::new();
-    // Large insertions fill the pack file, and small ones the database.
+    // Large insertions exceed the limit in a data file, and small ones in the log.
     for length in [100_000, 10] {
         let error = loop {
             let text = generate_incompressible_text(length);
@@ -158,7 +158,9 @@ fn verify_rebuilds_damaged_snapshots_and_reports_damaged_history() {
         "{report}"
     );
 
-    flip_bit(&store.join("pack"));
+    for entry in fs::read_dir(store.join("data")).unwrap() {
+        flip_bit(&entry.unwrap().path());
+    }
     let output = create_command("verify", store).output().unwrap();
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("corrupt")

@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::Context;
-use cdg_client::{Replica, get_default_author};
+use cdg_client::{Replica, Store, get_default_author};
 use cdg_protocol::ThreadName;
 use parking_lot::FairMutex;
 
@@ -52,7 +52,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // SAFETY: ignoring a signal installs no handler.
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     let author = arguments.author.unwrap_or_else(get_default_author);
-    let replica = Replica::open(&arguments.store, arguments.thread.as_str(), &author)?;
+    let store = Store::open(&arguments.store, arguments.thread.as_str())?;
+    let replica = Replica::new_unrefreshed(store, &author, Default::default());
     let (events, event_receiver) = mpsc::channel();
     let session = FairMutex::new(Session::new(
         replica,

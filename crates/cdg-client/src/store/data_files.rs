@@ -1,0 +1,271 @@
+//! The files that hold large and sealed payloads, back to back and without framing.
+//!
+//! One process writes a file, and fsyncs it before a commit refers to it. It holds the file's lock
+//! until that commit, so an unlocked file that nothing refers to is garbage.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found};
+use super::error::{IoContext, Result, StoreError};
+
+pub(super) const DATA_DIRECTORY: &str = "data";
+/// Smaller payloads share a system call.
+const BUFFER_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct DataFileId([u8; 8]);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub file: DataFileId,
+    pub offset: u64,
+    pub length: u32,
+    checksum: u32,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Payload {
+    Inline(Bytes),
+    Stored(Extent),
+}
+
+impl Payload {
+    pub fn get_length(&self) -> usize {
+        match self {
+            Self::Inline(bytes) => bytes.len(),
+            Self::Stored(extent) => extent.length as usize,
+        }
+    }
+
+    pub fn get_extent(&self) -> Option<Extent> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Stored(extent) => Some(*extent),
+        }
+    }
+}
+
+pub(super) struct DataFiles {
+    disk: Arc<dyn Disk>,
+    directory: PathBuf,
+}
+
+impl DataFiles {
+    pub fn new(disk: Arc<dyn Disk>, store_directory: &Path) -> Self {
+        Self {
+            disk,
+            directory: store_directory.join(DATA_DIRECTORY),
+        }
+    }
+
+    fn get_path(&self, id: DataFileId) -> PathBuf {
+        (self.directory).join(format!("{:016x}", u64::from_le_bytes(id.0)))
+    }
+
+    pub fn read_payload(&self, payload: &Payload) -> Result<Bytes> {
+        match payload {
+            Payload::Inline(bytes) => Ok(bytes.clone()),
+            Payload::Stored(_) => self.read_concatenated(&[payload]),
+        }
+    }
+
+    pub fn read_concatenated(&self, payloads: &[&Payload]) -> Result<Bytes> {
+        let mut bytes = vec![0; payloads.iter().map(|payload| payload.get_length()).sum()];
+        let mut start = 0;
+        for payload in payloads {
+            let buffer = &mut bytes[start..][..payload.get_length()];
+            start += buffer.len();
+            match payload {
+                Payload::Inline(content) => buffer.copy_from_slice(content),
+                Payload::Stored(extent) => self.read_extent(extent, buffer)?,
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    fn read_extent(&self, extent: &Extent, buffer: &mut [u8]) -> Result<()> {
+        let path = self.get_path(extent.file);
+        let file = ignore_not_found(self.disk.open(&path, OpenMode::Read));
+        let Some(file) = file.add_context("open", &path)? else {
+            return Err(StoreError::new_corrupt(path.display(), "missing"));
+        };
+        (file.read_at(buffer, extent.offset)).add_context("read", &path)?;
+        if crc32fast::hash(buffer) != extent.checksum {
+            let reason = format!("checksum mismatch at offset {}", extent.offset);
+            return Err(StoreError::new_corrupt(path.display(), reason));
+        }
+        Ok(())
+    }
+
+    pub fn create_writer(&self) -> DataWriter<'_> {
+        DataWriter {
+            files: self,
+            file: None,
+            buffer: Vec::new(),
+            written_bytes: 0,
+            is_referenced: false,
+        }
+    }
+
+    fn create_locked_file(&self) -> io::Result<(DataFileId, Arc<dyn DiskFile>)> {
+        loop {
+            let id = DataFileId(self.disk.generate_id().to_le_bytes());
+            let path = self.get_path(id);
+            let file = self.disk.open(&path, OpenMode::CreateNew)?;
+            // Garbage collection can remove the file before it is locked.
+            if file.try_lock()?
+                && ignore_not_found(self.disk.open(&path, OpenMode::Read))?.is_some()
+            {
+                return Ok((id, file));
+            }
+        }
+    }
+
+    pub fn list_files(&self) -> Result<Vec<DataFileId>> {
+        let names = (self.disk.list_names(&self.directory)).add_context("list", &self.directory)?;
+        let ids = names.iter().flat_map(|name| u64::from_str_radix(name, 16));
+        Ok(ids.map(|id| DataFileId(id.to_le_bytes())).collect())
+    }
+
+    /// Removes the file if `is_garbage` confirms it under the file's lock. Returns false if another
+    /// process holds that lock.
+    pub fn try_remove_file(
+        &self,
+        id: DataFileId,
+        is_garbage: impl FnOnce() -> Result<bool>,
+    ) -> Result<bool> {
+        let path = self.get_path(id);
+        let file = ignore_not_found(self.disk.open(&path, OpenMode::Write));
+        let Some(file) = file.add_context("open", &path)? else {
+            return Ok(true);
+        };
+        let is_locked = file.try_lock().add_context("lock", &path)?;
+        if is_locked && is_garbage()? {
+            self.disk.remove(&path).add_context("remove", &path)?;
+        }
+        Ok(is_locked)
+    }
+
+    /// Durably zeroes every byte that is in a file of `extents` but in none of them.
+    pub fn erase_gaps(&self, extents: Vec<Extent>) -> Result<()> {
+        let mut ranges = BTreeMap::<_, Vec<_>>::new();
+        for extent in extents {
+            let range = extent.offset..extent.offset + u64::from(extent.length);
+            ranges.entry(extent.file).or_default().push(range);
+        }
+        for (id, ranges) in ranges {
+            let path = self.get_path(id);
+            let file = self.disk.open(&path, OpenMode::Write);
+            ignore_not_found(file.and_then(|file| erase_file_gaps(&*file, ranges)))
+                .add_context("erase unused bytes of", &path)?;
+        }
+        self.sync_directory()
+    }
+
+    fn sync_directory(&self) -> Result<()> {
+        let result = ignore_not_found(self.disk.sync_directory(&self.directory));
+        result.map(drop).add_context("sync", &self.directory)
+    }
+}
+
+fn erase_file_gaps(file: &dyn DiskFile, mut ranges: Vec<Range<u64>>) -> io::Result<()> {
+    let length = file.get_length()?;
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.push(length..length);
+    let (mut offset, mut has_gap) = (0, false);
+    for range in ranges {
+        for start in (offset..range.start).step_by(BUFFER_BYTES) {
+            let byte_count = (range.start - start).min(BUFFER_BYTES as u64);
+            file.write_at(&[0; BUFFER_BYTES][..byte_count as usize], start)?;
+            has_gap = true;
+        }
+        offset = offset.max(range.end);
+    }
+    if has_gap { file.sync() } else { Ok(()) }
+}
+
+/// Writes one data file, which it creates for the first payload. Dropping it removes the file, unless
+/// [`Self::mark_referenced`] was called.
+pub(super) struct DataWriter<'a> {
+    files: &'a DataFiles,
+    file: Option<(DataFileId, Arc<dyn DiskFile>)>,
+    buffer: Vec<u8>,
+    written_bytes: u64,
+    is_referenced: bool,
+}
+
+impl DataWriter<'_> {
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
+        let id = match &self.file {
+            Some((id, _)) => *id,
+            None => {
+                let file = self.files.create_locked_file();
+                let file = file.add_context("create a file in", &self.files.directory)?;
+                self.file.insert(file).0
+            }
+        };
+        let extent = Extent {
+            file: id,
+            offset: self.written_bytes + self.buffer.len() as u64,
+            length: bytes.len() as u32,
+            checksum: crc32fast::hash(bytes),
+        };
+        if self.buffer.len() + bytes.len() < BUFFER_BYTES {
+            self.buffer.extend_from_slice(bytes);
+        } else {
+            self.write_buffer_and(bytes)?;
+        }
+        Ok(extent)
+    }
+
+    /// Moves an inline `payload` to the file.
+    pub fn move_payload(&mut self, payload: &mut Payload) -> Result<()> {
+        if let Payload::Inline(bytes) = payload {
+            *payload = Payload::Stored(self.write_bytes(bytes)?);
+        }
+        Ok(())
+    }
+
+    fn write_buffer_and(&mut self, bytes: &[u8]) -> Result<()> {
+        if let Some((id, file)) = &self.file {
+            for part in [&self.buffer[..], bytes] {
+                (file.write_at(part, self.written_bytes))
+                    .add_context("write", &self.files.get_path(*id))?;
+                self.written_bytes += part.len() as u64;
+            }
+        }
+        self.buffer.clear();
+        Ok(())
+    }
+
+    /// Makes the file durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.write_buffer_and(&[])?;
+        let Some((id, file)) = &self.file else {
+            return Ok(());
+        };
+        file.sync().add_context("sync", &self.files.get_path(*id))?;
+        self.files.sync_directory()
+    }
+
+    pub fn mark_referenced(mut self) {
+        self.is_referenced = true;
+    }
+}
+
+impl Drop for DataWriter<'_> {
+    fn drop(&mut self) {
+        if let (Some((id, _)), false) = (&self.file, self.is_referenced)
+            && let Err(error) = self.files.disk.remove(&self.files.get_path(*id))
+        {
+            tracing::debug!(%error, "failed to remove an unused data file");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The file operations of a store, behind a trait so that tests can simulate crashes and failures.
+//!
+//! The store assumes that an append is not interleaved with another one, that an fsync reports
+//! every write error since its descriptor was opened, and that a write does not damage durable bytes
+//! of the same sector.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OpenMode {
+    Read,
+    Append,
+    Write,
+    WriteOrCreate,
+    CreateNew,
+}
+
+pub(super) trait Disk: Send + Sync {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>>;
+    fn list_names(&self, directory: &Path) -> io::Result<Vec<String>>;
+    /// Gives `source` a second name. Fails if `target` exists.
+    fn link(&self, source: &Path, target: &Path) -> io::Result<()>;
+    /// Succeeds if `path` does not exist.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+    fn sleep(&self, duration: Duration);
+    fn generate_id(&self) -> u64;
+}
+
+pub(super) trait DiskFile: Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Appends `bytes` with one system call, and returns the offset of their end.
+    fn append(&self, bytes: &[u8]) -> io::Result<u64>;
+    fn sync(&self) -> io::Result<()>;
+    /// Takes an advisory lock until the file is closed. Returns false if it is taken.
+    fn try_lock(&self) -> io::Result<bool>;
+}
+
+pub(super) struct SystemDisk;
+
+impl Disk for SystemDisk {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = File::options();
+        options
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .append(mode == OpenMode::Append)
+            .create(mode == OpenMode::WriteOrCreate)
+            .create_new(mode == OpenMode::CreateNew);
+        if let (OpenMode::CreateNew, Some(directory)) = (mode, path.parent()) {
+            // Some archive formats omit empty directories.
+            create_directory_durably(directory)?;
+        }
+        Ok(Arc::new(options.open(path)?))
+    }
+
+    fn list_names(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let entries = ignore_not_found(fs::read_dir(directory))?;
+        (entries.into_iter().flatten())
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn link(&self, source: &Path, target: &Path) -> io::Result<()> {
+        fs::hard_link(source, target)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        ignore_not_found(fs::remove_file(path)).map(drop)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        File::open(directory)?.sync_all()
+    }
+
+    fn sleep(&self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
+
+    fn generate_id(&self) -> u64 {
+        rand::random()
+    }
+}
+
+impl DiskFile for File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let mut file = self;
+        if file.write(bytes)? < bytes.len() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        file.stream_position()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn try_lock(&self) -> io::Result<bool> {
+        match File::try_lock(self) {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+pub(super) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(super) fn is_read_only_error(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied
+    )
+}
+
+/// Returns whether `path` still names the open `file`.
+pub(super) fn is_linked_at(file: &File, path: &Path) -> bool {
+    use std::os::unix::fs::MetadataExt;
+
+    matches!((file.metadata(), path.metadata()), (Ok(open), Ok(named)) if open.ino() == named.ino())
+}
+
+/// Creates the absolute `directory` and its missing ancestors, and syncs each new directory entry.
+pub(super) fn create_directory_durably(directory: &Path) -> io::Result<()> {
+    let missing_count = directory
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .count();
+    if missing_count > 0 {
+        fs::create_dir_all(directory)?;
+    }
+    let mut parents = directory.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| SystemDisk.sync_directory(parent))
+}

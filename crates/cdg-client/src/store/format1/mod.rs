@@ -1,0 +1,115 @@
+//! The migration of a format 1 store, which was a SQLite database and a pack file.
+//!
+//! 1. Triggers make every write to the database fail, also in a process that has it open.
+//! 2. Its content is committed to a new store in `migration/`.
+//! 3. The new files move up. The move of the log is the commit point.
+//! 4. The old files are removed.
+//!
+//! After a crash or a full disk, the next open repeats steps 2 and 3, or else step 4.
+
+mod reader;
+mod vfs;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+pub use vfs::{register_vfs, reserve_checksum_bytes};
+
+use super::data_files::DATA_DIRECTORY;
+use super::disk::{Disk, SystemDisk, ignore_not_found};
+use super::error::{IoContext, Result};
+use super::log_file::{find_last_generation, get_log_path};
+use super::record::FORMAT_VERSION;
+
+const DATABASE_FILE: &str = "store.db";
+/// It exists from the start of a migration until the old files are removed.
+const LOCK_FILE: &str = "migration.lock";
+const STAGING_DIRECTORY: &str = "migration";
+const OLD_FILES: [&str; 6] = [
+    "store.db-wal",
+    "store.db-shm",
+    "pack",
+    "saved",
+    "write.lock",
+    "snapshots.lock",
+];
+
+pub(super) fn has_database(directory: &Path) -> bool {
+    directory.join(DATABASE_FILE).exists()
+}
+
+/// Replaces the database by an empty one with the current format version, which a format 1 process
+/// refuses. Without it, that process would create a second store in the directory.
+pub(super) fn write_refusal_database(directory: &Path) -> Result<()> {
+    let temporary_path = directory.join(format!("{DATABASE_FILE}.{:016x}", rand::random::<u64>()));
+    File::create(&temporary_path).add_context("create", &temporary_path)?;
+    let connection = reader::open_connection(&temporary_path)?;
+    connection.pragma_update(None, "page_size", 1024)?;
+    reserve_checksum_bytes(&connection)?;
+    connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
+    connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    drop(connection);
+    fs::rename(&temporary_path, directory.join(DATABASE_FILE))
+        .add_context("rename", &temporary_path)
+}
+
+/// Starts or resumes the migration of the store in `directory`, if it needs one.
+pub(super) fn migrate_store(directory: &Path) -> Result<()> {
+    let has_log = || find_last_generation(&SystemDisk, directory).map(|last| last.is_some());
+    let lock_path = directory.join(LOCK_FILE);
+    if has_log()? && !lock_path.exists() {
+        return Ok(());
+    }
+    let run_steps = || {
+        let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
+        let _lock = lock.add_context("lock", &lock_path)?;
+        if !has_log()? {
+            let result = convert_store(directory);
+            remove_directory(&directory.join(STAGING_DIRECTORY))?;
+            result?;
+        }
+        remove_old_files(directory)
+    };
+    match run_steps() {
+        Err(error) if has_log()? => {
+            tracing::warn!(%error, "failed to remove the files of the format 1 store");
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+fn convert_store(directory: &Path) -> Result<()> {
+    let staging_directory = directory.join(STAGING_DIRECTORY);
+    remove_directory(&staging_directory)?;
+    let source = reader::Format1Store::open(directory)?;
+    remove_directory(&directory.join(DATA_DIRECTORY))?;
+    source.refuse_writes()?;
+    let generation = (source.copy_to(&staging_directory)?.shared.log).get_generation()?;
+    let move_up = |name: &Path| -> io::Result<()> {
+        fs::rename(staging_directory.join(name), directory.join(name))?;
+        SystemDisk.sync_directory(directory)
+    };
+    move_up(DATA_DIRECTORY.as_ref())
+        .and_then(|()| move_up(&get_log_path(Path::new(""), generation)))
+        .add_context("move the files of", &staging_directory)
+}
+
+fn remove_old_files(directory: &Path) -> Result<()> {
+    let remove_file = |name| {
+        let path = directory.join(name);
+        SystemDisk.remove(&path).add_context("remove", &path)
+    };
+    remove_directory(&directory.join(STAGING_DIRECTORY))?;
+    remove_directory(&directory.join("snapshots"))?;
+    OLD_FILES.into_iter().try_for_each(remove_file)?;
+    write_refusal_database(directory)?;
+    (SystemDisk.sync_directory(directory)).add_context("sync", directory)?;
+    remove_file(LOCK_FILE)
+}
+
+fn remove_directory(directory: &Path) -> Result<()> {
+    let result = ignore_not_found(fs::remove_dir_all(directory));
+    result.map(drop).add_context("remove", directory)
+}

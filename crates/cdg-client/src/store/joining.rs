@@ -1,0 +1,67 @@
+//! Joins adjacent small chunks, so that the cost of history does not depend on how it was saved.
+
+use std::ops::Range;
+
+use cdg_delta::limits::TARGET_CHUNK_BYTES;
+use cdg_delta::{Chunk, DecodeError};
+
+use super::chunks::{ChunkEntry, ChunkRanges};
+use super::ranges::SequenceRange;
+
+/// Adjacent chunks that become one.
+struct Group {
+    indexes: Range<usize>,
+    weighted_bytes: usize,
+    is_joinable: bool,
+    /// Whether the group has a chunk that is not worth keeping as it is.
+    is_fragment: bool,
+}
+
+impl Group {
+    /// A chunk is encoded again only when that doubles it, so a delta is encoded O(log n) times.
+    fn should_absorb(&self, previous: &Self) -> bool {
+        self.is_joinable
+            && previous.is_joinable
+            && self.is_fragment
+            && (previous.is_fragment || previous.weighted_bytes <= self.weighted_bytes)
+            && previous.weighted_bytes + self.weighted_bytes <= TARGET_CHUNK_BYTES
+    }
+}
+
+/// Divides the indexes of `entries` into the groups to join, by their decoded sizes.
+pub(super) fn group_chunks<'a>(
+    entries: impl Iterator<Item = &'a ChunkEntry>,
+    is_fragment: impl Fn(&ChunkEntry) -> bool,
+) -> Vec<Range<usize>> {
+    let mut groups: Vec<Group> = Vec::new();
+    for (index, entry) in entries.enumerate() {
+        let mut group = Group {
+            indexes: index..index + 1,
+            weighted_bytes: entry.weighted_bytes as usize,
+            is_joinable: !entry.is_pending() && entry.duplicate_ranges.is_empty(),
+            is_fragment: is_fragment(entry),
+        };
+        while let Some(previous) = groups.pop_if(|previous| group.should_absorb(previous)) {
+            group.indexes.start = previous.indexes.start;
+            group.weighted_bytes += previous.weighted_bytes;
+        }
+        groups.push(group);
+    }
+    groups.into_iter().map(|group| group.indexes).collect()
+}
+
+/// Returns the entry of one chunk with the deltas of the `chunks` of a group.
+pub(super) fn join_chunks(chunks: &[Chunk]) -> Result<ChunkEntry, DecodeError> {
+    let mut runs = Vec::new();
+    for chunk in chunks {
+        runs.extend(chunk.decode_runs()?);
+    }
+    let mut ranges: ChunkRanges = (runs.iter())
+        .map(|run| SequenceRange::from(&run.header))
+        .collect();
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, range| range.try_extend(*next));
+    ranges.shrink_to_fit();
+    let chunk = Chunk::encode(&runs);
+    Ok(ChunkEntry::new(&chunk, ranges, Box::default()))
+}

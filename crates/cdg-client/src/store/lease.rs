@@ -1,0 +1,66 @@
+//! Leases, by which one process at a time does work from which all processes on a store gain.
+//!
+//! The holder locks the lease's file, so the kernel releases the lease of a process that dies, and sets
+//! its modification time, so others can take it from a paused one by replacing the file. A lease only
+//! avoids repeated work: no answer is wrong if two processes believe that they hold it.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use super::Store;
+use super::disk::{Disk, DiskFile, SystemDisk, is_linked_at};
+use super::error::{IoContext, Result};
+
+const LEASE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseKind {
+    Download,
+    Merge,
+}
+
+/// Dropping a lease releases it.
+pub struct Lease {
+    file: File,
+    path: PathBuf,
+}
+
+impl Lease {
+    /// Extends the lease by 1.5 s. Returns false if another process has taken it.
+    pub fn renew(&self) -> bool {
+        is_linked_at(&self.file, &self.path) && self.file.set_modified(SystemTime::now()).is_ok()
+    }
+
+    fn try_acquire(path: &Path) -> io::Result<Option<Self>> {
+        for _ in 0..2 {
+            let file = File::options().append(true).create(true).open(path)?;
+            // A new holder sets the time just after it takes the lock.
+            if DiskFile::try_lock(&file)? {
+                file.set_modified(SystemTime::now())?;
+                let path = path.to_owned();
+                return Ok(Some(Self { file, path }).filter(Self::renew));
+            }
+            let age = file.metadata()?.modified()?.elapsed();
+            if age.unwrap_or_else(|error| error.duration()) < LEASE_TIMEOUT {
+                break;
+            }
+            if is_linked_at(&file, path) {
+                SystemDisk.remove(path)?;
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Store {
+    /// Takes the lease, unless another holder has renewed it within 1.5 s.
+    pub fn try_acquire_lease(&self, kind: LeaseKind) -> Result<Option<Lease>> {
+        let path = self.get_directory().join(match kind {
+            LeaseKind::Download => "download.lease",
+            LeaseKind::Merge => "merge.lease",
+        });
+        Lease::try_acquire(&path).add_context("lock", &path)
+    }
+}

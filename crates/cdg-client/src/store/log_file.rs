@@ -1,0 +1,251 @@
+//! One generation of the log, and the state that its commits give.
+//!
+//! The first commit of a file, its *base*, builds the state at which the previous generation ended,
+//! and has that commit's number. The file with the highest generation is the only valid one.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+
+use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found, is_read_only_error};
+use super::error::{IoContext, Result, StoreError};
+use super::record::{FILE_HEADER_BYTES, Salt};
+use super::state::{Edit, State, decode_edits, encode_edits};
+
+/// A multiple of every file system's block size and of every page size in common use.
+const PAGE_BYTES: u64 = if cfg!(target_arch = "x86_64") {
+    4 << 10
+} else {
+    16 << 10
+};
+
+pub(super) struct LogFile {
+    pub generation: u64,
+    pub path: PathBuf,
+    pub file: Arc<dyn DiskFile>,
+    pub is_read_only: bool,
+    pub state: State,
+    /// A write error may have lost the commits up to this number without a report to `file`.
+    pub unverified_number: u64,
+    /// The number of the last commit that stored deltas or transcripts.
+    pub last_chunk_number: u64,
+    salt: Salt,
+    /// It is 0 until the base is read.
+    base_number: u64,
+    base_end_offset: u64,
+    /// The encoded commits after the base.
+    commits: Vec<Bytes>,
+    last_commit_end_offset: u64,
+    /// The end of the last valid record.
+    scan_offset: u64,
+    length: u64,
+}
+
+pub(super) fn get_log_path(directory: &Path, generation: u64) -> PathBuf {
+    directory.join(format!("{generation:010}.log"))
+}
+
+pub(super) fn find_last_generation(disk: &dyn Disk, directory: &Path) -> Result<Option<u64>> {
+    let names = disk.list_names(directory).add_context("list", directory)?;
+    let generations = names
+        .iter()
+        .filter_map(|name| name.strip_suffix(".log")?.parse().ok());
+    Ok(generations.max())
+}
+
+/// Creates the log file of `generation` with the commit `base`, unless another process has done so.
+pub(super) fn create_log_file(
+    disk: &dyn Disk,
+    directory: &Path,
+    generation: u64,
+    (base_number, base): (u64, &[Edit]),
+) -> Result<()> {
+    let salt = Salt(disk.generate_id());
+    let mut bytes = salt.encode_file_header();
+    salt.write_record(&mut bytes, 0, base_number, &[encode_edits(base)]);
+    let path = get_log_path(directory, generation);
+    let temporary_path = path.with_extension(format!("log.{:016x}", salt.0));
+    let result = (disk.open(&temporary_path, OpenMode::CreateNew))
+        .and_then(|file| file.write_at(&bytes, 0).and_then(|()| file.sync()))
+        .and_then(|()| disk.link(&temporary_path, &path));
+    let removal = disk.remove(&temporary_path);
+    if result.is_err() && find_last_generation(disk, directory)? >= Some(generation) {
+        return Ok(());
+    }
+    result.and(removal).add_context("create", &path)
+}
+
+/// Removes the log files before the durable `generation`, and the temporary files up to it.
+pub(super) fn remove_old_log_files(
+    disk: &dyn Disk,
+    directory: &Path,
+    generation: u64,
+) -> Result<()> {
+    for name in disk.list_names(directory).add_context("list", directory)? {
+        if let Some((number, suffix)) = name.split_once(".log")
+            && let Ok(number) = number.parse::<u64>()
+            && (number < generation || number == generation && !suffix.is_empty())
+        {
+            let path = directory.join(name);
+            disk.remove(&path).add_context("remove", &path)?;
+        }
+    }
+    Ok(())
+}
+
+impl LogFile {
+    pub fn open_last(disk: &dyn Disk, directory: &Path) -> Result<Self> {
+        loop {
+            let generation = find_last_generation(disk, directory)?
+                .ok_or_else(|| StoreError::NotFound(directory.to_owned()))?;
+            let path = get_log_path(directory, generation);
+            let (file, is_read_only) = match disk.open(&path, OpenMode::Append) {
+                Err(error) if is_read_only_error(&error) => {
+                    (disk.open(&path, OpenMode::Read), true)
+                }
+                file => (file, false),
+            };
+            // A paused process can create a generation again after it was removed, and so after a
+            // later one was created.
+            if find_last_generation(disk, directory)? == Some(generation) {
+                let file = ignore_not_found(file).add_context("open", &path)?;
+                let file = file.ok_or_else(|| StoreError::new_corrupt("log", "broken link"))?;
+                return Self::read_file(generation, path, file, is_read_only);
+            }
+        }
+    }
+
+    fn read_file(
+        generation: u64,
+        path: PathBuf,
+        file: Arc<dyn DiskFile>,
+        is_read_only: bool,
+    ) -> Result<Self> {
+        let mut header = [0; FILE_HEADER_BYTES];
+        file.read_at(&mut header, 0).add_context("read", &path)?;
+        let mut log = Self {
+            generation,
+            path,
+            file,
+            is_read_only,
+            state: State::default(),
+            unverified_number: 0,
+            last_chunk_number: 0,
+            salt: Salt::decode_file_header(header)?,
+            base_number: 0,
+            base_end_offset: 0,
+            commits: Vec::new(),
+            last_commit_end_offset: 0,
+            scan_offset: FILE_HEADER_BYTES as u64,
+            length: 0,
+        };
+        log.read_new_records()?;
+        if log.state.identity.is_none() {
+            return Err(StoreError::new_corrupt("log", "damaged first record"));
+        }
+        // The next record may share a page with trailing garbage.
+        log.unverified_number = log.get_last_number() + u64::from(log.length > log.scan_offset);
+        Ok(log)
+    }
+
+    pub fn get_last_number(&self) -> u64 {
+        self.base_number + self.commits.len() as u64
+    }
+
+    /// Returns how often the commits after the base have filled `min_interval_bytes`. A large base
+    /// extends the interval, which keeps the total cost of writing bases linear.
+    pub fn count_seal_intervals(&self, min_interval_bytes: u64) -> u64 {
+        let interval_bytes = min_interval_bytes.max(self.base_end_offset / 2);
+        (self.last_commit_end_offset - self.base_end_offset) / interval_bytes
+    }
+
+    /// Applies the commits that other handles have appended.
+    pub fn read_new_records(&mut self) -> Result<()> {
+        let length = self.file.get_length().add_context("stat", &self.path)?;
+        if length == self.length {
+            return Ok(());
+        }
+        let byte_count = (length.checked_sub(self.scan_offset))
+            .ok_or_else(|| StoreError::new_corrupt("log", "truncated while it was open"))?;
+        let mut bytes = vec![0; byte_count as usize];
+        (self.file.read_at(&mut bytes, self.scan_offset)).add_context("read", &self.path)?;
+        let mut bytes = Bytes::from(bytes);
+        while let Some(record) = self.salt.find_record(&bytes, self.scan_offset) {
+            for (commit, number) in record.commits.into_iter().zip(record.first_number..) {
+                self.read_commit(number, commit, record.end_offset)?;
+            }
+            bytes.advance((record.end_offset - self.scan_offset) as usize);
+            self.scan_offset = record.end_offset;
+        }
+        self.length = length;
+        Ok(())
+    }
+
+    /// A commit after a gap is ignored, and applied when a copy of it follows one of the gap.
+    fn read_commit(&mut self, number: u64, commit: Bytes, end_offset: u64) -> Result<()> {
+        if self.base_number == 0 {
+            self.apply_edits(number, decode_edits(&commit)?, end_offset)?;
+            (self.base_number, self.base_end_offset) = (number, end_offset);
+        } else if number == self.get_last_number() + 1 {
+            self.apply_edits(number, decode_edits(&commit)?, end_offset)?;
+            self.commits.push(commit);
+        } else if let Some(index) = number.checked_sub(self.base_number + 1)
+            && (self.commits.get(index as usize)).is_some_and(|known| *known != commit)
+        {
+            return Err(StoreError::Poisoned);
+        }
+        Ok(())
+    }
+
+    fn apply_edits(&mut self, number: u64, edits: Vec<Edit>, end_offset: u64) -> Result<()> {
+        self.last_commit_end_offset = end_offset;
+        for edit in edits {
+            if matches!(edit, Edit::AddChunk(_) | Edit::ReplaceChunks(_)) {
+                self.last_chunk_number = number;
+            }
+            self.state.apply_edit(edit)?;
+        }
+        Ok(())
+    }
+
+    /// Appends and applies a commit. Returns false if another handle has appended since the last read.
+    pub fn try_append_commit(&mut self, edits: Vec<Edit>) -> Result<bool> {
+        let (number, commits) = (self.get_last_number() + 1, [encode_edits(&edits)]);
+        let mut bytes = Vec::with_capacity(commits[0].len() + 40);
+        (self.salt).write_record(&mut bytes, self.length, number, &commits);
+        let is_appended = self.try_append_bytes(&bytes)?;
+        if is_appended {
+            self.apply_edits(number, edits, self.length)?;
+            self.commits.extend(commits);
+        }
+        Ok(is_appended)
+    }
+
+    /// Copies the commits after `durable_number` to new pages. After a failed write the kernel marks
+    /// the old pages as clean, so no later fsync would write them. Returns false as
+    /// [`Self::try_append_commit`] does.
+    pub fn try_append_copies(&mut self, durable_number: u64) -> Result<bool> {
+        let durable_number = durable_number.max(self.base_number);
+        let commits = &self.commits[(durable_number - self.base_number) as usize..];
+        if commits.is_empty() {
+            return Ok(true);
+        }
+        let mut bytes = vec![0; (self.length.next_multiple_of(PAGE_BYTES) - self.length) as usize];
+        (self.salt).write_record(&mut bytes, self.length, durable_number + 1, commits);
+        let is_appended = self.try_append_bytes(&bytes)?;
+        if is_appended {
+            self.unverified_number = 0;
+        }
+        Ok(is_appended)
+    }
+
+    fn try_append_bytes(&mut self, bytes: &[u8]) -> Result<bool> {
+        let end_offset = (self.file.append(bytes)).add_context("append to", &self.path)?;
+        let is_appended = end_offset == self.length + bytes.len() as u64;
+        if is_appended {
+            (self.length, self.scan_offset) = (end_offset, end_offset);
+        }
+        Ok(is_appended)
+    }
+}

@@ -1,0 +1,127 @@
+//! Who uploaded each delta according to the host, and who uploaded it again after a restore.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_graph::{ActorId, DeltaId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Store;
+use super::error::Result;
+use super::ranges::SequenceRange;
+use super::state::Edit;
+
+/// Consecutive deltas, and the authenticated user who uploaded them according to the host.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub actor: ActorId,
+    pub sequences: Range<u32>,
+    pub uploader: Arc<str>,
+    /// The user who uploaded the deltas again after a restore, and claimed `uploader`.
+    pub restorer: Option<Arc<str>>,
+}
+
+impl Upload {
+    fn get_range(&self) -> SequenceRange {
+        SequenceRange {
+            actor: self.actor,
+            start: self.sequences.start,
+            end: self.sequences.end,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Users {
+    pub uploader: Arc<str>,
+    pub restorer: Option<Arc<str>>,
+}
+
+impl Store {
+    /// Returns the authenticated user who uploaded the delta, if the host has reported one.
+    pub fn get_uploader(&self, id: DeltaId) -> Result<Option<String>> {
+        Ok(self.find_users(id)?.map(|users| users.uploader.to_string()))
+    }
+
+    /// Returns the user who uploaded the delta again after a restore of the cluster.
+    pub fn get_restorer(&self, id: DeltaId) -> Result<Option<String>> {
+        Ok((self.find_users(id)?).and_then(|users| Some(users.restorer?.to_string())))
+    }
+
+    fn find_users(&self, id: DeltaId) -> Result<Option<Users>> {
+        let state = self.lock_state()?;
+        let span = state.users.list_spans(id.into()).next();
+        Ok(span.map(|(_, users)| users.clone()))
+    }
+}
+
+/// Sorted, disjoint ranges of one actor, with their users.
+type UserSpans = SmallVec<[(SequenceRange, Arc<Users>); 1]>;
+
+/// The users that were last reported for each delta.
+#[derive(Default)]
+pub(super) struct UserMap(FxHashMap<ActorId, UserSpans>);
+
+impl UserMap {
+    /// Lists, in order, the parts of `range` that have users.
+    pub fn list_spans(
+        &self,
+        range: SequenceRange,
+    ) -> impl Iterator<Item = (SequenceRange, &Users)> {
+        let spans = self.0.get(&range.actor).into_iter().flatten();
+        spans.filter_map(move |(span, users)| {
+            Some((span.intersect(range.start, range.end)?, &**users))
+        })
+    }
+
+    pub fn set_users(&mut self, users: &Arc<Users>, ranges: &[SequenceRange]) {
+        for &range in ranges {
+            let spans = self.0.entry(range.actor).or_default();
+            let list_parts = |start, end| {
+                (spans.iter()).filter_map(move |(span, users)| {
+                    Some((span.intersect(start, end)?, users.clone()))
+                })
+            };
+            *spans = (list_parts(0, range.start))
+                .chain([(range, users.clone())])
+                .chain(list_parts(range.end, u32::MAX))
+                .collect();
+            spans.dedup_by(|(next, next_users), (span, users)| {
+                users == next_users && span.try_extend(*next)
+            });
+        }
+    }
+
+    pub fn list_edits(&self) -> impl Iterator<Item = Edit> {
+        let spans = self.0.values().flatten();
+        group_by_users(spans.map(|(range, users)| (*range, Users::clone(users))))
+    }
+
+    /// Lists the edits that record what `uploads` change.
+    pub fn list_upload_edits(&self, uploads: &[Upload]) -> impl Iterator<Item = Edit> {
+        let spans = uploads.iter().map(|upload| {
+            let (uploader, restorer) = (upload.uploader.clone(), upload.restorer.clone());
+            (upload.get_range(), Users { uploader, restorer })
+        });
+        group_by_users(
+            spans.filter(|(range, users)| !self.list_spans(*range).eq([(*range, users)])),
+        )
+    }
+}
+
+fn group_by_users(
+    spans: impl Iterator<Item = (SequenceRange, Users)>,
+) -> impl Iterator<Item = Edit> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (range, users) in spans {
+        groups.entry(users).or_default().push(range);
+    }
+    groups.into_iter().map(|(users, mut ranges)| {
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, range| range.try_extend(*next));
+        Edit::SetUsers(users.into(), ranges)
+    })
+}
