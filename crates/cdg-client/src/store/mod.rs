@@ -39,6 +39,8 @@ mod ranges;
 mod record;
 mod redactions;
 mod seal;
+#[cfg(test)]
+mod simulation;
 mod snapshots;
 mod source;
 mod state;
