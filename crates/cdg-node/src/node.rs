@@ -206,6 +206,11 @@ impl Node {
         self.engine.replication.get_leader(shard)
     }
 
+    /// Returns whether `node` has been silent for so long that it has probably failed.
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.engine.replication.is_suspected(node)
+    }
+
     pub fn get_status(&self) -> ClusterStatus {
         let mut status = self.engine.replication.get_status();
         status.is_healthy &= self.is_running();

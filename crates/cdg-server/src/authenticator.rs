@@ -103,7 +103,6 @@ struct Refresher {
 }
 
 pub(crate) struct Authenticator {
-    node_token_hash: TokenHash,
     configured_identities: HashMap<TokenHash, Arc<Identity>>,
     cache: RwLock<TokenCache>,
     refresher: Arc<tokio::sync::Mutex<Refresher>>,
@@ -128,16 +127,11 @@ impl Authenticator {
             .into(),
         );
         Self {
-            node_token_hash,
             configured_identities,
             cache: RwLock::default(),
             refresher,
             counters,
         }
-    }
-
-    pub fn is_node_token(&self, token: &str) -> bool {
-        TokenHash::compute(token) == self.node_token_hash
     }
 
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {

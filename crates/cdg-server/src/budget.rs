@@ -38,7 +38,7 @@ impl ByteBudget {
         self.capacity_bytes as usize - self.semaphore.available_permits()
     }
 
-    fn clamp_size(&self, byte_count: usize) -> u32 {
+    pub fn clamp_size(&self, byte_count: usize) -> u32 {
         byte_count.clamp(1, self.capacity_bytes as usize) as u32
     }
 }

@@ -33,7 +33,9 @@ pub(crate) enum Event {
     Frames {
         connection: ConnectionId,
         frames: Vec<ClientFrame>,
-        permit: OwnedSemaphorePermit,
+        byte_count: usize,
+        /// `None` for a request, whose task holds its permit.
+        _permit: Option<OwnedSemaphorePermit>,
     },
     Disconnected(ConnectionId),
     Packet {
@@ -90,8 +92,12 @@ impl Inbox {
         while byte_count < MAX_CLIENT_BYTES_PER_TURN
             && let Some(event) = queues.client_events.pop_front()
         {
-            if let Event::Frames { permit, .. } = &event {
-                byte_count += permit.num_permits();
+            if let Event::Frames {
+                byte_count: frame_bytes,
+                ..
+            } = &event
+            {
+                byte_count += frame_bytes;
             }
             events.push(event);
         }

@@ -23,6 +23,7 @@ mod counters;
 mod descriptors;
 mod error;
 pub mod files;
+mod forwarding;
 mod http;
 mod inbox;
 mod node_thread;

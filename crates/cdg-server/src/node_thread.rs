@@ -17,6 +17,7 @@ use crate::ServerError;
 use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
+use crate::forwarding::RoutePublisher;
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
 use crate::turn_pacer::TurnPacer;
@@ -38,6 +39,7 @@ struct NodeThread {
     request_count: u64,
     start_time: Instant,
     bulk_pacer: BulkPacer,
+    routes: RoutePublisher,
 }
 
 /// Runs `node` until [`Event::Stop`] or a fatal error, which the returned channel reports.
@@ -47,6 +49,7 @@ pub(crate) fn spawn_node_thread(
     counters: Arc<Counters>,
     peers: PeerLinks,
     bulk_pacer: BulkPacer,
+    routes: RoutePublisher,
     client_runtime: Handle,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
     let job_queues = JobKind::ALL
@@ -71,6 +74,7 @@ pub(crate) fn spawn_node_thread(
         request_count: 0,
         start_time: Instant::now(),
         bulk_pacer,
+        routes,
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", || {
@@ -134,6 +138,7 @@ impl NodeThread {
             }
             self.wake_writers();
             self.send_probe();
+            self.routes.publish_changes(&self.node, turn_start_time);
             let turn_duration = turn_start_time.elapsed();
             self.counters
                 .turn_durations

@@ -13,11 +13,12 @@ use tokio::runtime::{Builder, Runtime};
 use crate::admin::{AdminClient, AdminService};
 use crate::authenticator::Authenticator;
 use crate::bulk_pacer::BulkPacer;
-use crate::client::{ClientContext, ReceiveBudgets, serve_clients};
+use crate::client::{ClientContext, ConnectionSlots, ReceiveBudgets, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
-use crate::http::{HttpContext, serve_http};
+use crate::forwarding::{Links, RoutePublisher, Routes};
+use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::node_thread::spawn_node_thread;
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
@@ -29,7 +30,7 @@ use crate::{ServerError, Service};
 /// More workers than this only contend for the one node thread.
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
 const PEER_WORKER_COUNT: usize = 2;
-const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -85,6 +86,7 @@ pub fn run_server(
         is_stopping: false.into(),
     });
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
+    let routes = Routes::new(config.shard_count);
     let client_context = Arc::new(ClientContext {
         limits,
         tls: tls.clone(),
@@ -95,6 +97,10 @@ pub fn run_server(
             certificate_pin,
         },
         budgets: ReceiveBudgets::new(&limits, worker_count),
+        links: Links::new(tls.clone(), config.address_map.clone(), true).into(),
+        routes: routes.clone(),
+        slots: ConnectionSlots::new(&limits),
+        handshake_slots: tokio::sync::Semaphore::new(worker_count),
         counters: counters.clone(),
     });
 
@@ -105,12 +111,20 @@ pub fn run_server(
         counters,
         peers,
         BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64),
+        RoutePublisher::new(routes, config.node_id),
         client_runtime.handle().clone(),
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
-    client_runtime.spawn(serve_clients(client_listener, client_context));
-    client_runtime.spawn(serve_http(http_listener, tls, limits, http_context.clone()));
+    client_runtime.spawn(serve_clients(client_listener, client_context.clone()));
+    client_runtime.spawn(serve_http(
+        http_listener,
+        create_router(http_context.clone()),
+        client_context,
+    ));
+    if let Some((tls, files)) = tls.zip(config.tls.clone()) {
+        client_runtime.spawn(tls.monitor_certificate(files, address.clone(), |_| {}));
+    }
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
 

@@ -1,63 +1,186 @@
-//! Loads a node's certificates into rustls.
+//! Loads a node's certificates into rustls, and loads them again when their files change.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
+use cdg_protocol::wire::negotiation::{PROTOCOL_NAME, RELAY_PROTOCOL_NAME};
+use parking_lot::RwLock;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
-use crate::ServerError;
 use crate::config::TlsConfig;
 use crate::files::read_text_file;
+use crate::{NodeAddress, ServerError};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Tls {
+    /// For peers and HTTP.
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,
+    pub client_acceptor: TlsAcceptor,
     pub certificate_pin: Option<String>,
+    identity: Arc<NodeIdentity>,
+}
+
+#[derive(Debug)]
+struct NodeIdentity {
+    key: RwLock<Arc<CertifiedKey>>,
+    provider: Arc<CryptoProvider>,
+    verifier: Arc<WebPkiServerVerifier>,
+}
+
+impl ResolvesServerCert for NodeIdentity {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.key.read().clone())
+    }
+}
+
+impl NodeIdentity {
+    fn verify_chain(&self, key: &CertifiedKey, address: &NodeAddress) -> Result<(), ServerError> {
+        let (name, now) = (address.get_server_name(), UnixTime::now());
+        self.verifier.verify_server_cert(
+            key.end_entity_cert()?,
+            &key.cert[1..],
+            &name,
+            &[],
+            now,
+        )?;
+        Ok(())
+    }
 }
 
 impl Tls {
+    #[allow(
+        deprecated,
+        reason = "ring is the provider that builds with only a C compiler"
+    )]
     pub fn load(config: &TlsConfig) -> Result<Self, ServerError> {
-        let key = PrivateKeyDer::from_pem_slice(read_text_file(&config.key_file)?.as_bytes())
-            .map_err(ServerError::wrap_content(&config.key_file))?;
-        #[allow(
-            deprecated,
-            reason = "ring is the provider that builds with only a C compiler"
-        )]
         let provider = Arc::new(CryptoProvider {
             // The default prefers P-384, which adds about 1 ms of processor time to each handshake.
             kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
             ..ring::default_provider()
         });
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(read_certificates(&config.certificate_file)?, key)?;
-        // Clients reconnect as new processes or to other nodes, where a ticket is useless.
-        server.send_tls13_tickets = 0;
-
+        let key = RwLock::new(read_certified_key(config, &provider)?);
         let mut roots = RootCertStore::empty();
         for certificate in read_certificates(&config.ca_file)? {
             roots.add(certificate)?;
         }
-        let client = ClientConfig::builder_with_provider(provider)
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone())
+            .build()
+            .map_err(ServerError::wrap_content(&config.ca_file))?;
+        let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
+            .with_webpki_verifier(verifier.clone())
             .with_no_client_auth();
+        let identity = Arc::new(NodeIdentity {
+            key,
+            provider: provider.clone(),
+            verifier,
+        });
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(identity.clone());
+        server.send_tls13_tickets = 0;
+        let mut client_server = server.clone();
+        client_server.alpn_protocols = vec![PROTOCOL_NAME.into(), RELAY_PROTOCOL_NAME.into()];
+        client_server.ticketer = ring::Ticketer::new()?;
+        client_server.send_tls13_tickets = 1;
         Ok(Self {
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),
+            client_acceptor: Arc::new(client_server).into(),
             certificate_pin: config
                 .pin_ca
                 .then(|| read_certificate_pin(&config.ca_file))
                 .transpose()?,
+            identity,
         })
     }
+
+    /// Serves the certificate in the files of `config` from now on. It keeps the current one if the
+    /// new one is not valid for `address`, as while only one of the two files has been replaced.
+    fn reload_certificate(
+        &self,
+        config: &TlsConfig,
+        address: &NodeAddress,
+    ) -> Result<(), ServerError> {
+        let key = read_certified_key(config, &self.identity.provider)?;
+        if key.cert != self.identity.key.read().cert {
+            self.identity.verify_chain(&key, address)?;
+            *self.identity.key.write() = key;
+            tracing::info!(expiry_time = ?self.get_expiry_time(), "loaded a new certificate");
+        }
+        Ok(())
+    }
+
+    /// Reloads the certificate periodically. Each time, it tells `report_validity` whether clients and
+    /// peers would accept the one that is served.
+    pub async fn monitor_certificate(
+        self,
+        config: TlsConfig,
+        address: NodeAddress,
+        report_validity: impl Fn(bool),
+    ) {
+        let mut logged_error = None;
+        loop {
+            let reload = self.reload_certificate(&config, &address);
+            let validity = self
+                .identity
+                .verify_chain(&self.identity.key.read(), &address);
+            report_validity(validity.is_ok());
+            let error = (validity
+                .map_err(|error| format!("the served certificate is invalid: {error}")))
+            .and(reload.map_err(|error| format!("cannot reload the certificate: {error}")))
+            .err();
+            if let Some(error) = error.as_ref().filter(|_| error != logged_error) {
+                tracing::error!("{error}");
+            }
+            logged_error = error;
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+        }
+    }
+
+    /// Returns the earliest expiry time in the served chain.
+    pub fn get_expiry_time(&self) -> Option<SystemTime> {
+        let key = self.identity.key.read();
+        let chain = key
+            .cert
+            .iter()
+            .filter_map(|der| Certificate::from_der(der).ok());
+        chain
+            .map(|certificate| {
+                certificate
+                    .tbs_certificate()
+                    .validity()
+                    .not_after
+                    .to_system_time()
+            })
+            .min()
+    }
+}
+
+fn read_certified_key(
+    config: &TlsConfig,
+    provider: &CryptoProvider,
+) -> Result<Arc<CertifiedKey>, ServerError> {
+    let key = PrivateKeyDer::from_pem_slice(read_text_file(&config.key_file)?.as_bytes())
+        .map_err(ServerError::wrap_content(&config.key_file))?;
+    let chain = read_certificates(&config.certificate_file)?;
+    Ok(CertifiedKey::from_der(chain, key, provider)?.into())
 }
 
 /// Returns the pin of the first certificate in `ca_file`.

@@ -7,7 +7,7 @@ use super::SyncError;
 
 #[derive(Clone, Default)]
 pub struct ServerConfig {
-    /// The `host:port` of any nodes.
+    /// The `host:port` of any nodes or TCP load balancers, or the `https://` URL of an HTTP ingress.
     pub servers: Vec<String>,
     /// `SECRET`, or `SECRET.PIN` to require TLS with the certificate authority that `PIN` names.
     pub token: String,
@@ -17,6 +17,10 @@ pub struct ServerConfig {
     pub address_map: Vec<(String, String)>,
     /// Turns TLS off. Otherwise only loopback addresses are ever dialed without it.
     pub is_plaintext: bool,
+    /// The `http://` URL of a CONNECT proxy, which is raced with the direct route.
+    pub proxy: Option<String>,
+    /// The comma-separated hosts, domains and networks for which `proxy` is not used.
+    pub no_proxy: String,
 }
 
 impl ServerConfig {
@@ -30,7 +34,7 @@ impl ServerConfig {
     }
 
     /// Reads `CDG_SERVER` (unless `servers` is given), `CDG_TOKEN`, `CDG_CA_FILE`,
-    /// `CDG_ADDRESS_MAP` and `CDG_PLAINTEXT`.
+    /// `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY` and `NO_PROXY`.
     pub fn from_environment(servers: Option<&str>) -> Result<Self, SyncError> {
         let read_variable = |name| env::var(name).unwrap_or_default();
         let mut config = Self::new(
@@ -51,6 +55,14 @@ impl ServerConfig {
             .filter(|path| !path.is_empty())
             .map(PathBuf::from);
         config.is_plaintext = read_variable("CDG_PLAINTEXT") == "1";
+        let read_first = |names: [&'static str; 2]| {
+            names
+                .map(read_variable)
+                .into_iter()
+                .find(|value| !value.is_empty())
+        };
+        config.proxy = read_first(["HTTPS_PROXY", "https_proxy"]);
+        config.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
         for pair in split_list(&read_variable("CDG_ADDRESS_MAP")) {
             let (advertised, reachable) = pair.split_once('=').ok_or_else(|| {
                 SyncError::Invalid(format!(
@@ -77,19 +89,4 @@ fn split_list(list: &str) -> impl Iterator<Item = &str> {
     list.split(',')
         .map(str::trim)
         .filter(|item| !item.is_empty())
-}
-
-/// Returns the host of `host:port`, without the brackets of an IPv6 address.
-pub(super) fn parse_host(address: &str) -> Result<&str, SyncError> {
-    address
-        .rsplit_once(':')
-        .filter(|(host, port)| {
-            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
-        })
-        .map(|(host, _)| host.trim_matches(['[', ']']))
-        .ok_or_else(|| {
-            SyncError::Invalid(format!(
-                "invalid server address {address:?}: expected HOST:PORT"
-            ))
-        })
 }

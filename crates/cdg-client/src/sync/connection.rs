@@ -1,187 +1,235 @@
-//! One non-blocking TCP connection, with or without TLS.
+//! One non-blocking connection to a server. Its attempts race over all routes and addresses, and the
+//! first to complete its handshakes carries the data.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::time::Instant;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use rustls::ClientConnection;
 
 use super::SyncError;
+use super::endpoint::{Endpoint, Route};
+use super::layers::{LayerStack, create_closed_error};
 use super::network::SocketEvent;
+use super::resolver::{CONNECTION_ATTEMPT_DELAY, Resolution, prefer_address};
+
+/// The kernel takes no more data while it holds this much that it has not sent, so a live edit does
+/// not wait behind a whole socket buffer.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
+
+type Report<'a> = &'a mut dyn FnMut(SocketEvent<'_>);
+
+struct Attempt {
+    route: Route,
+    address: SocketAddr,
+    stream: TcpStream,
+    is_connected: bool,
+    layers: LayerStack,
+    output: Bytes,
+}
 
 pub(super) struct Connection {
-    address: String,
-    /// The resolved addresses that are not tried yet, last first.
-    candidates: Vec<SocketAddr>,
-    stream: Option<TcpStream>,
-    is_connected: bool,
-    is_read_closed: bool,
-    tls: Option<ClientConnection>,
-    output: BytesMut,
+    pub endpoint: Endpoint,
+    unresolved_count: usize,
+    candidates: VecDeque<(Route, SocketAddr)>,
+    attempts: Vec<Attempt>,
+    next_attempt_time: Instant,
+    has_reported_connection: bool,
+    /// Whether the server has closed the connection, so that input is read up to its end.
+    pub is_read_closed: bool,
+    payload: Vec<u8>,
+    errors: Vec<io::Error>,
 }
 
 impl Connection {
-    pub fn new(address: String, tls: Option<ClientConnection>) -> Self {
+    pub fn new(endpoint: Endpoint) -> Self {
         Self {
-            address,
-            candidates: Vec::new(),
-            stream: None,
-            is_connected: false,
+            unresolved_count: endpoint.list_routes().len(),
+            endpoint,
+            candidates: VecDeque::new(),
+            attempts: Vec::new(),
+            next_attempt_time: Instant::now(),
+            has_reported_connection: false,
             is_read_closed: false,
-            tls,
-            output: BytesMut::new(),
+            payload: Vec::new(),
+            errors: Vec::new(),
         }
     }
 
-    /// Starts to connect to the first of `candidates` that accepts.
-    pub fn dial_candidates(
-        &mut self,
-        registry: &Registry,
-        token: Token,
-        mut candidates: Vec<SocketAddr>,
-    ) -> io::Result<()> {
-        candidates.reverse();
-        self.candidates = candidates;
-        self.dial_next_candidate(registry, token, ErrorKind::AddrNotAvailable.into())
-    }
-
-    fn dial_next_candidate(
-        &mut self,
-        registry: &Registry,
-        token: Token,
-        mut last_error: io::Error,
-    ) -> io::Result<()> {
-        while let Some(address) = self.candidates.pop() {
-            match TcpStream::connect(address) {
-                Ok(stream) => {
-                    return registry.register(
-                        self.stream.insert(stream),
-                        token,
-                        Interest::READABLE | Interest::WRITABLE,
-                    );
-                }
-                Err(error) => last_error = error,
+    pub fn handle_resolution(&mut self, route: Route, resolution: Resolution) {
+        self.unresolved_count -= 1;
+        match resolution {
+            Ok(addresses) => {
+                let candidates = addresses.into_iter().map(|address| (route, address));
+                self.candidates.extend(candidates);
             }
+            Err(message) => self.errors.push(io::Error::other(message)),
         }
-        Err(last_error)
+    }
+
+    /// Returns when another attempt is due. None starts while one is in its handshakes, because a
+    /// slow handshake is a sign of an overloaded node.
+    pub fn get_attempt_time(&self) -> Option<Instant> {
+        let is_connected = self.attempts.iter().any(|attempt| attempt.is_connected);
+        (!is_connected && !self.candidates.is_empty()).then_some(self.next_attempt_time)
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
-        self.output.extend_from_slice(bytes);
-        // The read side reports a failure, after any refusal that the server sent before it.
-        self.write_output().ok();
+        self.payload.extend_from_slice(bytes);
+        if let [attempt] = &mut self.attempts[..] {
+            // The read side reports a failure, after any refusal that the server sent before it.
+            attempt.write_output(&mut self.payload).ok();
+        }
     }
 
-    /// Records that the server has closed the connection, so that input is read up to its end.
-    pub fn mark_read_closed(&mut self) {
-        self.is_read_closed = true;
+    /// Returns the number of bytes that the kernel has not taken yet.
+    pub fn get_unsent_bytes(&self) -> usize {
+        let outputs = self.attempts.iter().map(|attempt| attempt.output.len());
+        self.payload.len() + outputs.sum::<usize>()
     }
 
-    /// Reads and writes until the socket would block.
-    pub fn handle_readiness(
+    /// Reads and writes until the sockets would block, and starts the attempt that is due.
+    pub fn advance(
         &mut self,
         registry: &Registry,
         token: Token,
         buffer: &mut [u8],
-        report: &mut dyn FnMut(SocketEvent<'_>),
-    ) -> io::Result<()> {
-        let Some(stream) = &self.stream else {
-            return Ok(());
-        };
-        if !self.is_connected {
-            if let Some(error) = stream.take_error()? {
-                return self.dial_next_candidate(registry, token, error);
+        report: Report<'_>,
+    ) -> Result<(), SyncError> {
+        let mut index = 0;
+        while let Some(attempt) = self.attempts.get_mut(index) {
+            let was_ready = attempt.layers.is_ready();
+            let result = attempt.check_connection().and_then(|()| {
+                if !std::mem::replace(&mut self.has_reported_connection, true) {
+                    report(SocketEvent::Connected);
+                }
+                ignore_would_block(attempt.read_input(buffer, self.is_read_closed, report))?;
+                attempt.write_output(&mut self.payload)
+            });
+            if !was_ready && attempt.layers.is_ready() {
+                prefer_address(self.endpoint.get_name(attempt.route), attempt.address);
+                self.attempts = vec![self.attempts.swap_remove(index)];
+                (index, self.errors) = (0, Vec::new());
             }
-            if stream.peer_addr().is_err() {
-                return Ok(());
+            let Err(error) = ignore_would_block(result) else {
+                index += 1;
+                continue;
+            };
+            self.errors.push(error);
+            if self.attempts.remove(index).layers.is_ready() {
+                return Err(self.create_error());
             }
-            stream.set_nodelay(true)?;
-            self.is_connected = true;
-            report(SocketEvent::Connected);
+            self.next_attempt_time = Instant::now();
         }
-        ignore_would_block(self.read_input(buffer, report))?;
-        ignore_would_block(self.write_output())
+        self.start_due_attempt(registry, token);
+        if self.attempts.is_empty() && self.unresolved_count == 0 {
+            return Err(self.create_error());
+        }
+        Ok(())
+    }
+
+    fn start_due_attempt(&mut self, registry: &Registry, token: Token) {
+        while (self.get_attempt_time()).is_some_and(|time| time <= Instant::now())
+            && let Some((route, address)) = self.candidates.pop_front()
+        {
+            let attempt = TcpStream::connect(address).and_then(|mut stream| {
+                registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+                Ok(Attempt {
+                    route,
+                    address,
+                    stream,
+                    is_connected: false,
+                    layers: self.endpoint.create_layers(route)?,
+                    output: Bytes::new(),
+                })
+            });
+            match attempt {
+                Ok(attempt) => {
+                    self.attempts.push(attempt);
+                    self.next_attempt_time = Instant::now() + CONNECTION_ATTEMPT_DELAY;
+                }
+                Err(error) => self.errors.push(error),
+            }
+        }
+    }
+
+    fn create_error(&self) -> SyncError {
+        let address = &self.endpoint.address;
+        let mut causes = self.errors.iter().filter_map(io::Error::get_ref);
+        if let Some(rustls::Error::InvalidCertificate(cause)) =
+            causes.find_map(|cause| cause.downcast_ref())
+        {
+            return SyncError::Unauthorized(format!(
+                "the certificate of {address} is not trusted ({cause}): check CDG_TOKEN and CDG_CA_FILE"
+            ));
+        }
+        let mut messages = Vec::from_iter(self.errors.iter().map(io::Error::to_string));
+        messages.dedup();
+        let messages = messages.join("; ");
+        SyncError::Unavailable(format!("connection to {address} failed: {messages}"))
+    }
+}
+
+impl Attempt {
+    /// Fails with [`ErrorKind::WouldBlock`] while TCP is connecting.
+    fn check_connection(&mut self) -> io::Result<()> {
+        if !self.is_connected {
+            self.stream.take_error()?.map_or(Ok(()), Err)?;
+            self.stream.peer_addr().or(Err(ErrorKind::WouldBlock))?;
+            self.stream.set_nodelay(true)?;
+            // Some sandboxes lack the option, which only lowers latency.
+            #[cfg(target_os = "linux")]
+            let _ = socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+            self.is_connected = true;
+        }
+        Ok(())
     }
 
     fn read_input(
         &mut self,
         buffer: &mut [u8],
-        report: &mut dyn FnMut(SocketEvent<'_>),
+        is_read_closed: bool,
+        report: Report<'_>,
     ) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else {
-            return Ok(());
-        };
         loop {
-            let byte_count = stream.read(buffer)?;
+            let byte_count = self.stream.read(buffer)?;
             if byte_count == 0 {
-                return Err(io::Error::new(
-                    ErrorKind::UnexpectedEof,
-                    "the server closed the connection",
-                ));
+                return Err(create_closed_error());
             }
-            match &mut self.tls {
-                Some(tls) => decrypt_input(tls, &buffer[..byte_count], report)?,
-                None => report(SocketEvent::Received(&buffer[..byte_count])),
-            }
+            let mut deliver = |bytes: &[u8]| {
+                report(SocketEvent::Received(bytes));
+                Ok(())
+            };
+            (self.layers).decode_bytes(&buffer[..byte_count], &mut deliver)?;
             // A short read has emptied the socket, and later input causes a new readiness event.
-            if byte_count < buffer.len() && !self.is_read_closed {
+            if byte_count < buffer.len() && !is_read_closed {
                 return Ok(());
             }
         }
     }
 
-    fn write_output(&mut self) -> io::Result<()> {
-        let Some(stream) = self.stream.as_mut().filter(|_| self.is_connected) else {
-            return Ok(());
-        };
-        loop {
-            let byte_count = match &mut self.tls {
-                Some(tls) if tls.wants_write() => tls.write_tls(stream).map(|_| 0)?,
-                Some(tls) if tls.is_handshaking() => return Ok(()),
-                _ if self.output.is_empty() => return Ok(()),
-                Some(tls) => tls.writer().write(&self.output)?,
-                None => stream.write(&self.output)?,
-            };
+    fn write_output(&mut self, payload: &mut Vec<u8>) -> io::Result<()> {
+        while self.is_connected {
+            if self.output.is_empty() {
+                self.output = self.layers.encode_bytes(payload)?.into();
+            }
+            if self.output.is_empty() {
+                break;
+            }
+            let byte_count = self.stream.write(&self.output)?;
             self.output.advance(byte_count);
         }
+        Ok(())
     }
-
-    pub fn convert_error(&self, error: &io::Error) -> SyncError {
-        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-            Some(rustls::Error::InvalidCertificate(cause)) => SyncError::Unauthorized(format!(
-                "the certificate of {} is not trusted ({cause}): check CDG_TOKEN and CDG_CA_FILE",
-                self.address
-            )),
-            _ => SyncError::Unavailable(format!("connection to {} failed: {error}", self.address)),
-        }
-    }
-}
-
-fn decrypt_input(
-    tls: &mut ClientConnection,
-    mut ciphertext: &[u8],
-    report: &mut dyn FnMut(SocketEvent<'_>),
-) -> io::Result<()> {
-    while !ciphertext.is_empty() && tls.read_tls(&mut ciphertext)? > 0 {
-        tls.process_new_packets().map_err(io::Error::other)?;
-        let mut reader = tls.reader();
-        while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
-            let byte_count = plaintext.len();
-            report(SocketEvent::Received(plaintext));
-            reader.consume(byte_count);
-        }
-    }
-    Ok(())
 }
 
 fn ignore_would_block(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| {
-        if error.kind() == ErrorKind::WouldBlock {
-            Ok(())
-        } else {
-            Err(error)
-        }
-    })
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+        result => result,
+    }
 }

@@ -4,8 +4,11 @@
 mod config;
 mod connection;
 mod driver;
+mod endpoint;
+mod layers;
 mod network;
 mod requests;
+pub mod resolver;
 mod tls;
 
 pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus};

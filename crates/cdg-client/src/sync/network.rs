@@ -1,40 +1,44 @@
 //! A set of connections that one thread polls.
 
-use std::collections::HashMap;
-use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cdg_protocol::client::SocketId;
 use mio::{Events, Poll, Token, Waker};
+use rustc_hash::FxHashMap;
 
 use super::connection::Connection;
-use super::tls::TlsConnector;
+use super::endpoint::{Endpoint, Route};
+use super::resolver::{Resolution, resolve_name};
+use super::tls::TlsConfigs;
 use super::{ServerConfig, SyncError};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const WAKER_TOKEN: Token = Token(usize::MAX);
 
 pub enum SocketEvent<'a> {
+    /// TCP has connected. The handshakes may still be running.
     Connected,
     Received(&'a [u8]),
     Closed(SyncError),
 }
 
-type Resolution = (SocketId, io::Result<Vec<SocketAddr>>);
+type ResolvedRoute = (SocketId, Route, Resolution);
 
 /// Carries out the socket outputs of any number of client state machines. The caller chooses socket
 /// IDs and never reuses one.
 pub struct Network {
     config: ServerConfig,
-    tls: TlsConnector,
+    tls: TlsConfigs,
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
-    connections: HashMap<SocketId, Connection>,
-    resolutions: (Sender<Resolution>, Receiver<Resolution>),
+    connections: FxHashMap<SocketId, Box<Connection>>,
+    resolutions: (Sender<ResolvedRoute>, Receiver<ResolvedRoute>),
+    attempt_timers: BTreeSet<(Instant, SocketId)>,
     read_buffer: Box<[u8]>,
 }
 
@@ -45,14 +49,15 @@ impl Network {
         let poll = Poll::new().map_err(convert_error)?;
         Ok(Self {
             config,
-            tls: TlsConnector::default(),
+            tls: TlsConfigs::default(),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)
                 .map_err(convert_error)?
                 .into(),
             poll,
             events: Events::with_capacity(1024),
-            connections: HashMap::new(),
+            connections: FxHashMap::default(),
             resolutions: channel(),
+            attempt_timers: BTreeSet::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
         })
     }
@@ -63,46 +68,46 @@ impl Network {
     }
 
     pub fn connect(&mut self, socket: SocketId, address: &str) -> Result<(), SyncError> {
-        let tls = self.tls.start_handshake(&self.config, address)?;
-        self.connections
-            .insert(socket, Connection::new(address.to_owned(), tls));
-        let reachable = self.config.get_reachable_address(address).to_owned();
-        let is_numeric = reachable.parse::<SocketAddr>().is_ok();
-        let (sender, waker) = (self.resolutions.0.clone(), self.get_waker());
-        let resolve_address = move || {
-            if sender
-                .send((socket, reachable.to_socket_addrs().map(Iterator::collect)))
-                .is_ok()
-            {
-                waker.wake().ok();
-            }
-        };
-        // A name lookup blocks for many seconds when the machine is offline.
-        if is_numeric {
-            resolve_address();
-        } else {
-            std::thread::spawn(resolve_address);
+        let endpoint = Endpoint::parse(&self.config, &mut self.tls, address)?;
+        for &route in endpoint.list_routes() {
+            let (sender, waker) = (self.resolutions.0.clone(), self.get_waker());
+            resolve_name(endpoint.get_name(route), move |resolution| {
+                if sender.send((socket, route, resolution)).is_ok() {
+                    waker.wake().ok();
+                }
+            });
         }
+        self.connections
+            .insert(socket, Connection::new(endpoint).into());
         Ok(())
     }
 
-    /// Queues `bytes`, which are sent once `socket` is connected.
+    /// Queues `bytes`, which are sent once the server has accepted the protocol.
     pub fn send_bytes(&mut self, socket: SocketId, bytes: &[u8]) {
         if let Some(connection) = self.connections.get_mut(&socket) {
             connection.send_bytes(bytes);
         }
     }
 
+    /// Returns the number of queued bytes that the kernel has not taken yet.
+    pub fn get_unsent_bytes(&self, socket: SocketId) -> usize {
+        let connection = self.connections.get(&socket);
+        connection.map_or(0, |connection| connection.get_unsent_bytes())
+    }
+
     pub fn close(&mut self, socket: SocketId) {
         self.connections.remove(&socket);
     }
 
-    /// Waits for socket activity, a wake-up or `timeout`, and reports what happened.
+    /// Waits for socket activity, a wake-up or `timeout`, and reports what happened. It may return
+    /// earlier, without an event.
     pub fn poll_events(
         &mut self,
         timeout: Option<Duration>,
         mut report: impl FnMut(SocketId, SocketEvent<'_>),
     ) {
+        let attempt_delay = (self.attempt_timers.first()).map(|(time, _)| *time - Instant::now());
+        let timeout = timeout.into_iter().chain(attempt_delay).min();
         if let Err(error) = self.poll.poll(&mut self.events, timeout) {
             assert_eq!(
                 error.kind(),
@@ -110,40 +115,45 @@ impl Network {
                 "cannot poll sockets: {error}"
             );
         }
-        let resolved = self
-            .resolutions
-            .1
-            .try_iter()
-            .map(|(socket, candidates)| (socket, Some(candidates), false));
-        let ready = self
-            .events
-            .iter()
-            .map(|event| (event.token().0 as SocketId, None, event.is_read_closed()));
-        for (socket, candidates, is_read_closed) in resolved.chain(ready) {
+        for socket in self.list_ready_sockets() {
             let Some(connection) = self.connections.get_mut(&socket) else {
                 continue;
             };
-            if is_read_closed {
-                connection.mark_read_closed();
-            }
-            let (registry, token) = (self.poll.registry(), Token(socket as usize));
-            let result = match candidates {
-                Some(candidates) => candidates
-                    .and_then(|candidates| connection.dial_candidates(registry, token, candidates)),
-                None => connection.handle_readiness(
-                    registry,
-                    token,
-                    &mut self.read_buffer,
-                    &mut |event| report(socket, event),
-                ),
-            };
+            let result = connection.advance(
+                self.poll.registry(),
+                Token(socket as usize),
+                &mut self.read_buffer,
+                &mut |event| report(socket, event),
+            );
             if let Err(error) = result {
-                report(
-                    socket,
-                    SocketEvent::Closed(connection.convert_error(&error)),
-                );
+                report(socket, SocketEvent::Closed(error));
                 self.connections.remove(&socket);
+            } else if let Some(time) = connection.get_attempt_time() {
+                self.attempt_timers.insert((time, socket));
             }
         }
+    }
+
+    fn list_ready_sockets(&mut self) -> Vec<SocketId> {
+        let mut sockets = Vec::new();
+        for (socket, route, resolution) in self.resolutions.1.try_iter() {
+            if let Some(connection) = self.connections.get_mut(&socket) {
+                connection.handle_resolution(route, resolution);
+                sockets.push(socket);
+            }
+        }
+        for event in &self.events {
+            let socket = event.token().0 as SocketId;
+            if event.is_read_closed()
+                && let Some(connection) = self.connections.get_mut(&socket)
+            {
+                connection.is_read_closed = true;
+            }
+            sockets.push(socket);
+        }
+        while (self.attempt_timers.first()).is_some_and(|(time, _)| *time <= Instant::now()) {
+            sockets.extend(self.attempt_timers.pop_first().map(|(_, socket)| socket));
+        }
+        sockets
     }
 }

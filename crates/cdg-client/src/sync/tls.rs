@@ -1,9 +1,9 @@
-//! The choice between TLS and plaintext, and of the certificates to trust.
+//! The certificates to trust.
 
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
+use cdg_protocol::wire::negotiation::PROTOCOL_NAME;
 use cdg_protocol::{compute_certificate_pin, split_token};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
@@ -13,55 +13,53 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, RootCertStore,
-    SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
 
-use super::config::parse_host;
 use super::{ServerConfig, SyncError};
 
-/// Builds its TLS configuration on first use, because loading the system's roots is slow.
-#[derive(Default)]
-pub(super) struct TlsConnector(Option<Arc<ClientConfig>>);
-
-impl TlsConnector {
-    /// Returns the TLS state for a connection to the advertised `address`, or `None` for plaintext.
-    pub fn start_handshake(
-        &mut self,
-        config: &ServerConfig,
-        address: &str,
-    ) -> Result<Option<ClientConnection>, SyncError> {
-        let host = parse_host(address)?;
-        let has_trust_anchor = config.ca_file.is_some() || split_token(&config.token).1.is_some();
-        let is_local =
-            is_loopback(host) && is_loopback(parse_host(config.get_reachable_address(address))?);
-        if config.is_plaintext || (is_local && !has_trust_anchor) {
-            return Ok(None);
-        }
-        let tls_config = match &self.0 {
-            Some(tls_config) => tls_config,
-            None => self.0.insert(build_tls_config(config)?.into()),
-        };
-        let name = ServerName::try_from(host.to_owned())
-            .map_err(|error| SyncError::Invalid(format!("invalid host {host:?}: {error}")))?;
-        ClientConnection::new(tls_config.clone(), name)
-            .map(Some)
-            .map_err(convert_setup_error)
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verification {
+    /// A node whose chain leads to the authority that the token pins.
+    PinnedNode,
+    /// A node with a certificate for its name, from `ca_file` or the system's roots.
+    NamedNode,
+    /// An HTTP server with such a certificate.
+    Ingress,
 }
 
-fn is_loopback(host: &str) -> bool {
-    host == "localhost"
-        || host
-            .parse()
-            .is_ok_and(|address: IpAddr| address.is_loopback())
+/// Builds each configuration on first use, because loading the system's roots is slow. A
+/// configuration also holds the tickets that resume its sessions.
+#[derive(Default)]
+pub(super) struct TlsConfigs([Option<Arc<ClientConfig>>; 3]);
+
+impl TlsConfigs {
+    pub fn get_config(
+        &mut self,
+        config: &ServerConfig,
+        verification: Verification,
+    ) -> Result<Arc<ClientConfig>, SyncError> {
+        let cached = &mut self.0[verification as usize];
+        if let Some(tls_config) = cached {
+            return Ok(tls_config.clone());
+        }
+        let mut tls_config = build_tls_config(config, verification)?;
+        tls_config.alpn_protocols = match verification {
+            Verification::Ingress => vec!["http/1.1".into()],
+            _ => vec![PROTOCOL_NAME.into()],
+        };
+        Ok(cached.insert(tls_config.into()).clone())
+    }
 }
 
 fn convert_setup_error(error: rustls::Error) -> SyncError {
     SyncError::Invalid(format!("cannot configure TLS: {error}"))
 }
 
-fn build_tls_config(config: &ServerConfig) -> Result<ClientConfig, SyncError> {
+fn build_tls_config(
+    config: &ServerConfig,
+    verification: Verification,
+) -> Result<ClientConfig, SyncError> {
     #[allow(
         deprecated,
         reason = "ring is the provider that builds with only a C compiler"
@@ -73,10 +71,13 @@ fn build_tls_config(config: &ServerConfig) -> Result<ClientConfig, SyncError> {
     let builder = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .map_err(convert_setup_error)?;
-    let certificates = match (&config.ca_file, split_token(&config.token).1) {
-        (Some(path), _) => read_certificates(path)?,
+    let pin = split_token(&config.token)
+        .1
+        .filter(|_| verification == Verification::PinnedNode);
+    let certificates = match (&config.ca_file, pin) {
+        (Some(path), None) => read_certificates(path)?,
         (None, None) => rustls_native_certs::load_native_certs().certs,
-        (None, Some(pin)) => {
+        (_, Some(pin)) => {
             let verifier = Arc::new(PinVerifier {
                 pin: pin.to_owned(),
                 algorithms,
@@ -156,35 +157,5 @@ impl ServerCertVerifier for PinVerifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn uses_tls(config: &ServerConfig, address: &str) -> bool {
-        TlsConnector::default()
-            .start_handshake(config, address)
-            .unwrap()
-            .is_some()
-    }
-
-    #[test]
-    fn only_loopback_without_a_trust_anchor_is_plaintext() {
-        let mut config = ServerConfig::new("", "secret");
-        assert!(!uses_tls(&config, "127.0.0.1:1"));
-        assert!(!uses_tls(&config, "[::1]:1"));
-        assert!(uses_tls(&config, "node.invalid:1"));
-        assert!(uses_tls(
-            &ServerConfig::new("", "secret.pin"),
-            "localhost:1"
-        ));
-        config
-            .address_map
-            .push(("127.0.0.1:1".into(), "node.invalid:1".into()));
-        assert!(uses_tls(&config, "127.0.0.1:1"));
-        config.is_plaintext = true;
-        assert!(!uses_tls(&config, "node.invalid:1"));
     }
 }

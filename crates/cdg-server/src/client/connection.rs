@@ -1,54 +1,147 @@
-//! The lifecycle of one client connection: TLS, authentication, frame exchange and orderly close.
+//! The lifecycle of one client connection: negotiation, authentication and orderly close.
 
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::task::Poll;
+use std::time::Duration;
 
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::{ClientFrame, Request, Response, ServerEncoder, ServerFrame};
-use cdg_protocol::{Identity, Refusal};
-use tokio::io::{AsyncWriteExt, WriteHalf};
+use cdg_protocol::wire::ServerEncoder;
+use cdg_protocol::wire::negotiation::{GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME};
+use cdg_protocol::{ALL_PROJECTS, AccessRole, Refusal};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
-use super::rate_limiter::RateLimiter;
-use super::reader::{FrameBatch, FrameReader, ReadError};
+use super::outbox::Outgoing;
+use super::reader::{FrameReader, ReadError};
+use super::session::Client;
 use super::{ClientContext, Outbox};
-use crate::inbox::{Event, create_retry_refusal};
-use crate::transport::{HANDSHAKE_TIMEOUT, Stream, accept_stream, run_with_timeout};
+use crate::forwarding::{RequestForwarder, accept_streams};
+use crate::inbox::create_retry_refusal;
+use crate::tls::Tls;
+use crate::transport::{
+    HANDSHAKE_TIMEOUT, Stream, Transport, limit_unsent_bytes, run_with_timeout,
+};
 use crate::write_buffer::WriteBuffer;
 
 const TLS_HANDSHAKE_RECORD_TYPE: u8 = 0x16;
+const HTTP2_PREFACE_START: u8 = b'P';
+/// Lets one turn of a download leave in one system call. The buffer holds only unsent records.
+const MAX_TLS_BUFFER_BYTES: usize = 320 << 10;
 const MAX_INLINE_BYTES_PER_WRITE: usize = 256 * 1024;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) struct Connection {
-    pub id: ConnectionId,
-    pub remote_address: SocketAddr,
+pub(crate) struct Connection {
+    pub(super) id: ConnectionId,
+    pub(super) remote_address: SocketAddr,
     /// False when the node already has `max_connections` connections.
-    pub is_admitted: bool,
-    pub context: Arc<ClientContext>,
-    pub outbox: Arc<Outbox>,
+    pub(super) is_admitted: bool,
+    pub(super) context: Arc<ClientContext>,
+    pub(super) outbox: Arc<Outbox>,
+    pub(super) _slot: OwnedSemaphorePermit,
 }
 
-/// Tells the node thread about the end of an authenticated connection, also on cancellation.
-struct Registration<'a>(&'a Connection);
-
-impl Drop for Registration<'_> {
-    fn drop(&mut self) {
-        self.0
-            .context
-            .inbox
-            .push_event(Event::Disconnected(self.0.id));
-    }
+struct Negotiated {
+    stream: Stream,
+    has_tls: bool,
+    is_link: bool,
 }
 
 impl Connection {
-    pub async fn serve_socket(self, socket: TcpStream) -> io::Result<()> {
-        let (stream, is_encrypted) =
-            run_with_timeout(HANDSHAKE_TIMEOUT, self.open_stream(socket)).await?;
+    pub(super) async fn serve_socket(self, socket: TcpStream) {
+        limit_unsent_bytes(&socket);
+        let mut first_byte = [0];
+        if let Ok(Ok(1)) = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await {
+            self.serve_transport(socket, first_byte[0], false).await;
+        }
+    }
+
+    /// Serves `transport`, whose next byte is `first_byte`. `is_encrypted` is whether it arrived
+    /// inside TLS.
+    pub async fn serve_transport(
+        self,
+        transport: impl Transport + 'static,
+        first_byte: u8,
+        is_encrypted: bool,
+    ) {
+        // Boxed so that the handshake state does not enlarge every connection's task.
+        let negotiation = Box::pin(self.negotiate_protocol(transport, first_byte));
+        let result = match run_with_timeout(HANDSHAKE_TIMEOUT, negotiation).await {
+            Ok(link) if link.is_link => Box::pin(self.serve_link(link.stream, link.has_tls)).await,
+            Ok(client) => {
+                self.serve_stream(client.stream, is_encrypted || client.has_tls)
+                    .await
+            }
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            tracing::debug!(remote_address = %self.remote_address, %error, "client connection failed");
+        }
+    }
+
+    /// A plaintext client of a TLS listener gets a stream too, so that it can be told why it is refused.
+    async fn negotiate_protocol(
+        &self,
+        mut transport: impl Transport + 'static,
+        first_byte: u8,
+    ) -> io::Result<Negotiated> {
+        if let (Some(tls), TLS_HANDSHAKE_RECORD_TYPE) = (&self.context.tls, first_byte) {
+            return self.accept_tls(tls, transport).await;
+        }
+        if first_byte == GREETING[0] {
+            transport.read_exact(&mut [0; GREETING.len()]).await?;
+            transport.write_all(GREETING_REPLY).await?;
+            transport.flush().await?;
+        }
+        Ok(Negotiated {
+            stream: Box::new(transport),
+            has_tls: false,
+            is_link: first_byte == HTTP2_PREFACE_START && self.context.tls.is_none(),
+        })
+    }
+
+    async fn accept_tls(
+        &self,
+        tls: &Tls,
+        transport: impl Transport + 'static,
+    ) -> io::Result<Negotiated> {
+        // The first step has the key exchange and the signature. It waits for a slot, and then for all
+        // other runnable tasks. The slot is not held while the client answers.
+        let slot = self.context.handshake_slots.acquire().await;
+        tokio::task::yield_now().await;
+        let mut handshake = std::pin::pin!(tls.client_acceptor.accept(transport));
+        let first_step =
+            std::future::poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
+        drop(slot);
+        let mut stream = Box::new(match first_step {
+            Poll::Ready(result) => result?,
+            Poll::Pending => handshake.await?,
+        });
+        let (_, session) = stream.get_mut();
+        session.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+        Ok(Negotiated {
+            is_link: session.alpn_protocol() == Some(RELAY_PROTOCOL_NAME.as_bytes()),
+            has_tls: true,
+            stream,
+        })
+    }
+
+    async fn serve_link(&self, link: Stream, is_encrypted: bool) -> io::Result<()> {
+        let start_connection = |stream| {
+            if let Some(connection) = self.context.admit_connection(self.remote_address) {
+                tokio::spawn(async move { connection.serve_stream(stream, is_encrypted).await });
+            }
+        };
+        accept_streams(link, start_connection)
+            .await
+            .map_err(io::Error::other)
+    }
+
+    async fn serve_stream(&self, stream: Stream, is_encrypted: bool) -> io::Result<()> {
         let (read_half, write_half) = tokio::io::split(stream);
         let mut reader = FrameReader::new(read_half);
         let mut writer = std::pin::pin!(self.write_frames(write_half));
@@ -64,106 +157,39 @@ impl Connection {
         Ok(timeout(LINGER_TIMEOUT, reader.discard_input()).await?)
     }
 
-    /// Returns the stream and whether it is encrypted. A plaintext client of a TLS listener gets a
-    /// stream too, so that it can be told why it is refused.
-    async fn open_stream(&self, socket: TcpStream) -> io::Result<(Stream, bool)> {
-        let mut first_byte = [0];
-        if self.context.tls.is_some() {
-            socket.peek(&mut first_byte).await?;
-        }
-        let tls = self
-            .context
-            .tls
-            .as_ref()
-            .filter(|_| first_byte == [TLS_HANDSHAKE_RECORD_TYPE]);
-        Ok((accept_stream(socket, tls).await?, tls.is_some()))
-    }
-
     async fn run_session(
         &self,
         reader: &mut FrameReader,
         is_encrypted: bool,
     ) -> Result<Infallible, ReadError> {
+        let context = &self.context;
         let token = timeout(HANDSHAKE_TIMEOUT, reader.read_token())
             .await
             .unwrap_or(Err(ReadError::Closed))?;
-        self.check_admission(is_encrypted, &token)?;
-        let grant = Box::pin(self.context.authenticator.authenticate(&token)).await?;
-        self.context.inbox.push_event(Event::Connected {
-            connection: self.id,
+        if context.tls.is_some() && !is_encrypted {
+            let reason = "this cluster requires TLS: use the complete token, or set CDG_CA_FILE";
+            return Err(Refusal::Unauthorized(reason.to_owned()).into());
+        }
+        let grant = Box::pin(context.authenticator.authenticate(&token)).await?;
+        // Nodes have this role too, so a full node does not stop the others from verifying tokens.
+        if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
+            return Err(context.create_full_refusal().into());
+        }
+        let forwarder =
+            RequestForwarder::new(context.links.clone(), context.routes.clone(), &token);
+        let client = Client {
+            id: self.id,
+            context: context.clone(),
             identity: grant.identity.clone(),
             outbox: self.outbox.clone(),
-        });
-        let _registration = Registration(self);
+            forwarder: forwarder.into(),
+            is_admitted: self.is_admitted,
+        };
         tokio::select! {
             biased;
             // The client reconnects, and that authentication reports the precise reason.
             () = grant.wait_until_invalid() => Err(create_retry_refusal("the token must be verified again").into()),
-            result = self.forward_frames(reader, &grant.identity) => result,
-        }
-    }
-
-    fn check_admission(&self, is_encrypted: bool, token: &str) -> Result<(), Refusal> {
-        if self.context.tls.is_some() && !is_encrypted {
-            let reason = "this cluster requires TLS: use the complete token, or set CDG_CA_FILE";
-            return Err(Refusal::Unauthorized(reason.to_owned()));
-        }
-        // Nodes are exempt, so that a full node does not stop the others from verifying tokens.
-        if !self.is_admitted && !self.context.authenticator.is_node_token(token) {
-            let limit = self.context.limits.max_connections;
-            return Err(create_retry_refusal(format!(
-                "the node has reached max_connections ({limit})"
-            )));
-        }
-        Ok(())
-    }
-
-    async fn forward_frames(
-        &self,
-        reader: &mut FrameReader,
-        identity: &Identity,
-    ) -> Result<Infallible, ReadError> {
-        let max_rate = self.context.limits.max_frames_per_second;
-        let mut rate_limiter = RateLimiter::new(max_rate, Instant::now());
-        let deliver_batch = |FrameBatch { frames, permit }| {
-            self.context.inbox.push_event(Event::Frames {
-                connection: self.id,
-                frames,
-                permit,
-            });
-        };
-        loop {
-            let FrameBatch { mut frames, permit } = reader
-                .read_frames(&self.context.budgets, &self.outbox, deliver_batch)
-                .await?;
-            let is_within_rate = rate_limiter.try_consume(frames.len(), Instant::now());
-            let mut admin_requests = Vec::new();
-            frames.retain(|frame| match frame {
-                ClientFrame::Request {
-                    id,
-                    request: Request::Admin(payload),
-                } => {
-                    admin_requests.push((*id, payload.clone()));
-                    false
-                }
-                _ => true,
-            });
-            // The batch that exceeds the rate is still delivered, so every attempt makes progress.
-            deliver_batch(FrameBatch { frames, permit });
-            if !is_within_rate {
-                let reason = format!("the connection exceeded max_frames_per_second ({max_rate})");
-                return Err(create_retry_refusal(reason).into());
-            }
-            for (id, payload) in admin_requests {
-                // Responses have no flow control, so a client that reads none must not queue more.
-                self.outbox.wait_until_empty().await;
-                let result = Box::pin(self.context.admin.handle_request(identity, &payload)).await;
-                self.outbox.push_frame(ServerFrame::Response {
-                    id,
-                    result: result.map(Response::Admin),
-                });
-                self.outbox.wake_writer();
-            }
+            result = client.exchange_frames(reader) => result,
         }
     }
 
@@ -176,17 +202,22 @@ impl Connection {
             }
             _ => tracing::info!(%remote_address, %refusal, "refused a client"),
         }
-        self.outbox.push_frame(ServerFrame::Refused(refusal));
-        self.outbox.close();
-        self.outbox.wake_writer();
+        self.outbox.close_with_refusal(refusal);
     }
 
     async fn write_frames(&self, mut stream: WriteHalf<Stream>) -> io::Result<()> {
         let mut encoder = ServerEncoder::default();
         let mut buffer = WriteBuffer::default();
         while let Some(frames) = self.outbox.take_frames().await {
+            let mut notifications = Vec::new();
             for frame in frames {
-                encoder.encode_vectored(&frame, &mut buffer.inline, &mut buffer.shared);
+                match frame {
+                    Outgoing::Frame(frame) => {
+                        encoder.encode_vectored(&frame, &mut buffer.inline, &mut buffer.shared)
+                    }
+                    Outgoing::Encoded(bytes) => buffer.shared.push((buffer.inline.len(), bytes)),
+                    Outgoing::WriteNotification(notification) => notifications.push(notification),
+                }
                 if buffer.inline.len() >= MAX_INLINE_BYTES_PER_WRITE {
                     buffer.write_to(&mut stream).await?;
                 }

@@ -6,24 +6,35 @@ mod connection;
 mod outbox;
 mod rate_limiter;
 mod reader;
+mod relay;
+mod requests;
+mod session;
+mod websocket;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 pub(crate) use outbox::Outbox;
+use parking_lot::Mutex;
 pub(crate) use reader::ReceiveBudgets;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+pub(crate) use websocket::upgrade_connection;
 
+use self::connection::Connection;
 use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
 use crate::config::Limits;
 use crate::counters::Counters;
-use crate::inbox::Inbox;
+use crate::forwarding::{Links, Routes};
+use crate::inbox::{Inbox, create_retry_refusal};
 use crate::tls::Tls;
 use crate::transport::accept_socket;
 
-/// This many connections beyond `max_connections` get a refusal; further ones are only closed.
+/// This many connections beyond `max_connections` are authenticated, so that operators get through
+/// and others get a refusal. Further ones are only closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
 const EXCESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -35,42 +46,76 @@ pub(crate) struct ClientContext {
     pub admin: AdminService,
     pub budgets: ReceiveBudgets,
     pub counters: Arc<Counters>,
+    pub links: Arc<Links>,
+    pub routes: Routes,
+    pub slots: ConnectionSlots,
+    /// Bounds the share of the workers that TLS handshakes take.
+    pub handshake_slots: Semaphore,
+}
+
+pub(crate) struct ConnectionSlots {
+    admitted: Arc<Semaphore>,
+    excess: Arc<Semaphore>,
+    next_id: AtomicU64,
+    next_warning_time: Mutex<Instant>,
+}
+
+impl ConnectionSlots {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
+            excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
+            next_id: 1.into(),
+            next_warning_time: Instant::now().into(),
+        }
+    }
+}
+
+impl ClientContext {
+    /// Returns `None` if the connection must be closed without a reply.
+    fn admit_connection(self: &Arc<Self>, remote_address: SocketAddr) -> Option<Connection> {
+        let slot = self.slots.admitted.clone().try_acquire_owned();
+        let is_admitted = slot.is_ok();
+        if !is_admitted {
+            self.record_excess_connection();
+        }
+        let Ok(slot) = slot.or_else(|_| self.slots.excess.clone().try_acquire_owned()) else {
+            self.counters.refused_connections.increment();
+            return None;
+        };
+        Some(Connection {
+            id: self.slots.next_id.fetch_add(1, Ordering::Relaxed),
+            remote_address,
+            is_admitted,
+            context: self.clone(),
+            outbox: Arc::default(),
+            _slot: slot,
+        })
+    }
+
+    fn record_excess_connection(&self) {
+        self.counters.excess_connections.increment();
+        let mut next_warning_time = self.slots.next_warning_time.lock();
+        if Instant::now() >= *next_warning_time {
+            *next_warning_time = Instant::now() + EXCESS_WARNING_INTERVAL;
+            tracing::warn!(
+                max_connections = self.limits.max_connections,
+                "refusing clients: raise max_connections and the open file limit, or add a node"
+            );
+        }
+    }
+
+    fn create_full_refusal(&self) -> cdg_protocol::Refusal {
+        let limit = self.limits.max_connections;
+        create_retry_refusal(format!("the node has reached max_connections ({limit})"))
+    }
 }
 
 pub(crate) async fn serve_clients(listener: TcpListener, context: Arc<ClientContext>) {
-    let slots = Arc::new(Semaphore::new(context.limits.max_connections.get() as usize));
-    let excess_slots = Arc::new(Semaphore::new(MAX_EXCESS_CONNECTIONS));
-    let mut next_warning_time = Instant::now();
-    for id in 1.. {
+    loop {
         let (socket, remote_address) = accept_socket(&listener).await;
-        let slot = slots.clone().try_acquire_owned();
-        let is_admitted = slot.is_ok();
-        if !is_admitted {
-            context.counters.excess_connections.increment();
-            if Instant::now() >= next_warning_time {
-                next_warning_time = Instant::now() + EXCESS_WARNING_INTERVAL;
-                tracing::warn!(
-                    max_connections = context.limits.max_connections,
-                    "refusing clients: raise max_connections and the open file limit, or add a node"
-                );
-            }
+        if let Some(connection) = context.admit_connection(remote_address) {
+            tokio::spawn(connection.serve_socket(socket));
         }
-        let Ok(slot) = slot.or_else(|_| excess_slots.clone().try_acquire_owned()) else {
-            context.counters.refused_connections.increment();
-            continue;
-        };
-        let connection = connection::Connection {
-            id,
-            remote_address,
-            is_admitted,
-            context: context.clone(),
-            outbox: Arc::default(),
-        };
-        tokio::spawn(async move {
-            if let Err(error) = connection.serve_socket(socket).await {
-                tracing::debug!(%remote_address, %error, "client connection failed");
-            }
-            drop(slot);
-        });
     }
 }

@@ -1,19 +1,38 @@
-//! The queue of frames from the node thread to one connection's task.
+//! The queue of frames for one connection's writer.
 
 use std::collections::VecDeque;
 
-use cdg_protocol::wire::ServerFrame;
+use bytes::Bytes;
+use cdg_protocol::Refusal;
+use cdg_protocol::wire::{Response, ServerFrame};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
 /// A connection that falls this far behind is closed. The host bounds payload bytes by credit.
 const MAX_QUEUED_FRAME_COUNT: usize = 16_384;
+/// The session's next frames wait behind at most one response more than this.
+const MAX_RESPONSE_BYTES_PER_WRITE: usize = 64 << 10;
+
+type RequestResult = Result<Response, Refusal>;
+
+pub(super) enum Outgoing {
+    Frame(ServerFrame),
+    /// Whole frames from the host of a relayed session.
+    Encoded(Bytes),
+    /// The writer drops it once it has written the preceding frames.
+    WriteNotification(oneshot::Sender<()>),
+}
 
 #[derive(Default)]
 struct Queue {
-    frames: Vec<ServerFrame>,
+    frames: Vec<Outgoing>,
+    /// With the approximate size of each.
+    responses: VecDeque<(ServerFrame, usize, oneshot::Sender<()>)>,
     is_closed: bool,
     answer_subscribers: VecDeque<oneshot::Sender<()>>,
+    result_subscribers: FxHashMap<u64, oneshot::Sender<RequestResult>>,
+    last_request_id: u64,
 }
 
 /// Pushing and waking are separate so that the node thread wakes each writer once in a turn.
@@ -26,6 +45,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     /// Appends `frame` unless the queue is closed. Returns true when the caller must wake the writer.
+    /// A response goes to the subscriber of its ID instead.
     pub fn push_frame(&self, frame: ServerFrame) -> bool {
         let mut queue = self.queue.lock();
         if queue.is_closed {
@@ -34,9 +54,38 @@ impl Outbox {
         if let ServerFrame::Acknowledged { .. } | ServerFrame::Response { .. } = frame {
             queue.answer_subscribers.pop_front();
         }
-        queue.frames.push(frame);
+        if let ServerFrame::Response { id, result } = frame {
+            if let Some(subscriber) = queue.result_subscribers.remove(&id) {
+                drop(subscriber.send(result));
+            }
+            return false;
+        }
+        queue.frames.push(Outgoing::Frame(frame));
         queue.is_closed = queue.frames.len() == MAX_QUEUED_FRAME_COUNT;
         queue.frames.len() == 1
+    }
+
+    pub(super) fn push_encoded(&self, frames: Bytes) {
+        let mut queue = self.queue.lock();
+        if !queue.is_closed {
+            queue.frames.push(Outgoing::Encoded(frames));
+        }
+        drop(queue);
+        self.wake_writer();
+    }
+
+    /// Queues a response of about `byte_count` bytes behind the session's frames, and waits until
+    /// it is written.
+    pub(super) async fn write_response(&self, id: u64, result: RequestResult, byte_count: usize) {
+        let (notification, written) = oneshot::channel();
+        let response = (
+            ServerFrame::Response { id, result },
+            byte_count,
+            notification,
+        );
+        self.queue.lock().responses.push_back(response);
+        self.wake_writer();
+        written.await.ok();
     }
 
     /// Ends the connection after the queued frames. The caller must wake the writer.
@@ -44,8 +93,25 @@ impl Outbox {
         self.queue.lock().is_closed = true;
     }
 
+    pub(super) fn close_with_refusal(&self, refusal: Refusal) {
+        self.push_frame(ServerFrame::Refused(refusal));
+        self.close();
+        self.wake_writer();
+    }
+
     pub fn wake_writer(&self) {
         self.changed.notify_one();
+    }
+
+    /// Returns an ID for a request to the node thread, and the channel of its result.
+    pub(super) fn subscribe_to_result(&self) -> (u64, oneshot::Receiver<RequestResult>) {
+        let (subscriber, result) = oneshot::channel();
+        let queue = &mut *self.queue.lock();
+        queue.last_request_id += 1;
+        queue
+            .result_subscribers
+            .insert(queue.last_request_id, subscriber);
+        (queue.last_request_id, result)
     }
 
     /// Each acknowledgement or response closes the oldest of the returned channels.
@@ -64,13 +130,24 @@ impl Outbox {
     }
 
     /// Waits for frames. Returns `None` once the queue is closed and empty.
-    pub(super) async fn take_frames(&self) -> Option<Vec<ServerFrame>> {
+    pub(super) async fn take_frames(&self) -> Option<Vec<Outgoing>> {
         loop {
             {
                 let mut queue = self.queue.lock();
-                if !queue.frames.is_empty() {
+                let (mut frames, mut response_bytes) = (std::mem::take(&mut queue.frames), 0);
+                while !queue.is_closed
+                    && response_bytes < MAX_RESPONSE_BYTES_PER_WRITE
+                    && let Some((frame, byte_count, notification)) = queue.responses.pop_front()
+                {
+                    frames.extend([
+                        Outgoing::Frame(frame),
+                        Outgoing::WriteNotification(notification),
+                    ]);
+                    response_bytes += byte_count;
+                }
+                if !frames.is_empty() {
                     self.emptied.notify_one();
-                    return Some(std::mem::take(&mut queue.frames));
+                    return Some(frames);
                 }
                 if queue.is_closed {
                     return None;
@@ -83,25 +160,39 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use cdg_protocol::wire::Response;
+    use futures_util::FutureExt;
 
     use super::*;
 
     #[tokio::test]
     async fn overflow_closes_the_queue_without_a_gap() {
         let outbox = Outbox::default();
-        let create_frame = || ServerFrame::Response {
-            id: 0,
-            result: Ok(Response::Done),
-        };
         for index in 0..MAX_QUEUED_FRAME_COUNT + 10 {
-            assert_eq!(outbox.push_frame(create_frame()), index == 0);
+            assert_eq!(outbox.push_frame(ServerFrame::Pong), index == 0);
         }
         assert_eq!(
             outbox.take_frames().await.unwrap().len(),
             MAX_QUEUED_FRAME_COUNT
         );
-        assert!(!outbox.push_frame(create_frame()));
+        assert!(!outbox.push_frame(ServerFrame::Pong));
         assert!(outbox.take_frames().await.is_none());
+    }
+
+    #[tokio::test]
+    async fn session_frames_overtake_queued_responses() {
+        let outbox = Outbox::default();
+        for id in 0..2 {
+            let write = outbox.write_response(id, Ok(Response::Done), MAX_RESPONSE_BYTES_PER_WRITE);
+            assert!(write.now_or_never().is_none());
+        }
+        outbox.push_frame(ServerFrame::Pong);
+        assert!(matches!(
+            outbox.take_frames().await.unwrap()[..],
+            [
+                Outgoing::Frame(ServerFrame::Pong),
+                Outgoing::Frame(ServerFrame::Response { id: 0, .. }),
+                Outgoing::WriteNotification(_),
+            ]
+        ));
     }
 }

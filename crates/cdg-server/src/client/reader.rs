@@ -1,21 +1,22 @@
 //! Reads and decodes client frames within node-wide memory budgets.
 //!
-//! Small frames are decoded on the connection's task. A large frame reserves its whole length before
-//! it is read, so partial frames cannot exhaust memory, and is decoded on a blocking thread, so live
-//! edits of other connections do not wait behind its decompression.
+//! Small frames are decoded on the connection's task. A large frame reserves memory as its bytes
+//! arrive, so neither partial frames nor announced lengths can exhaust it. It is decoded on a blocking
+//! thread, so live edits of other connections do not wait behind its decompression.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, BytesMut};
 use cdg_protocol::Refusal;
-use cdg_protocol::wire::{ClientFrame, ServerDecoder};
+use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerFrame, get_frame_bytes};
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::Outbox;
 use super::admission::AdmissionWindow;
+use super::session::needs_routing;
 use crate::budget::ByteBudget;
 use crate::config::{Limits, MIB};
 use crate::inbox::create_retry_refusal;
@@ -24,18 +25,22 @@ use crate::transport::Stream;
 const MIN_READ_BYTES: usize = 1024;
 const MAX_SMALL_FRAME_BYTES: usize = 16 * 1024;
 const SMALL_FRAME_BUDGET_BYTES: usize = 32 * MIB;
+const REQUEST_BUDGET_BYTES: usize = 32 * MIB;
+const RESPONSE_BUDGET_BYTES: usize = 48 * MIB;
 /// Approximates the memory and the node thread time of a frame, apart from its payload.
 const FRAME_OVERHEAD_BYTES: usize = 512;
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// A sender that stalls this long inside a large frame loses its reservation.
-const STALL_TIMEOUT: Duration = Duration::from_secs(20);
-/// A sender that is slower than this on average, after `STALL_TIMEOUT`, also loses it.
-const MIN_BYTES_PER_SECOND: usize = 16 * 1024;
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct ReceiveBudgets {
     small_frames: ByteBudget,
     large_frames: ByteBudget,
+    /// Requests that are not answered yet.
+    pub(super) requests: ByteBudget,
+    /// Responses that are not written yet.
+    pub(super) responses: ByteBudget,
     /// Bounds the processor share and the decompression memory of large frames.
     decoder_slots: Arc<Semaphore>,
     admission: AdmissionWindow,
@@ -46,6 +51,8 @@ impl ReceiveBudgets {
         Self {
             small_frames: ByteBudget::new(SMALL_FRAME_BUDGET_BYTES),
             large_frames: ByteBudget::new(limits.receive_buffer_mib.get() as usize * MIB),
+            requests: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            responses: ByteBudget::new(RESPONSE_BUDGET_BYTES),
             decoder_slots: Arc::new(Semaphore::new(decoder_count)),
             admission: AdmissionWindow::new(),
         }
@@ -65,6 +72,9 @@ impl From<Refusal> for ReadError {
 }
 
 pub(super) struct FrameBatch {
+    /// Whole frames to relay, which arrived before `frames`.
+    pub undecoded: BytesMut,
+    /// Only the last one may need routing.
     pub frames: Vec<ClientFrame>,
     pub permit: OwnedSemaphorePermit,
 }
@@ -74,6 +84,8 @@ pub(super) struct FrameReader {
     decoder: ServerDecoder,
     buffer: BytesMut,
     read_size: usize,
+    /// The memory of the large frame that is arriving.
+    reservation: Option<OwnedSemaphorePermit>,
 }
 
 impl FrameReader {
@@ -83,6 +95,7 @@ impl FrameReader {
             decoder: ServerDecoder::default(),
             buffer: BytesMut::new(),
             read_size: MIN_READ_BYTES,
+            reservation: None,
         }
     }
 
@@ -99,36 +112,75 @@ impl FrameReader {
         }
     }
 
-    /// `report_progress` is called periodically while a large frame arrives or waits, because the
-    /// client's pings wait behind that frame.
+    /// With `is_relaying`, only requests are decoded. A frame that arrives slowly is reported as
+    /// [`ClientFrame::Progress`], because the client's pings wait behind it.
     pub async fn read_frames(
         &mut self,
         budgets: &ReceiveBudgets,
         outbox: &Outbox,
-        report_progress: impl Fn(FrameBatch),
+        is_relaying: bool,
     ) -> Result<FrameBatch, ReadError> {
+        let mut frame_start_time = None;
         loop {
             let buffered_bytes = self.buffer.len();
-            let frames = decode_frames(&mut self.decoder, &mut self.buffer)?;
-            if !frames.is_empty() {
+            let large_length = get_frame_bytes(&self.buffer)
+                .filter(|&length| length.min(buffered_bytes) >= MAX_SMALL_FRAME_BYTES);
+            if let Some(length) = large_length.filter(|&length| length <= buffered_bytes) {
+                let batch = Box::pin(self.take_large_frame(length, budgets, outbox, is_relaying));
+                return report_progress_during(batch, outbox).await;
+            }
+            let (undecoded, mut frames) = self.take_small_frames(is_relaying)?;
+            if frames.is_empty()
+                && undecoded.is_empty()
+                && buffered_bytes > 0
+                && frame_start_time.get_or_insert_with(Instant::now).elapsed() >= PROGRESS_INTERVAL
+            {
+                frames.push(ClientFrame::Progress);
+            }
+            if !frames.is_empty() || !undecoded.is_empty() {
                 let byte_count =
                     buffered_bytes - self.buffer.len() + frames.len() * FRAME_OVERHEAD_BYTES;
-                let permit = budgets.small_frames.reserve_bytes(byte_count).await;
-                return Ok(FrameBatch { frames, permit });
-            }
-            match self.decoder.get_pending_frame_bytes(&self.buffer) {
-                Some(length) if length > MAX_SMALL_FRAME_BYTES => {
-                    return Box::pin(self.read_large_frame(
-                        length,
-                        budgets,
-                        outbox,
-                        report_progress,
-                    ))
+                // A relay may wait long for its host, and must not hold the budget of live edits.
+                let permit = budgets
+                    .small_frames
+                    .reserve_bytes(byte_count - undecoded.len())
                     .await;
-                }
-                _ => self.fill_buffer().await?,
+                return Ok(FrameBatch {
+                    undecoded,
+                    frames,
+                    permit,
+                });
+            }
+            match large_length {
+                Some(length) => Box::pin(self.fill_large_frame(length, budgets, outbox)).await?,
+                None => self.fill_buffer().await?,
             }
         }
+    }
+
+    /// Takes the complete frames, up to the first that needs routing.
+    fn take_small_frames(
+        &mut self,
+        is_relaying: bool,
+    ) -> Result<(BytesMut, Vec<ClientFrame>), Refusal> {
+        let mut undecoded = BytesMut::new();
+        while is_relaying
+            && let Some(frame) =
+                get_frame_bytes(&self.buffer).and_then(|length| self.buffer.get(..length))
+            && !ServerDecoder::is_request(frame)
+        {
+            undecoded.unsplit(self.buffer.split_to(frame.len()));
+        }
+        let mut frames = Vec::new();
+        while !frames.last().is_some_and(needs_routing)
+            && let buffered_bytes = self.buffer.len()
+&& let Some(frame) = self.decoder.decode_frame(&mut self.buffer)?
+// The decoder reports progress by bytes, which is too often on a fast link.
+&& self.buffer.len() < buffered_bytes
+        {
+            frames.push(frame);
+        }
+        Ok((undecoded, frames))
     }
 
     /// Reads until the client closes. Closing with unread input would reset the connection, and the
@@ -139,64 +191,90 @@ impl FrameReader {
         }
     }
 
-    async fn read_large_frame(
+    /// Reads once into a frame of `length` bytes. Its buffer doubles whenever it is full.
+    async fn fill_large_frame(
         &mut self,
         length: usize,
         budgets: &ReceiveBudgets,
         outbox: &Outbox,
-        report_progress: impl Fn(FrameBatch),
+    ) -> Result<(), ReadError> {
+        if self.reservation.is_none() || self.buffer.len() == self.buffer.capacity() {
+            let capacity = length.min(2 * self.buffer.len());
+            report_progress_during(self.extend_reservation(capacity, budgets), outbox).await?;
+            let received = std::mem::replace(&mut self.buffer, BytesMut::with_capacity(capacity));
+            self.buffer.extend_from_slice(&received);
+        }
+        let free_bytes = (self.buffer.capacity().min(length)) - self.buffer.len();
+        let read = timeout(
+            STALL_TIMEOUT,
+            read_bytes(&mut self.stream, &mut self.buffer, free_bytes),
+        );
+        read.await.unwrap_or(Err(ReadError::Closed)).map(drop)
+    }
+
+    fn get_reserved_bytes(&self) -> usize {
+        self.reservation
+            .as_ref()
+            .map_or(0, OwnedSemaphorePermit::num_permits)
+    }
+
+    /// Fails after a timeout, because partial frames may all be waiting for each other's memory.
+    async fn extend_reservation(
+        &mut self,
+        total_bytes: usize,
+        budgets: &ReceiveBudgets,
+    ) -> Result<(), Refusal> {
+        let total_bytes = budgets.large_frames.clamp_size(total_bytes) as usize;
+        let missing_bytes = total_bytes.saturating_sub(self.get_reserved_bytes());
+        if missing_bytes > 0 {
+            let permit = timeout(
+                RESERVATION_TIMEOUT,
+                budgets.large_frames.reserve_bytes(missing_bytes),
+            )
+            .await;
+            let earlier = self.reservation.take();
+            let Ok(mut permit) = permit else {
+                self.buffer = BytesMut::new();
+                return Err(create_retry_refusal("the node's receive buffer is full"));
+            };
+            earlier
+                .into_iter()
+                .for_each(|earlier| permit.merge(earlier));
+            self.reservation = Some(permit);
+        }
+        Ok(())
+    }
+
+    async fn take_large_frame(
+        &mut self,
+        length: usize,
+        budgets: &ReceiveBudgets,
+        outbox: &Outbox,
+        is_relaying: bool,
     ) -> Result<FrameBatch, ReadError> {
-        let report_progress = || {
-            if let Some(permit) = budgets.small_frames.try_reserve_bytes(FRAME_OVERHEAD_BYTES) {
-                let frames = vec![ClientFrame::Progress];
-                report_progress(FrameBatch { frames, permit });
-            }
+        self.extend_reservation(length, budgets).await?;
+        let mut batch = FrameBatch {
+            undecoded: self.buffer.split_to(length),
+            frames: Vec::new(),
+            permit: self
+                .reservation
+                .take()
+                .expect("the frame has a reservation"),
         };
-        let mut progress_time = Instant::now();
-        let permit = timeout(
-            RESERVATION_TIMEOUT,
-            budgets.large_frames.reserve_bytes(length),
-        )
-        .await
-        .map_err(|_| create_retry_refusal("the node's receive buffer is full"))?;
-        let mut buffer = BytesMut::with_capacity(length);
-        buffer.extend_from_slice(&std::mem::take(&mut self.buffer));
-
-        let transfer_timeout =
-            STALL_TIMEOUT + Duration::from_secs((length / MIN_BYTES_PER_SECOND) as u64);
-        let transfer = async {
-            while buffer.len() < length {
-                let missing_bytes = length - buffer.len();
-                let read = read_bytes(&mut self.stream, &mut buffer, missing_bytes);
-                timeout(STALL_TIMEOUT, read)
-                    .await
-                    .unwrap_or(Err(ReadError::Closed))?;
-                if progress_time.elapsed() >= PROGRESS_INTERVAL {
-                    progress_time = Instant::now();
-                    report_progress();
-                }
-            }
-            Ok(())
-        };
-        timeout(transfer_timeout, transfer)
-            .await
-            .unwrap_or(Err(ReadError::Closed))?;
-
-        let mut admission = std::pin::pin!(async {
-            let earlier_bytes = budgets.large_frames.get_reserved_bytes() - permit.num_permits();
+        // The rest must not keep the frame's allocation alive.
+        self.buffer = BytesMut::from(&self.buffer[..]);
+        if !is_relaying || ServerDecoder::is_request(&batch.undecoded) {
+            let earlier_bytes =
+                budgets.large_frames.get_reserved_bytes() - batch.permit.num_permits();
             budgets
                 .admission
                 .admit_frame(length, earlier_bytes, outbox)
                 .await;
-            let frames = self.decode_large_frame(buffer, budgets).await?;
-            Ok(FrameBatch { frames, permit })
-        });
-        loop {
-            match timeout(PROGRESS_INTERVAL, &mut admission).await {
-                Ok(result) => return result,
-                Err(_) => report_progress(),
-            }
+            batch.frames = self
+                .decode_large_frame(std::mem::take(&mut batch.undecoded), budgets)
+                .await?;
         }
+        Ok(batch)
     }
 
     async fn decode_large_frame(
@@ -208,7 +286,7 @@ impl FrameReader {
         let mut decoder = std::mem::take(&mut self.decoder);
         let decoding = tokio::task::spawn_blocking(move || {
             let _slot = slot;
-            let frames = decode_frames(&mut decoder, &mut buffer);
+            let frames = decoder.decode_frame(&mut buffer).map(Vec::from_iter);
             (decoder, frames)
         });
         let (decoder, frames) = decoding.await.map_err(|_| ReadError::Closed)?;
@@ -239,9 +317,14 @@ async fn read_bytes(
     }
 }
 
-fn decode_frames(
-    decoder: &mut ServerDecoder,
-    buffer: &mut BytesMut,
-) -> Result<Vec<ClientFrame>, Refusal> {
-    std::iter::from_fn(|| decoder.decode_frame(buffer).transpose()).collect()
+/// Tells the client that its frame is waiting for this node, until `operation` completes.
+async fn report_progress_during<T>(operation: impl Future<Output = T>, outbox: &Outbox) -> T {
+    let mut operation = std::pin::pin!(operation);
+    loop {
+        if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut operation).await {
+            return result;
+        }
+        outbox.push_frame(ServerFrame::Progress);
+        outbox.wake_writer();
+    }
 }

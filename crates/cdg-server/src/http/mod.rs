@@ -1,4 +1,4 @@
-//! The HTTP listener: the web viewer, which checks tokens, and health, readiness and metrics,
+//! The HTTP listener: the web viewer and `/sync`, which check tokens, and health, readiness and metrics,
 //! which hold no user data and need no token.
 
 mod metrics;
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use cdg_node::Node;
@@ -18,7 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
-use crate::config::Limits;
+use crate::client::{ClientContext, upgrade_connection};
 use crate::counters::Counters;
 use crate::inbox::Inbox;
 use crate::tls::Tls;
@@ -37,18 +37,19 @@ pub(crate) struct HttpContext {
 
 type HttpResult<T> = Result<T, (StatusCode, &'static str)>;
 
-pub(crate) async fn serve_http(
-    listener: TcpListener,
-    tls: Option<Tls>,
-    limits: Limits,
-    context: Arc<HttpContext>,
-) {
-    let router = Router::new()
+pub(crate) fn create_router(context: Arc<HttpContext>) -> Router {
+    Router::new()
         .route("/healthz", get(check_health))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(metrics::export_metrics))
         .with_state(context.clone())
-        .merge(cdg_web::create_router(context.threads.clone()));
+        .merge(cdg_web::create_router(context.threads.clone()))
+}
+
+/// Serves `router`, and client connections on `/sync`.
+pub(crate) async fn serve_http(listener: TcpListener, router: Router, context: Arc<ClientContext>) {
+    let router = router.route("/sync", get(upgrade_connection).with_state(context.clone()));
+    let (tls, limits) = (&context.tls, context.limits);
     let slots = Arc::new(Semaphore::new(limits.max_http_connections.get() as usize));
     loop {
         let (socket, remote_address) = accept_socket(&listener).await;
@@ -56,7 +57,7 @@ pub(crate) async fn serve_http(
             context.counters.refused_connections.increment();
             continue;
         };
-        let (tls, router) = (tls.clone(), router.clone());
+        let (tls, router) = (tls.clone(), router.clone().layer(Extension(remote_address)));
         tokio::spawn(async move {
             if let Err(error) = serve_socket(socket, tls, router).await {
                 tracing::debug!(%remote_address, %error, "HTTP connection failed");
@@ -72,6 +73,7 @@ async fn serve_socket(socket: TcpStream, tls: Option<Tls>, router: Router) -> st
         .timer(TokioTimer::new())
         .max_buf_size(MAX_REQUEST_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .with_upgrades()
         .await
         .map_err(std::io::Error::other)
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cdg_node::{Lane, NodeId};
 use rustc_hash::FxHashMap;
 use tokio::io::WriteHalf;
-use tokio::net::TcpStream;
+
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -19,7 +19,7 @@ use crate::budget::ByteBudget;
 use crate::bulk_pacer::Probe;
 use crate::config::MIB;
 use crate::inbox::Event;
-use crate::transport::{Stream, configure_socket, run_with_timeout};
+use crate::transport::{Stream, connect_socket, run_with_timeout};
 use crate::write_buffer::WriteBuffer;
 use crate::{NodeAddress, Service};
 
@@ -28,8 +28,6 @@ const MAX_QUEUED_BYTES: usize = cdg_replication::MAX_PACKET_BYTES + 32 * MIB;
 const MAX_PACKETS_PER_WRITE: usize = 256;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
-/// An unresponsive connection is replaced after this long. Otherwise the exponential backoff of TCP
-/// retransmission would keep it silent long after a partition has healed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 enum Message {
@@ -170,10 +168,7 @@ impl LinkTask {
         let address: NodeAddress = self.address.parse().map_err(io::Error::other)?;
         let target = address.format_service(Service::Peer);
         let target = self.context.address_map.get(&target).unwrap_or(&target);
-        let socket = run_with_timeout(CONNECT_TIMEOUT, TcpStream::connect(target)).await?;
-        configure_socket(&socket)?;
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(RESPONSE_TIMEOUT))?;
+        let socket = connect_socket(target, CONNECT_TIMEOUT).await?;
         run_with_timeout(
             RESPONSE_TIMEOUT,
             authenticate_outbound(socket, &self.context, self.peer, &address),

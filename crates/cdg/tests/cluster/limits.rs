@@ -189,13 +189,26 @@ fn excess_connection_is_asked_to_retry() {
     let cluster = start_capped_node("max_connections = 10");
     let open_served_connection = || {
         let mut connection = RawConnection::open(&cluster);
+        let thread = THREAD.parse().unwrap();
+        connection.send_bytes(&encode_frame(ClientFrame::Route { thread }));
         connection.is_served().then_some(connection)
     };
     let mut connections: Vec<_> = (0..10).map(|_| open_served_connection().unwrap()).collect();
-    let refusal = RawConnection::open(&cluster).read_refusal();
+    let thread = THREAD.parse().unwrap();
+    let refusal = RawConnection::open(&cluster)
+        .send_bytes(&encode_frame(ClientFrame::Route { thread }))
+        .read_refusal();
     assert!(
         matches!(&refusal, Refusal::Retry { reason, .. } if reason.contains("max_connections")),
         "{refusal}"
+    );
+    let request = Request::Admin(r#""get_status""#.into());
+    let frame = RawConnection::open(&cluster)
+        .send_bytes(&encode_frame(ClientFrame::Request { id: 1, request }))
+        .read_frame();
+    assert!(
+        matches!(frame, ServerFrame::Response { result: Ok(_), .. }),
+        "an operator's request got {frame:?}"
     );
     connections.pop();
     wait_until(

@@ -1,0 +1,135 @@
+//! Runs the requests of one connection concurrently, within memory limits.
+//!
+//! A request starts only when there is memory for its response, and keeps it until the response is
+//! written. So a client may pipeline any number, and TCP sets the rate.
+
+use std::sync::Arc;
+
+use cdg_protocol::Refusal;
+use cdg_protocol::wire::{ClientFrame, Request, Response};
+use futures_util::future::BoxFuture;
+
+use super::session::Client;
+use crate::budget::ByteBudget;
+use crate::config::MIB;
+use crate::inbox::{Event, create_retry_refusal};
+
+const MAX_REQUEST_BYTES: usize = 8 * MIB;
+const MAX_RESPONSE_BYTES: usize = 4 * MIB;
+/// Approximates the memory of a running request, apart from its payload.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+/// The requests of a connection use the node's budget only beyond this, so that the bulk transfers
+/// of others do not delay a sync.
+const EXEMPT_REQUEST_BYTES: usize = 16 << 10;
+
+/// The memory limits of one connection.
+pub(super) struct RequestWindow {
+    requests: ByteBudget,
+    responses: ByteBudget,
+    /// One response needs none of the node's budget, so clients that do not read stop no others.
+    exempt_response: ByteBudget,
+}
+
+impl Default for RequestWindow {
+    fn default() -> Self {
+        Self {
+            requests: ByteBudget::new(MAX_REQUEST_BYTES),
+            responses: ByteBudget::new(MAX_RESPONSE_BYTES),
+            exempt_response: ByteBudget::new(1),
+        }
+    }
+}
+
+pub(super) struct IncomingRequest {
+    pub id: u64,
+    pub request: Request,
+    pub byte_count: usize,
+    /// Whether a member has forwarded it.
+    pub is_final: bool,
+}
+
+impl Client {
+    /// Waits until there is memory for `incoming`, and returns the task that answers it.
+    pub async fn admit_request(
+        &self,
+        window: Arc<RequestWindow>,
+        incoming: IncomingRequest,
+    ) -> BoxFuture<'_, ()> {
+        let budgets = &self.context.budgets;
+        let byte_count = incoming.byte_count + REQUEST_OVERHEAD_BYTES;
+        let connection_permit = window.requests.reserve_bytes(byte_count).await;
+        // The forwarding member has counted a final request. Otherwise two nodes could each wait for
+        // the other's budget.
+        let is_exempt =
+            incoming.is_final || window.requests.get_reserved_bytes() <= EXEMPT_REQUEST_BYTES;
+        let node_permit = match is_exempt {
+            true => None,
+            false => Some(budgets.requests.reserve_bytes(byte_count).await),
+        };
+        Box::pin(async move {
+            let _request_permits = (connection_permit, node_permit);
+            let response_bytes = get_max_response_bytes(&incoming.request);
+            let _response_permits = match response_bytes {
+                0 => None,
+                _ => Some((
+                    window.responses.reserve_bytes(response_bytes).await,
+                    tokio::select! {
+                        biased;
+                        permit = window.exempt_response.reserve_bytes(1) => permit,
+                        permit = budgets.responses.reserve_bytes(response_bytes) => permit,
+                    },
+                )),
+            };
+            let id = incoming.id;
+            let result = self.execute_request(incoming).await;
+            self.outbox.write_response(id, result, response_bytes).await;
+        })
+    }
+
+    async fn execute_request(&self, incoming: IncomingRequest) -> Result<Response, Refusal> {
+        let result = match &incoming.request {
+            Request::Admin(payload) => {
+                let result = Box::pin(self.context.admin.handle_request(&self.identity, payload));
+                result.await.map(Response::Admin)
+            }
+            request => {
+                self.execute_on_node(request.clone(), incoming.byte_count)
+                    .await
+            }
+        };
+        let address = match result {
+            Err(Refusal::Redirect { address }) if !incoming.is_final => address,
+            result => return result,
+        };
+        match self
+            .forwarder
+            .send_request(&address, incoming.request)
+            .await
+        {
+            Err(Refusal::Redirect { .. }) => Err(create_retry_refusal(format!(
+                "{address} no longer leads the shard"
+            ))),
+            result => result,
+        }
+    }
+
+    async fn execute_on_node(
+        &self,
+        request: Request,
+        byte_count: usize,
+    ) -> Result<Response, Refusal> {
+        let (id, result) = self.outbox.subscribe_to_result();
+        self.context.inbox.push_event(Event::Frames {
+            connection: self.id,
+            frames: vec![ClientFrame::Request { id, request }],
+            byte_count,
+            _permit: None,
+        });
+        let result = result.await;
+        result.unwrap_or_else(|_| Err(create_retry_refusal("the node is stopping")))
+    }
+}
+
+fn get_max_response_bytes(_: &Request) -> usize {
+    MIB
+}

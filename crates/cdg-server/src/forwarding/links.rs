@@ -1,0 +1,183 @@
+//! HTTP/2 connections to the client ports of other nodes. Each stream is one client connection.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http;
+use bytes::Bytes;
+use cdg_protocol::Refusal;
+use cdg_protocol::wire::negotiation::RELAY_PROTOCOL_NAME;
+use cdg_protocol::wire::{ClientEncoder, ClientFrame};
+use h2::client::SendRequest;
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Mutex;
+
+use super::stream::create_stream;
+use crate::NodeAddress;
+use crate::inbox::create_retry_refusal;
+use crate::tls::Tls;
+use crate::transport::{Stream, connect_socket, run_with_timeout};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Callers within this time of a failed attempt share its result.
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// Bounds what a link can make its acceptor buffer.
+const ACCEPTOR_WINDOW_BYTES: u32 = 32 << 20;
+/// The protocol's maximum, so that slow clients do not stop the others. The host's credit bounds
+/// the bytes in this direction.
+const DIALER_WINDOW_BYTES: u32 = (1 << 31) - 1;
+const MAX_HTTP_FRAME_BYTES: u32 = 64 << 10;
+
+/// Each lane has its own link, so that live edits do not queue behind blobs and backups.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Lane {
+    Sessions,
+    Requests,
+}
+
+#[derive(Default)]
+enum Link {
+    #[default]
+    Closed,
+    Open(SendRequest<Bytes>),
+    Failed(Instant, String),
+}
+
+type LinkTable = FxHashMap<(Arc<str>, Lane), Arc<Mutex<Link>>>;
+
+pub(crate) struct Links {
+    tls: Option<Tls>,
+    address_map: BTreeMap<String, String>,
+    /// False on a site node.
+    pub is_member: bool,
+    links: parking_lot::Mutex<LinkTable>,
+}
+
+impl Links {
+    pub fn new(tls: Option<Tls>, address_map: BTreeMap<String, String>, is_member: bool) -> Self {
+        Self {
+            tls,
+            address_map,
+            is_member,
+            links: parking_lot::Mutex::default(),
+        }
+    }
+
+    /// Opens a client connection to the node at `address`, and authenticates it with `token`.
+    pub async fn open_connection(
+        &self,
+        address: &Arc<str>,
+        lane: Lane,
+        token: &str,
+    ) -> Result<Stream, Refusal> {
+        let (token, is_final, mut bytes) = (token.to_owned(), self.is_member, Vec::new());
+        for frame in [
+            ClientFrame::Hello { token },
+            ClientFrame::Relayed { is_final },
+        ] {
+            ClientEncoder::default().encode_frame(&frame, &mut bytes);
+        }
+        let connection = async {
+            let mut stream = self.open_stream(address, lane).await?;
+            stream.write_all(&bytes).await.map(|()| stream)
+        };
+        let result = connection.await;
+        result
+            .map_err(|error| create_retry_refusal(format!("cannot forward to {address}: {error}")))
+    }
+
+    async fn open_stream(&self, address: &Arc<str>, lane: Lane) -> io::Result<Stream> {
+        let key = (address.clone(), lane);
+        let link = self.links.lock().entry(key).or_default().clone();
+        let mut link = link.lock().await;
+        match &*link {
+            Link::Open(sender) => {
+                if let Ok(stream) = start_stream(sender.clone()).await {
+                    return Ok(stream);
+                }
+            }
+            Link::Failed(time, message) if time.elapsed() < REDIAL_DELAY => {
+                return Err(io::Error::other(message.clone()));
+            }
+            _ => {}
+        }
+        let result = Box::pin(self.dial_link(address)).await;
+        *link = match &result {
+            Ok(sender) => Link::Open(sender.clone()),
+            Err(error) => Link::Failed(Instant::now(), error.to_string()),
+        };
+        start_stream(result?).await.map_err(io::Error::other)
+    }
+
+    async fn dial_link(&self, address: &str) -> io::Result<SendRequest<Bytes>> {
+        let name = self
+            .address_map
+            .get(address)
+            .map_or(address, String::as_str);
+        let socket = connect_socket(name, CONNECT_TIMEOUT).await?;
+        let stream: Stream = match &self.tls {
+            Some(tls) => {
+                let address: NodeAddress = address.parse().map_err(io::Error::other)?;
+                let connector = tls.connector.with_alpn(vec![RELAY_PROTOCOL_NAME.into()]);
+                let handshake = connector.connect(address.get_server_name(), socket);
+                let stream = run_with_timeout(CONNECT_TIMEOUT, handshake).await?;
+                if stream.get_ref().1.alpn_protocol().is_none() {
+                    return Err(io::Error::other(
+                        "the server did not accept the relay protocol",
+                    ));
+                }
+                Box::new(stream)
+            }
+            None => Box::new(socket),
+        };
+        let (sender, connection) = h2::client::Builder::new()
+            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(DIALER_WINDOW_BYTES)
+            .max_frame_size(MAX_HTTP_FRAME_BYTES)
+            .max_local_error_reset_streams(None)
+            .handshake(stream)
+            .await
+            .map_err(io::Error::other)?;
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+}
+
+async fn start_stream(sender: SendRequest<Bytes>) -> Result<Stream, h2::Error> {
+    let request = http::Request::post("https://node/sync").body(());
+    let request = request.expect("the URI is valid");
+    let (response, body) = sender.ready().await?.send_request(request, false)?;
+    Ok(create_stream(body, async {
+        Ok(response.await?.into_body())
+    }))
+}
+
+/// Serves the accepting end of a link until it closes.
+pub(crate) async fn accept_streams(
+    link: Stream,
+    mut on_stream: impl FnMut(Stream),
+) -> Result<(), h2::Error> {
+    // Each client that disconnects resets its stream, so resets are no sign of an attack.
+    let mut connection = h2::server::Builder::new()
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(ACCEPTOR_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP_FRAME_BYTES)
+        .max_header_list_size(1024)
+        .max_pending_accept_reset_streams(1 << 16)
+        .max_local_error_reset_streams(None)
+        .handshake(link)
+        .await?;
+    while let Some((request, mut responder)) = connection.accept().await.transpose()? {
+        if let Ok(body) = responder.send_response(http::Response::new(()), false) {
+            on_stream(create_stream(
+                body,
+                std::future::ready(Ok(request.into_body())),
+            ));
+        }
+    }
+    Ok(())
+}
