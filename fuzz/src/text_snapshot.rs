@@ -16,7 +16,7 @@ fn create_snapshot(runs: &[Run]) -> Option<(FileId, Vec<Bytes>)> {
         .find_map(|run| run.header.operation.get_file())?;
     let mut document = create_document(runs);
     document.update_snapshots(|| true).unwrap();
-    Some((file, document.get_source().get_snapshot(file)?))
+    Some((file, document.get_source().get_snapshot(&file.to_string())?))
 }
 
 /// The snapshots of the shorter histories make the queries merge the other runs.
@@ -34,7 +34,7 @@ pub fn check_input(input: &[u8]) {
         static FILE: FileId = RUNS.with(|runs| create_snapshot(runs).unwrap().0);
     }
     let mut document = RUNS.with(|runs| create_document(runs));
-    let snapshots = vec![(FILE.with(FileId::clone), split_parts(input))];
+    let snapshots = vec![(FILE.with(FileId::to_string), split_parts(input))];
     let source = document.get_source_mut();
     source.write_snapshots(snapshots, 0).unwrap();
     let _ = run_queries(&mut document);

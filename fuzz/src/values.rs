@@ -1,7 +1,7 @@
 //! The self-contained values that frames, client stores, shards and backups hold.
 
 use bytes::Bytes;
-use cdg_delta::{Chunk, SeriesTable, decode_manifest_part, decode_summary, encode_summary};
+use cdg_delta::{Chunk, decode_manifest_part};
 use cdg_protocol::client::SyncState;
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::EncodedBlob;
@@ -14,9 +14,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut batch = WriteBatch::default();
     batch.put("key", "value");
     batch.delete_range("a", "b");
-    let series = SeriesTable::group_headers(sample.runs.iter().map(|run| &run.header));
     let mut seeds = vec![
-        encode_summary(&series),
         batch.encode().into(),
         SyncState::default().to_bytes(),
     ];
@@ -32,8 +30,8 @@ pub fn check_input(input: &[u8]) {
     if let Ok(runs) = Chunk::from_bytes(bytes.clone()).and_then(|chunk| chunk.decode_runs()) {
         assert_eq!(Chunk::encode(&runs).decode_runs().unwrap(), runs);
     }
-    if let Ok(series) = decode_summary(input) {
-        let _ = create_document(&[]).ingest_series(0, &series);
+    if let Ok(chunk) = Chunk::from_bytes(bytes.clone()) {
+        let _ = create_document(&[]).ingest_chunk(&chunk);
     }
     let _ = decode_manifest_part(input);
     let _ = WriteBatch::decode(&bytes);

@@ -53,11 +53,11 @@ pub fn compute_hash(value: impl Hash) -> u64 {
 }
 
 /// Reads the whole text and provenance of one file.
-pub fn compute_file_digest(reader: &mut FileReader<'_>) -> FileDigest {
-    let mut digest = FileDigest::from_text(&reader.read_text());
-    let length = reader.get_length();
-    reader.visit_spans(0..length, |span| digest.add_span(span));
-    digest
+pub fn compute_file_digest(reader: &mut FileReader<'_>) -> cdg_core::Result<FileDigest> {
+    let mut digest = FileDigest::from_text(&reader.read_text()?);
+    let length = reader.get_length()?;
+    reader.visit_spans(0..length, |span| digest.add_span(span))?;
+    Ok(digest)
 }
 
 /// Reads the whole text and provenance of every file at `version`.

@@ -56,7 +56,7 @@ impl Model {
     ) -> Result<usize> {
         let clock = self.graph.get_clock(version)?;
         let actual = document.map_files(version, |reader| {
-            (reader.get_entry().file, compute_file_digest(reader))
+            Ok((reader.get_entry().file, compute_file_digest(reader)?))
         })?;
         let actual = BTreeMap::from_iter(actual);
         self.files.par_iter().try_for_each(|(file, tree)| {

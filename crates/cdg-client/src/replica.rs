@@ -27,8 +27,6 @@ pub struct Replica {
     writer: Writer,
     /// The document holds exactly the runs before this store position.
     end_position: u64,
-    /// Where [`Self::prepare_merges`] continues, if it is behind `end_position`.
-    prepare_position: Option<u64>,
     checkpointer: Checkpointer,
     is_flush_deferred: bool,
 }
@@ -69,7 +67,6 @@ impl Replica {
             document,
             writer: Writer::new(ActorId(rand::random()), author, MAIN_BRANCH),
             end_position,
-            prepare_position: None,
             checkpointer,
             is_flush_deferred: false,
         }
@@ -82,10 +79,8 @@ impl Replica {
     /// Does a few milliseconds of the work of merging the runs that arrived since the last read.
     /// Call it during a large download. Returns whether another call has work at once.
     pub fn prepare_merges(&mut self) -> Result<bool, Error> {
-        let position = self.prepare_position.take().unwrap_or(self.end_position);
         self.refresh()?;
-        self.prepare_position = self.document.prepare_merges(position)?;
-        Ok(self.prepare_position.is_some())
+        Ok(self.document.prepare_merges()?)
     }
 
     /// Ingests the runs that others have stored. Returns whether there were any.
@@ -96,7 +91,7 @@ impl Replica {
         self.get_store()
             .clone()
             .read_series(start, |positions, series| {
-                self.document.ingest_series(positions.start, &series)?;
+                self.document.ingest_series(&series)?;
                 self.checkpointer.new_series_count += series.iter().len();
                 self.end_position = positions.end;
                 Ok::<_, Error>(())
@@ -290,7 +285,7 @@ impl Replica {
             self.get_store().flush()?;
         }
         if positions.start == self.end_position {
-            self.document.ingest_runs(positions.start, &commit.runs)?;
+            self.document.ingest_runs(&commit.runs)?;
             self.checkpointer.new_series_count += commit.runs.len();
             self.end_position = positions.end;
         } else {

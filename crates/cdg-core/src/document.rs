@@ -2,25 +2,21 @@
 
 use std::sync::Arc;
 
-use cdg_delta::{FileId, Run, SeriesTable};
+use cdg_delta::{Chunk, FileId, GitRecord, Run, SeriesTable};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashSet;
 
-use crate::cache::{Loader, PreparedMerges, TextCache, WeaveCache};
-use crate::index::Index;
+use crate::cache::{ExternalIds, Loader, WeaveCache};
+use crate::index::{Index, RunNumber};
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The memory budget of merged files. The most recently used file stays even if it is larger.
-    /// Texts that were read without a merge may use as much again.
-    pub weave_cache_bytes: usize,
-    /// The memory budget of the patches that [`Document::prepare_merges`] builds.
-    pub patch_cache_bytes: usize,
-    /// The memory budget of decompressed chunks.
-    pub chunk_cache_bytes: usize,
-    /// Whether chunks are decoded and files are merged on the global `rayon` pool.
+    /// The memory budget of all caches and of the runs that wait for their merge. The most recently
+    /// used file and chunk stay even if they are larger.
+    pub memory_budget_bytes: usize,
+    /// Whether files are merged on the global `rayon` pool.
     pub is_parallel: bool,
     /// The number of replayed deltas at which a file's snapshot is worth rewriting. It is added
     /// again for each MiB of the merged file.
@@ -34,9 +30,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            weave_cache_bytes: 96 << 20,
-            patch_cache_bytes: 512 << 20,
-            chunk_cache_bytes: 128 << 20,
+            memory_budget_bytes: 256 << 20,
             is_parallel: true,
             snapshot_interval: 1024,
             reads_snapshots: true,
@@ -55,8 +49,10 @@ pub struct Document<S> {
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
-    pub(crate) texts: TextCache,
-    pub(crate) prepared: PreparedMerges,
+    /// The first run that [`Self::prepare_merges`] has not examined.
+    pub(crate) next_unprepared_run: RunNumber,
+    /// Loaded on first use.
+    pub(crate) external_ids: Option<ExternalIds>,
     /// The files whose next load ignores their snapshot.
     pub(crate) damaged_snapshots: FxHashSet<FileId>,
     pub(crate) foreign_erasure_count: usize,
@@ -70,8 +66,8 @@ impl<S: Source> Document<S> {
             tree: Tree::default(),
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
-            texts: TextCache::default(),
-            prepared: PreparedMerges::default(),
+            next_unprepared_run: RunNumber::default(),
+            external_ids: None,
             damaged_snapshots: FxHashSet::default(),
             foreign_erasure_count: 0,
         }
@@ -85,21 +81,25 @@ impl<S: Source> Document<S> {
         &mut self.loader.source
     }
 
-    /// Does what [`Self::ingest_series`] does for valid `runs`, and caches their bodies.
-    pub fn ingest_runs(&mut self, position: u64, runs: &[Run]) -> Result<u64> {
+    /// Does what [`Self::ingest_series`] does for valid `runs`, and caches them.
+    pub fn ingest_runs(&mut self, runs: &[Run]) -> Result<u64> {
         let headers = runs.iter().map(|run| run.header.clone());
-        let delta_count = self.ingest_series(position, &headers.collect())?;
-        self.loader
-            .cache_bodies(position, runs.iter().map(|run| run.body.clone()).collect());
+        let delta_count = self.ingest_series(&headers.collect())?;
+        self.loader.cache_runs(runs.to_vec());
         Ok(delta_count)
     }
 
-    /// Adds the runs that the source holds from `position` on, and returns the number of new deltas.
-    /// Each series must be wholly new, or wholly known and then is ignored. An error changes nothing.
-    pub fn ingest_series(&mut self, position: u64, series: &SeriesTable) -> Result<u64> {
+    /// Does what [`Self::ingest_series`] does for `chunk`, which need not have its transcript.
+    pub fn ingest_chunk(&mut self, chunk: &Chunk) -> Result<u64> {
+        self.ingest_series(&chunk.decode_series().map_err(Error::InvalidChunk)?)
+    }
+
+    /// Adds runs that the source holds, and returns the number of new deltas. Known deltas are
+    /// ignored, also if they are a part of a run. An error changes nothing.
+    pub fn ingest_series(&mut self, series: &SeriesTable) -> Result<u64> {
         let delta_count = self.index.graph.get_delta_count();
         let redaction_count = self.get_redaction_count();
-        self.index.add_series(position, series)?;
+        self.index.add_series(series)?;
         if self.get_redaction_count() != redaction_count {
             self.clear_caches();
         }
@@ -114,10 +114,8 @@ impl<S: Source> Document<S> {
     }
 
     fn clear_caches(&mut self) {
-        self.loader.clear_bodies();
+        self.loader.clear_chunks();
         self.weaves = WeaveCache::default();
-        self.texts = TextCache::default();
-        self.prepared = PreparedMerges::default();
         self.tree = Tree::default();
     }
 
@@ -189,6 +187,18 @@ impl<S: Source> Document<S> {
             .collect();
         imports.sort_by_key(|(id, _)| self.index.get_order_key(*id));
         Ok(imports)
+    }
+
+    /// Lists the git records in `version`, by causal depth and ID.
+    pub fn list_git_records(
+        &mut self,
+        version: &[DeltaId],
+    ) -> Result<Vec<(DeltaId, Arc<GitRecord>)>> {
+        let clock = self.get_clock(version)?;
+        let mut records = self.index.git_records.clone();
+        records.retain(|(id, _)| self.index.graph.includes(clock, *id));
+        records.sort_by_cached_key(|(id, _)| self.index.get_order_key(*id));
+        Ok(records)
     }
 
     /// Lists the deltas that are in `to` but not in `from`, as each actor's first ID and count.

@@ -74,8 +74,15 @@ pub enum Error {
     ConflictingRun(DeltaId),
     #[error("blob {0} is not in the local store: sync to download it")]
     MissingBlob(BlobId),
-    #[error("cannot decode the chunk that holds run position {position}: {cause}")]
-    CorruptChunk { position: u64, cause: DecodeError },
+    #[error("the transcript of delta {0} is not in the local store: sync to download it")]
+    MissingTranscript(DeltaId),
+    #[error("cannot decode a chunk: {0}")]
+    InvalidChunk(DecodeError),
+    #[error("cannot decode the chunk that holds delta {delta}: {cause}")]
+    CorruptChunk { delta: DeltaId, cause: DecodeError },
+    /// Only a [`crate::FileReader`] returns this. The document then rebuilds the file and reads again.
+    #[error(transparent)]
+    DamagedSnapshot(#[from] cdg_text::DamagedSnapshot),
     #[error(transparent)]
     Source(#[from] SourceError),
 }
@@ -107,8 +114,11 @@ impl Error {
             | Self::ManifestRedaction(_)
             | Self::InvalidWrite(_)
             | Self::MissingDependency { .. } => ErrorKind::InvalidArgument,
-            Self::MissingBlob(_) => ErrorKind::Unavailable,
-            Self::ConflictingRun(_) | Self::CorruptChunk { .. } => ErrorKind::Corrupt,
+            Self::MissingBlob(_) | Self::MissingTranscript(_) => ErrorKind::Unavailable,
+            Self::ConflictingRun(_)
+            | Self::InvalidChunk(_)
+            | Self::DamagedSnapshot(_)
+            | Self::CorruptChunk { .. } => ErrorKind::Corrupt,
             Self::Source(error) => error.get_kind(),
         }
     }

@@ -1,7 +1,10 @@
 //! An in-memory [`Source`] for tests, benchmarks and the simulator.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, FileId, Run};
+use cdg_delta::{BlobId, Chunk, Run, SeriesTable};
+use cdg_graph::{DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -11,23 +14,33 @@ use crate::{
 /// Keeps chunks as they were added. The document masks redacted text when it reads them.
 #[derive(Clone, Default)]
 pub struct MemorySource {
-    chunks: Vec<(u64, Chunk)>,
-    end_position: u64,
+    chunks: Vec<Chunk>,
+    /// The chunk of the deltas from each key up to the next key.
+    chunk_indexes: BTreeMap<DeltaId, usize>,
     blobs: FxHashMap<BlobId, Bytes>,
-    snapshots: FxHashMap<FileId, Vec<Bytes>>,
+    snapshots: FxHashMap<String, Vec<Bytes>>,
+}
+
+/// Lists, for each actor, the first delta of `series` that `graph` lacks.
+fn list_first_new_ids(graph: &Graph, series: &SeriesTable) -> Vec<DeltaId> {
+    let mut last_sequences = FxHashMap::default();
+    for DeltaId { actor, sequence } in series.iter().map(|series| series.get_last_id()) {
+        let last_sequence = last_sequences.entry(actor).or_default();
+        *last_sequence = sequence.max(*last_sequence);
+    }
+    let find_first_id = |(actor, last_sequence)| {
+        let sequence = graph.get_actor_length(actor);
+        (sequence <= last_sequence).then_some(DeltaId { actor, sequence })
+    };
+    last_sequences
+        .into_iter()
+        .filter_map(find_first_id)
+        .collect()
 }
 
 impl MemorySource {
-    pub fn get_snapshot(&self, file: FileId) -> Option<Vec<Bytes>> {
-        self.snapshots.get(&file).cloned()
-    }
-
-    /// Stores `chunk` and returns the position of its first run.
-    pub fn add_chunk(&mut self, chunk: Chunk, run_count: usize) -> u64 {
-        let position = self.end_position;
-        self.chunks.push((position, chunk));
-        self.end_position += run_count as u64;
-        position
+    pub fn get_snapshot(&self, name: &str) -> Option<Vec<Bytes>> {
+        self.snapshots.get(name).cloned()
     }
 
     pub fn add_blob(&mut self, content: Bytes) -> BlobId {
@@ -36,34 +49,42 @@ impl MemorySource {
         blob
     }
 
-    /// Lists each chunk after the position of its first run.
-    pub fn list_chunks(&self) -> &[(u64, Chunk)] {
+    pub fn list_chunks(&self) -> &[Chunk] {
         &self.chunks
+    }
+
+    /// Replaces the chunk at `index` in [`Self::list_chunks`] by one with the same deltas.
+    pub fn replace_chunk(&mut self, index: usize, chunk: Chunk) {
+        self.chunks[index] = chunk;
     }
 }
 
 impl Source for MemorySource {
-    fn read_chunk(&mut self, position: u64) -> Result<(u64, Chunk), SourceError> {
-        let end = self.chunks.partition_point(|(start, _)| *start <= position);
-        self.chunks[..end].last().cloned().ok_or_else(|| {
-            SourceError::new(
+    fn read_chunk(
+        &mut self,
+        delta: DeltaId,
+        _needs_transcript: bool,
+    ) -> Result<Chunk, SourceError> {
+        match self.chunk_indexes.range(..=delta).next_back() {
+            Some((_, &index)) => Ok(self.chunks[index].clone()),
+            None => Err(SourceError::new(
                 ErrorKind::Corrupt,
-                format!("no chunk holds run position {position}"),
-            )
-        })
+                format!("no chunk holds delta {delta}"),
+            )),
+        }
     }
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
         Ok(self.blobs.get(&blob).cloned())
     }
 
-    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>> {
-        Some(Box::new(self.get_snapshot(file)?))
+    fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {
+        Some(Box::new(self.get_snapshot(name)?))
     }
 
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(FileId, Vec<Bytes>)>,
+        snapshots: Vec<(String, Vec<Bytes>)>,
         _redaction_count: usize,
     ) -> Result<(), SourceError> {
         self.snapshots.extend(snapshots);
@@ -82,25 +103,23 @@ impl Document<MemorySource> {
     pub fn open(source: MemorySource, options: Options) -> Result<Self> {
         let chunks = source.chunks.clone();
         let mut document = Self::new(source, options);
-        for (position, chunk) in chunks {
-            let series = chunk
-                .decode_headers()
-                .map(cdg_delta::SeriesTable::from_iter)
-                .map_err(|cause| Error::CorruptChunk { position, cause })?;
-            document.ingest_series(position, &series)?;
+        for chunk in &chunks {
+            document.ingest_chunk(chunk)?;
         }
         Ok(document)
     }
 
     /// Stores and ingests `chunk`. Returns the number of new deltas.
     pub fn add_chunk(&mut self, chunk: Chunk) -> Result<u64> {
-        let position = self.get_source().end_position;
-        let series = chunk
-            .decode_headers()
-            .map(cdg_delta::SeriesTable::from_iter)
-            .map_err(|cause| Error::CorruptChunk { position, cause })?;
-        let delta_count = self.ingest_series(position, &series)?;
-        self.get_source_mut().add_chunk(chunk, series.iter().len());
+        let series = chunk.decode_series().map_err(Error::InvalidChunk)?;
+        let first_ids = list_first_new_ids(self.get_graph(), &series);
+        let delta_count = self.ingest_series(&series)?;
+        let source = self.get_source_mut();
+        let index = source.chunks.len();
+        source
+            .chunk_indexes
+            .extend(first_ids.into_iter().map(|id| (id, index)));
+        source.chunks.push(chunk);
         Ok(delta_count)
     }
 

@@ -1,18 +1,24 @@
 //! The storage interface of a [`crate::Document`].
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, FileId};
+use cdg_delta::{BlobId, Chunk};
+use cdg_graph::DeltaId;
 use cdg_text::BlockSource;
 
 use crate::ErrorKind;
 
 /// Stored chunks, blobs and snapshots. Only the thread that calls the document calls the source.
 ///
-/// Each stored run has a *position*: the runs of a chunk have consecutive positions, and a position
-/// is never reused. A source may join adjacent chunks at any time.
+/// Chunks may overlap, and a source may join their runs or encode them again at any time.
 pub trait Source {
-    /// Returns the chunk that holds the run at `position`, after the position of its first run.
-    fn read_chunk(&mut self, position: u64) -> Result<(u64, Chunk), SourceError>;
+    /// Returns a chunk that holds `delta`. With `needs_transcript`, it has its transcript part if
+    /// that is stored.
+    fn read_chunk(&mut self, delta: DeltaId, needs_transcript: bool) -> Result<Chunk, SourceError>;
+
+    /// Returns whether the transcript part for `delta` is stored.
+    fn has_transcript(&mut self, delta: DeltaId) -> Result<bool, SourceError> {
+        Ok(self.read_chunk(delta, true)?.has_transcript())
+    }
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError>;
 
@@ -22,14 +28,14 @@ pub trait Source {
         Ok(false)
     }
 
-    /// Returns the blocks last written for `file`. A missing or damaged block causes a rebuild.
-    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>>;
+    /// Returns the blocks last written as `name`. A missing or damaged block causes a rebuild.
+    fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>>;
 
     /// Replaces snapshots, which need not be durable. A source that holds more than
     /// `redaction_count` redactions must drop them, because they may contain redacted text.
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(FileId, Vec<Bytes>)>,
+        snapshots: Vec<(String, Vec<Bytes>)>,
         redaction_count: usize,
     ) -> Result<(), SourceError>;
 }

@@ -100,10 +100,12 @@ fn check_reads(runs: &[Run], has_invalid_deltas: bool) {
         let (first_runs, last_runs) = runs.split_at(runs.len() - 2);
         document.add_runs(first_runs).unwrap();
         if is_prepared {
-            let positions = std::iter::successors(Some(0), |&position| {
-                document.prepare_merges(position).unwrap()
-            });
-            assert!(positions.count() > 1);
+            assert!(
+                (0..)
+                    .take_while(|_| document.prepare_merges().unwrap())
+                    .count()
+                    > 0
+            );
         }
         if is_read_early {
             assert!(read_file(&mut document) != expected);

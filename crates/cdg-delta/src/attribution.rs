@@ -35,7 +35,7 @@ impl TryFrom<u8> for Certainty {
 }
 
 /// The fields of a run header that few runs have.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attribution {
     /// The messages that may have caused the run. They are delivered before it.
     pub candidates: Box<[DeltaId]>,

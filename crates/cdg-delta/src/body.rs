@@ -187,6 +187,34 @@ impl RunBody {
         )
     }
 
+    /// Divides the splices into bodies of `counts` deltas each, without their times. The cost follows
+    /// the number of edits, not of deltas.
+    pub fn split_splices(
+        &self,
+        counts: impl IntoIterator<Item = u32>,
+    ) -> impl Iterator<Item = Self> {
+        let (mut edits, mut remainder, mut remaining_text) =
+            (self.list_edits(), None, self.get_text());
+        counts.into_iter().map(move |mut count| {
+            let (mut columns, mut cursor, mut scalar_count) = (Columns::default(), 0, 0);
+            while count > 0
+                && let Some(mut edit) = remainder.take().or_else(|| edits.next())
+            {
+                remainder = (edit.get_delta_count() > count).then(|| edit.split_off(count));
+                count -= edit.get_delta_count();
+                scalar_count += edit.insert_count as usize;
+                edit.write(&mut cursor, &mut columns.tags, &mut columns.operands);
+            }
+            let text;
+            (text, remaining_text) =
+                split_at_scalar(remaining_text, scalar_count).unwrap_or((remaining_text, ""));
+            Self::from_columns(Columns {
+                text: text.to_owned(),
+                ..columns
+            })
+        })
+    }
+
     /// Returns the number of splices, or `None` if the edits are malformed or mismatch the text.
     pub(crate) fn count_splices(&self) -> Option<u64> {
         let mut edits = self.list_edits();

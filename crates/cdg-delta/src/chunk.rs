@@ -253,7 +253,7 @@ impl Chunk {
     pub fn decode_series(&self) -> Result<SeriesTable, DecodeError> {
         let column = self.decode_header_column()?;
         let mut reader = Reader::new(&column);
-        let table = SeriesTable::decode(&mut reader, self.get_run_count(), false)?;
+        let table = SeriesTable::decode(&mut reader, self.get_run_count())?;
         reader.expect_end().map(|()| table)
     }
 

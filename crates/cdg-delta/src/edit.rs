@@ -72,6 +72,21 @@ impl Edit {
         )
     }
 
+    /// Keeps the first `count` deltas, which are not all, and returns the others.
+    pub(crate) fn split_off(&mut self, count: u32) -> Self {
+        let mut suffix = *self;
+        if self.kind == EditKind::Type {
+            (suffix.offset, suffix.insert_count) = (self.offset + count, self.insert_count - count);
+            self.insert_count = count;
+        } else {
+            (self.delete_count, suffix.delete_count) = (count, self.delete_count - count);
+            if self.kind == EditKind::Backspace {
+                self.offset += suffix.delete_count;
+            }
+        }
+        suffix
+    }
+
     /// Absorbs the single splice `next` if it continues this edit.
     pub(crate) fn try_extend(&mut self, next: Self) -> bool {
         use EditKind::{Backspace, ForwardDelete, Type};

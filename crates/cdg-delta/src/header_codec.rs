@@ -25,7 +25,7 @@ use crate::limits::{
 use crate::run::validate_delta_count;
 use crate::{
     Attribution, BlobId, BlobRange, CharacterId, ConflictRecord, DecodeError, FileId, GitRecord,
-    Operation, Origin, RunHeader, SeriesTable, TextRange,
+    Operation, Origin, RunHeader, SeriesKind, SeriesTable, TextRange,
 };
 
 /// Without it, the ID follows the last delta of the previous run.
@@ -62,6 +62,8 @@ struct ActorContext {
     /// While decoding a table whose last row of this actor has splices without an attribution: the
     /// index, the sequence number and the certainty flags of that row's template.
     template: Option<(u32, u32, u8)>,
+    /// Likewise for a message with the actor's current names, an exact cause and no attribution.
+    message_template: Option<(u32, u32)>,
 }
 
 #[derive(Clone, Default)]
@@ -79,6 +81,7 @@ impl Context {
             last_id: DeltaId::new(actor, 0),
             defaults: Defaults::default(),
             template: None,
+            message_template: None,
         });
     }
 
@@ -96,11 +99,8 @@ impl Context {
         if let Operation::Splices { file, .. } = header.operation {
             defaults.file = Some(file);
         }
-        self.actors[actor_number] = ActorContext {
-            last_id: header.get_last_id(),
-            defaults,
-            template: None,
-        };
+        let actor = &mut self.actors[actor_number];
+        (actor.last_id, actor.defaults, actor.template) = (header.get_last_id(), defaults, None);
         self.previous = Some((actor_number, header.get_last_id().advance_by(1)));
         self.time_ms = header.time_ms;
     }
@@ -335,7 +335,8 @@ pub(crate) struct HeaderDecoder {
 }
 
 impl HeaderDecoder {
-    /// Appends one run to `table`. No header is built for one that repeats its actor's last splices.
+    /// Appends one run to `table`. No header is built for one that repeats its actor's last splices,
+    /// or for the messages and chunks after an actor's first message.
     #[inline(always)]
     pub fn read_row(
         &mut self,
@@ -354,19 +355,54 @@ impl HeaderDecoder {
         if let Some((template_index, first_sequence, template_flags)) = actor.template
             && flags & !(HAS_ID | HAS_PARENTS) == template_flags
             && first_sequence < id.sequence
+            && let Some(cause) = actor.defaults.cause
         {
             let count = reader.read_u32()?;
             validate_delta_count(id, count)?;
             actor.last_id = id.advance_by(count - 1);
             context.previous = Some((actor_number, id.advance_by(count)));
-            table.push_row(template_index as usize, id.sequence, count, parents_start);
+            table.push_row(
+                template_index as usize,
+                id.sequence,
+                count,
+                parents_start,
+                (SeriesKind::Other, cause),
+            );
+            return Ok(());
+        }
+        let message_template = actor.message_template;
+        let cause = self.read_cause(reader, flags)?;
+        if let Some((template_index, first_sequence)) = message_template
+            && flags & !(HAS_ID | HAS_PARENTS | HAS_CAUSE) == HAS_OPERATION
+            && first_sequence < id.sequence
+            && let Some(cause) = cause.or(self.context.actors[actor_number].defaults.cause)
+            && let Some((kind, count)) = self.take_message_operation(reader, cause)
+        {
+            validate_delta_count(id, count)?;
+            let actor = &mut self.context.actors[actor_number];
+            (actor.last_id, actor.defaults.cause, actor.template) =
+                (id.advance_by(count - 1), Some(cause), None);
+            self.context.previous = Some((actor_number, id.advance_by(count)));
+            table.push_row(
+                template_index as usize,
+                id.sequence,
+                count,
+                parents_start,
+                (kind, cause),
+            );
             return Ok(());
         }
         let parents = table.parents.drain(parents_start..).collect();
         // The copy keeps `reader` in registers on the path above.
         let mut remaining = *reader;
-        let header = self.read_rest::<false>(&mut remaining, start, parents)?;
+        let header = self.read_rest::<false>(&mut remaining, start, parents, cause)?;
         *reader = remaining;
+        let is_plain_message =
+            matches!(header.operation, Operation::Message { .. }) && flags >> CERTAINTY_SHIFT == 0;
+        if is_plain_message || flags & HAS_NAMES != 0 {
+            self.context.actors[actor_number].message_template =
+                is_plain_message.then(|| (table.get_template_count() as u32, id.sequence));
+        }
         if let Operation::Splices { .. } = header.operation
             && header.attribution.is_none()
         {
@@ -379,6 +415,53 @@ impl HeaderDecoder {
         }
         table.push_template(header);
         Ok(())
+    }
+
+    /// Reads the cause if it directly follows the parents.
+    #[inline(always)]
+    fn read_cause(
+        &mut self,
+        reader: &mut Reader<'_>,
+        flags: u8,
+    ) -> Result<Option<DeltaId>, DecodeError> {
+        if flags & (HAS_NAMES | HAS_CAUSE) != HAS_CAUSE {
+            return Ok(None);
+        }
+        Ok(Some(self.read_numbered_id(reader)?.1))
+    }
+
+    /// Reads an operation and its delta count if it is a message, or chunks of `cause`. Otherwise
+    /// nothing changes.
+    #[inline(always)]
+    fn take_message_operation(
+        &mut self,
+        reader: &mut Reader<'_>,
+        cause: DeltaId,
+    ) -> Option<(SeriesKind, u32)> {
+        match *reader.get_remaining() {
+            [0, 7, role, ref remaining @ ..] => {
+                let kind = SeriesKind::Message(role.try_into().ok()?);
+                *reader = Reader::new(remaining);
+                Some((kind, 1))
+            }
+            [0, 8, ref remaining @ ..] => {
+                let mut remaining = Reader::new(remaining);
+                let last_id = &mut self
+                    .context
+                    .actors
+                    .get_mut(remaining.take_varint()? as usize)?
+                    .last_id;
+                let sequence = last_id
+                    .sequence
+                    .wrapping_add(remaining.take_signed()? as u32);
+                let count = remaining.take_varint()?.try_into().ok()?;
+                (DeltaId::new(last_id.actor, sequence) == cause).then(|| {
+                    (*last_id, *reader) = (cause, remaining);
+                    (SeriesKind::MessageChunks, count)
+                })
+            }
+            _ => None,
+        }
     }
 
     pub fn read_header(&mut self, reader: &mut Reader<'_>) -> Result<RunHeader, DecodeError> {
@@ -402,7 +485,8 @@ impl HeaderDecoder {
             [parent] => parent.into(),
             _ => parents.into_iter().collect(),
         };
-        self.read_rest::<IS_FORMAT_1>(reader, start, parents)
+        let cause = self.read_cause(reader, start.flags)?;
+        self.read_rest::<IS_FORMAT_1>(reader, start, parents, cause)
     }
 
     #[inline(always)]
@@ -445,6 +529,7 @@ impl HeaderDecoder {
             id,
         }: HeaderStart,
         parents: Frontier,
+        cause: Option<DeltaId>,
     ) -> Result<RunHeader, DecodeError> {
         let has_flag = |flag| flags & flag != 0;
         let mut defaults = self.context.take_defaults(actor_number);
@@ -452,10 +537,9 @@ impl HeaderDecoder {
             defaults.names = Some((reader.read_str()?.into(), reader.read_str()?.into()));
         }
         let (branch, author) = defaults.names.clone().ok_or(OMITTED_FIELD)?;
-        let cause = if has_flag(HAS_CAUSE) {
-            self.read_id(reader)?
-        } else {
-            defaults.cause.ok_or(OMITTED_FIELD)?
+        let cause = match cause {
+            None if has_flag(HAS_CAUSE) => self.read_id(reader)?,
+            cause => cause.or(defaults.cause).ok_or(OMITTED_FIELD)?,
         };
         let attribution = match has_flag(HAS_ATTRIBUTION) {
             true => Some(Arc::new(self.read_attribution(reader)?)),

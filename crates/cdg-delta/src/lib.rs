@@ -40,6 +40,6 @@ pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use path::{PathError, validate_path};
 pub use redaction::{BlobRange, REDACTION_PLACEHOLDER, TextRange, redact_blob};
 pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
-pub use series::{RunSeries, SeriesTable, decode_summary, encode_summary};
+pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};
 pub use transcript::TranscriptDigest;

@@ -12,9 +12,9 @@
 mod content;
 mod group_index;
 mod merge;
-mod overlay;
 mod piece;
 mod prefetch;
+mod queue;
 mod read;
 mod snapshot;
 mod sort;
@@ -24,10 +24,11 @@ mod view;
 mod weave;
 
 pub use content::MAX_CONTENT_LENGTH;
-pub use overlay::{MaterializedText, Overlay, TipForks};
+pub use queue::{DamagedSnapshot, Weave};
 pub use read::{Deleter, Fragment, Span, TextChange};
 pub use snapshot::BlockSource;
-pub use weave::{SpliceRun, Weave};
+use weave::MergedWeave;
+pub use weave::SpliceRun;
 
 #[cfg(test)]
 mod tests;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cdg_delta::DecodeError;
 use cdg_graph::{Clock, DeltaId, Graph};
 
-use crate::Weave;
+use crate::MergedWeave;
 use crate::content::{Content, convert_to_string};
 use crate::piece::{DeletionLists, Piece, Stamp};
 use crate::snapshot::BlockList;
@@ -64,7 +64,7 @@ fn get_span(stretches: &Stretches, slice: Slice) -> Span {
     }
 }
 
-impl Weave {
+impl MergedWeave {
     /// Returns the number of Unicode scalar values at `clock`.
     pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> u32 {
         if let Some(length) = self.map_blocks(graph, clock, BlockList::compute_length) {

@@ -32,7 +32,7 @@ pub(crate) enum Deferred {
 /// All calls on one value must pass the same [`Graph`], which may grow between them. A read
 /// requires that the version's runs on this file are merged. A weave that was decoded from a
 /// snapshot may also hold runs that the graph lacks.
-pub struct Weave {
+pub struct MergedWeave {
     pub(crate) tree: PieceTree,
     pub(crate) content: Content,
     pub(crate) deferred: Option<Deferred>,
@@ -43,7 +43,7 @@ pub struct Weave {
     pub(crate) damage: Option<DecodeError>,
 }
 
-impl Weave {
+impl MergedWeave {
     /// Returns a weave in which `base_text` precedes every delta.
     pub fn new(base_text: &str) -> Self {
         let mut content = Content::default();
@@ -165,11 +165,6 @@ impl Weave {
             }
             _ => self.select_version(graph, clock),
         }
-    }
-
-    /// Returns whether the weave still reads blocks of the snapshot that it was decoded from.
-    pub fn is_backed_by_snapshot(&self) -> bool {
-        matches!(self.deferred, Some(Deferred::Snapshot(_)))
     }
 
     /// Calls `read` with the snapshot's blocks at `clock`. Returns `None` if the weave has none, or

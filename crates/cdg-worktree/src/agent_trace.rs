@@ -59,8 +59,8 @@ pub fn build_agent_trace(
     Ok(record)
 }
 
-fn list_line_ranges(file: &mut FileReader<'_>) -> BTreeMap<DeltaId, LineRanges> {
-    let (text, length) = (file.read_text(), file.get_length());
+fn list_line_ranges(file: &mut FileReader<'_>) -> cdg_core::Result<BTreeMap<DeltaId, LineRanges>> {
+    let (text, length) = (file.read_text()?, file.get_length()?);
     let (mut characters, mut line) = (text.chars(), 1);
     let mut ranges: BTreeMap<DeltaId, LineRanges> = BTreeMap::new();
     file.visit_spans(0..length, |span| {
@@ -72,9 +72,9 @@ fn list_line_ranges(file: &mut FileReader<'_>) -> BTreeMap<DeltaId, LineRanges> 
                 _ => ranges.push((line, line)),
             }
         }
-    });
+    })?;
     ranges.retain(|_, ranges| !ranges.is_empty());
-    ranges
+    Ok(ranges)
 }
 
 /// Returns `None` for an import.

@@ -39,9 +39,9 @@ impl Query {
     pub fn compute_answer<S: Source>(&self, document: &mut Document<S>) -> Result<u64> {
         let hash_text = |text: String| crc32fast::hash(text.as_bytes());
         Ok(match self {
-            Self::AllText { version } => {
-                compute_hash(document.map_files(version, |reader| hash_text(reader.read_text()))?)
-            }
+            Self::AllText { version } => compute_hash(
+                document.map_files(version, |reader| reader.read_text().map(hash_text))?,
+            ),
             Self::AllProvenance { version } => compute_tree_digest(document, version)?,
             Self::FileText { version, path } => {
                 hash_text(document.read_file(version, path)?).into()

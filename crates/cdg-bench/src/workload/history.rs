@@ -30,7 +30,7 @@ pub struct Generator {
 /// Returns a document that keeps every file in memory, so that its answers use no snapshot.
 pub fn create_reference_document() -> Document<MemorySource> {
     let options = Options {
-        weave_cache_bytes: usize::MAX / 4,
+        memory_budget_bytes: usize::MAX / 4,
         reads_snapshots: false,
         ..Options::default()
     };

@@ -17,7 +17,7 @@ const QUIESCENCE_INTERVAL: Duration = Duration::from_secs(2);
 /// A hash is followed by a pause this many times as long, so hashing takes at most 1% of a core.
 const BACKOFF_FACTOR: u32 = 100;
 /// Each file is read once, so a larger cache would gain nothing.
-const WEAVE_CACHE_BYTES: usize = 16 << 20;
+const MEMORY_BUDGET_BYTES: usize = 64 << 20;
 
 pub struct StateHashReporter {
     store: Store,
@@ -83,7 +83,7 @@ fn hash_main_branch(store: Store) -> Result<WorkerOutput, Error> {
     let start_time = Instant::now();
     lower_thread_priority();
     let options = Options {
-        weave_cache_bytes: WEAVE_CACHE_BYTES,
+        memory_budget_bytes: MEMORY_BUDGET_BYTES,
         is_parallel: false,
         ..Options::default()
     };

@@ -185,9 +185,8 @@ impl Store {
         let (mut position, end_position) = (from_position, self.get_end_position()?);
         while position < end_position {
             let (start, chunk) = self.read_chunk(position)?;
-            let headers = chunk.decode_headers().map_err(StoreError::InvalidChunk)?;
-            let end = start + headers.len() as u64;
-            let series = SeriesTable::group_headers(&headers[(position - start) as usize..]);
+            let end = start + chunk.get_run_count() as u64;
+            let series = chunk.decode_series().map_err(StoreError::InvalidChunk)?;
             visit(std::mem::replace(&mut position, end)..end, series)?;
         }
         Ok(())

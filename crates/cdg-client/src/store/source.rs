@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use cdg_core::{BlockSource, Source, SourceError};
-use cdg_delta::{BlobId, Chunk, FileId};
+use cdg_delta::{BlobId, Chunk};
+use cdg_graph::DeltaId;
 
 use super::{Store, StoreError};
 
@@ -13,8 +14,8 @@ impl From<StoreError> for SourceError {
 }
 
 impl Source for Store {
-    fn read_chunk(&mut self, position: u64) -> Result<(u64, Chunk), SourceError> {
-        Ok(Store::read_chunk(self, position)?)
+    fn read_chunk(&mut self, delta: DeltaId, needs_transcript: bool) -> Result<Chunk, SourceError> {
+        Ok(self.find_chunk(delta, needs_transcript)?)
     }
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
@@ -25,18 +26,18 @@ impl Source for Store {
         Ok(self.is_blob_redacted(blob)?)
     }
 
-    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>> {
-        Store::open_snapshot(self, &file.to_string())
+    fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {
+        Store::open_snapshot(self, name)
     }
 
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(FileId, Vec<Bytes>)>,
+        snapshots: Vec<(String, Vec<Bytes>)>,
         redaction_count: usize,
     ) -> Result<(), SourceError> {
         let named = snapshots
             .iter()
-            .map(|(file, blocks)| (file.to_string(), &blocks[..]));
+            .map(|(name, blocks)| (name.clone(), &blocks[..]));
         Ok(Store::write_snapshots(
             self,
             &Vec::from_iter(named),

@@ -1,227 +1,285 @@
-//! Decoded chunks, found by run position.
+//! Decoded chunks, found by delta ID.
 
-use cdg_delta::{Chunk, DecodeError, RunBody, RunHeader};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cdg_delta::{Chunk, DecodeError, FileBodies, Run, RunBody, SeriesTable};
+use cdg_graph::DeltaId;
+use rustc_hash::FxHashMap;
 
 use super::lru::LruMap;
-use super::map_items;
 use crate::{Error, Result, Source};
 
-/// Chunks are decoded in groups of about this many compressed bytes, which bounds the memory of a
-/// large read.
-const GROUP_BYTES: usize = 4 << 20;
-/// Below this many compressed bytes, decoding takes less time than waking other threads.
-const MIN_PARALLEL_BYTES: usize = 256 << 10;
+/// The size of a cached chunk's allocations and map entries, without its runs.
+const CHUNK_OVERHEAD_BYTES: usize = 768;
 
-/// The headers or the bodies of a chunk, which decode separately.
-pub(super) trait Section: Send + Sized {
-    type Part;
-
-    fn decode(chunk: &Chunk) -> Result<Self, DecodeError>;
-    fn get_run_count(&self) -> usize;
-    fn get_part(&self, run_index: usize) -> Option<Self::Part>;
-    fn get_byte_count(&self) -> usize;
-    /// Makes `part` independent of the memory of its section.
-    fn detach_part(_part: &mut Self::Part) {}
+/// What a read needs of a chunk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChunkPart {
+    /// Headers, splices and comments. Times, external IDs and message text may be absent.
+    Files,
+    /// Headers with their times and external IDs. Bodies may be absent.
+    Headers,
+    /// Everything.
+    Transcript,
 }
 
-impl Section for Vec<RunHeader> {
-    type Part = RunHeader;
-
-    fn decode(chunk: &Chunk) -> Result<Self, DecodeError> {
-        chunk.decode_headers()
-    }
-
-    fn get_run_count(&self) -> usize {
-        self.len()
-    }
-
-    fn get_part(&self, run_index: usize) -> Option<RunHeader> {
-        self.get(run_index).cloned()
-    }
-
-    fn get_byte_count(&self) -> usize {
-        self.iter()
-            .map(|header| size_of_val(header) + size_of_val(&*header.parents))
-            .sum()
-    }
+enum Content {
+    Files(SeriesTable, FileBodies),
+    Runs(Vec<Run>),
 }
 
-pub(super) struct Bodies(pub Vec<RunBody>);
+/// Consecutive deltas of one actor in a chunk.
+pub(super) struct DeltaRange {
+    pub start: DeltaId,
+    pub end_sequence: u32,
+    /// The first sequence number of each run, and its index in the chunk.
+    runs: Vec<(u32, u32)>,
+}
 
-impl Section for Bodies {
-    type Part = RunBody;
+pub(super) struct DecodedChunk {
+    key: u64,
+    part: ChunkPart,
+    content: Content,
+    /// Sorted and disjoint.
+    pub ranges: Vec<DeltaRange>,
+}
 
-    fn decode(chunk: &Chunk) -> Result<Self, DecodeError> {
-        let runs = chunk.decode_runs()?;
-        Ok(Self(runs.into_iter().map(|run| run.body).collect()))
+impl Content {
+    fn decode(chunk: &Chunk, part: ChunkPart) -> Result<Self, DecodeError> {
+        Ok(match part {
+            ChunkPart::Files => Self::Files(chunk.decode_series()?, chunk.decode_file_bodies()?),
+            ChunkPart::Headers => {
+                Self::Runs(chunk.decode_headers()?.into_iter().map(Run::from).collect())
+            }
+            ChunkPart::Transcript => Self::Runs(chunk.decode_runs()?),
+        })
     }
 
-    fn get_run_count(&self) -> usize {
-        self.0.len()
-    }
-
+    /// Returns the first ID and the delta count of the run at `run_index`.
     #[inline]
-    fn get_part(&self, run_index: usize) -> Option<RunBody> {
-        self.0.get(run_index).cloned()
-    }
-
-    fn get_byte_count(&self) -> usize {
-        self.0
-            .iter()
-            .map(|body| size_of_val(body) + body.get_byte_count())
-            .sum()
-    }
-
-    fn detach_part(body: &mut RunBody) {
-        body.detach();
-    }
-}
-
-/// One section of each recently used chunk, keyed by the position of the chunk's first run.
-pub(super) struct SectionCache<T> {
-    sections: LruMap<u64, T>,
-    max_bytes: usize,
-    is_parallel: bool,
-}
-
-/// Asks for the parts of `count` consecutive runs.
-#[derive(Clone, Copy)]
-pub(super) struct Request<K> {
-    pub position: u64,
-    pub count: u32,
-    pub key: K,
-}
-
-/// Sorted requests, of which only the positions before `end` are left to answer.
-#[derive(Clone, Copy)]
-struct Requests<'a, K> {
-    requests: &'a [Request<K>],
-    end: u64,
-}
-
-impl<K: Copy> Requests<'_, K> {
-    fn get_last_position(&self) -> Option<u64> {
-        let last = self.requests.last()?;
-        Some(self.end.min(last.position + u64::from(last.count)) - 1)
-    }
-
-    /// Removes and returns the positions from `start` on.
-    fn split_off(&mut self, start: u64) -> Self {
-        let Self { requests, end } = *self;
-        let is_before = |request: &Request<K>| request.position + u64::from(request.count) <= start;
-        self.requests = &requests[..requests.partition_point(|request| request.position < start)];
-        self.end = start;
-        Self {
-            requests: &requests[requests.partition_point(is_before)..],
-            end,
+    fn get_deltas(&self, run_index: usize) -> Option<(DeltaId, u32)> {
+        match self {
+            Self::Files(table, _) => table
+                .get(run_index)
+                .map(|run| (run.id, run.get_delta_count())),
+            Self::Runs(runs) => runs
+                .get(run_index)
+                .map(|run| (run.header.id, run.header.get_delta_count())),
         }
     }
 
-    /// Answers the positions from `start`, that of `section`, on.
-    fn visit_section<T: Section>(
-        self,
-        section: &T,
-        start: u64,
-        mut visit: impl FnMut(K, u32, T::Part),
-    ) -> Result<()> {
-        for request in self.requests {
-            let end = self.end.min(request.position + u64::from(request.count));
-            for position in request.position.max(start)..end {
-                let Some(part) = section.get_part((position - start) as usize) else {
-                    return Err(Error::CorruptChunk {
-                        position,
-                        cause: DecodeError::Truncated,
-                    });
+    fn list_ranges(&self) -> Vec<DeltaRange> {
+        let (mut ranges, mut last_ranges) = (Vec::<DeltaRange>::new(), FxHashMap::default());
+        let mut current = usize::MAX;
+        for (run_index, (id, count)) in (0..).map_while(|index| self.get_deltas(index)).enumerate()
+        {
+            if ranges
+                .get(current)
+                .is_none_or(|range| range.start.actor != id.actor)
+            {
+                current = last_ranges.get(&id.actor).copied().unwrap_or(usize::MAX);
+            }
+            if ranges
+                .get(current)
+                .is_none_or(|range| range.end_sequence != id.sequence)
+            {
+                current = ranges.len();
+                last_ranges.insert(id.actor, current);
+                ranges.push(DeltaRange {
+                    start: id,
+                    end_sequence: 0,
+                    runs: Vec::new(),
+                });
+            }
+            ranges[current].end_sequence = id.sequence + count;
+            ranges[current].runs.push((id.sequence, run_index as u32));
+        }
+        ranges.sort_unstable_by_key(|range| range.start);
+        // A chunk may repeat deltas.
+        ranges.dedup_by(|next, previous| {
+            if next.start.actor == previous.start.actor {
+                next.start.sequence = next.start.sequence.max(previous.end_sequence);
+            }
+            next.start.sequence >= next.end_sequence
+        });
+        ranges
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        match self {
+            Self::Files(table, bodies) => table.get_memory_bytes() + bodies.get_byte_count(),
+            Self::Runs(runs) => {
+                let get_bytes = |run: &Run| {
+                    size_of_val(run) + size_of_val(&*run.header.parents) + run.body.get_byte_count()
                 };
-                visit(request.key, (position - request.position) as u32, part);
+                runs.iter().map(get_bytes).sum()
             }
         }
-        Ok(())
     }
 }
 
-impl<T: Section> SectionCache<T> {
-    pub fn new(max_bytes: usize, is_parallel: bool) -> Self {
+impl DecodedChunk {
+    fn has_part(&self, part: ChunkPart) -> bool {
+        self.part == part || self.part == ChunkPart::Transcript
+    }
+
+    fn find_run(&self, id: DeltaId) -> Option<usize> {
+        let range = self.ranges[..self.ranges.partition_point(|range| range.start <= id)].last()?;
+        (range.start.actor == id.actor && id.sequence < range.end_sequence).then(|| {
+            range.runs[range
+                .runs
+                .partition_point(|&(start, _)| start <= id.sequence)
+                - 1]
+            .1 as usize
+        })
+    }
+
+    /// Returns the first ID, the delta count and the body of a run that [`ChunkCache::find_run`] found.
+    #[inline]
+    pub fn get_body(&self, run_index: usize) -> (DeltaId, u32, RunBody) {
+        let (id, count) = self
+            .content
+            .get_deltas(run_index)
+            .expect("the run was found");
+        let body = match &self.content {
+            Content::Files(_, bodies) => bodies.get_body(run_index).unwrap_or_default(),
+            Content::Runs(runs) => runs[run_index].body.clone(),
+        };
+        (id, count, body)
+    }
+
+    /// Returns a run that [`ChunkCache::find_run`] found.
+    pub fn get_run(&self, run_index: usize) -> Run {
+        match &self.content {
+            Content::Files(table, _) => Run {
+                header: table
+                    .get(run_index)
+                    .expect("the run was found")
+                    .get_header()
+                    .into_owned(),
+                body: self.get_body(run_index).2,
+            },
+            Content::Runs(runs) => runs[run_index].clone(),
+        }
+    }
+
+    /// Lists the runs of a chunk that was decoded with its transcript.
+    pub fn list_complete_runs(&self) -> &[Run] {
+        match &self.content {
+            Content::Files(..) => &[],
+            Content::Runs(runs) => runs,
+        }
+    }
+}
+
+pub(super) struct ChunkCache {
+    chunks: LruMap<u64, Arc<DecodedChunk>>,
+    /// The key of a cached chunk that has a range from each ID on.
+    keys: BTreeMap<DeltaId, u64>,
+    next_key: u64,
+    /// The chunk and the index of the run that was found last. Most reads are sequential.
+    cursor: Option<(Arc<DecodedChunk>, usize)>,
+    max_bytes: usize,
+}
+
+impl ChunkCache {
+    pub fn new(max_bytes: usize) -> Self {
         Self {
-            sections: LruMap::default(),
+            chunks: LruMap::default(),
+            keys: BTreeMap::new(),
+            next_key: 0,
+            cursor: None,
             max_bytes,
-            is_parallel,
         }
     }
 
     pub fn clear(&mut self) {
-        self.sections = LruMap::default();
+        *self = Self::new(self.max_bytes);
     }
 
-    pub fn insert_section(&mut self, position: u64, section: T) {
-        // The source may have joined smaller chunks that are still cached.
-        self.sections
-            .remove_range(position..position + section.get_run_count() as u64);
-        let byte_count = section.get_byte_count();
-        self.sections.insert(position, section, byte_count);
-        self.sections.evict_to(self.max_bytes);
+    pub fn insert_runs(&mut self, runs: Vec<Run>) {
+        self.insert_content(Content::Runs(runs), ChunkPart::Transcript);
     }
 
-    /// Calls `visit`, in any order, with each requested part, after its request's key and its index
-    /// there. Requests are disjoint or equal in range. No chunk is decoded twice, whatever the budget.
-    pub fn visit_parts<K: Copy + Sync>(
-        &mut self,
-        source: &mut impl Source,
-        mut requests: Vec<Request<K>>,
-        mut visit: impl FnMut(K, u32, T::Part),
-    ) -> Result<()> {
-        requests.sort_unstable_by_key(|request| request.position);
-        let mut remaining = Requests {
-            requests: &requests,
-            end: u64::MAX,
-        };
-        let mut decoded_bytes = 0;
-        while !remaining.requests.is_empty() {
-            // A chunk's start is known before it is decoded and its end is not, so read backward.
-            let (mut group, mut group_bytes) = (Vec::new(), 0);
-            while group_bytes < GROUP_BYTES
-                && let Some(position) = remaining.get_last_position()
-            {
-                if let Some((start, section)) = self.sections.find_floor(position)
-                    && position - start < section.get_run_count() as u64
-                {
-                    remaining
-                        .split_off(start)
-                        .visit_section(section, start, &mut visit)?;
-                } else {
-                    let (start, chunk) = source.read_chunk(position)?;
-                    assert!(
-                        start <= position,
-                        "the source returned a chunk after position {position}"
-                    );
-                    group_bytes += chunk.as_bytes().len();
-                    group.push((start, chunk, remaining.split_off(start)));
-                }
-            }
-            let is_parallel = self.is_parallel && group_bytes >= MIN_PARALLEL_BYTES;
-            for (start, section, requests) in
-                map_items(group, is_parallel, |(start, chunk, requests)| {
-                    (start, T::decode(&chunk), requests)
-                })
-            {
-                let section = section.map_err(|cause| Error::CorruptChunk {
-                    position: start,
-                    cause,
-                })?;
-                decoded_bytes += section.get_byte_count();
-                requests.visit_section(&section, start, |key, index, mut part| {
-                    // A short splice must not keep a whole chunk of transcript alive.
-                    if decoded_bytes > self.max_bytes {
-                        T::detach_part(&mut part);
-                    }
-                    visit(key, index, part);
-                })?;
-                // Beyond the budget, a section would only evict one that the earlier parts still share.
-                if decoded_bytes <= self.max_bytes.max(section.get_byte_count()) {
-                    self.insert_section(start, section);
+    fn insert_content(&mut self, content: Content, part: ChunkPart) -> Arc<DecodedChunk> {
+        let (key, ranges) = (self.next_key, content.list_ranges());
+        self.next_key += 1;
+        let mut byte_count = CHUNK_OVERHEAD_BYTES + content.get_memory_bytes();
+        for range in &ranges {
+            let ids = range.start..DeltaId::new(range.start.actor, range.end_sequence);
+            self.keys.extract_if(ids, |_, _| true).for_each(drop);
+            self.keys.insert(range.start, key);
+            byte_count += 2 * size_of_val(range) + size_of_val(&range.runs[..]);
+        }
+        let chunk = Arc::new(DecodedChunk {
+            key,
+            part,
+            content,
+            ranges,
+        });
+        self.chunks.insert(key, chunk.clone(), byte_count);
+        for evicted in self.chunks.evict_to(self.max_bytes) {
+            for range in &evicted.ranges {
+                if self.keys.get(&range.start) == Some(&evicted.key) {
+                    self.keys.remove(&range.start);
                 }
             }
         }
-        Ok(())
+        chunk
+    }
+
+    /// Returns a chunk with `part` that holds the delta `id`, and the index of that delta's run.
+    #[inline]
+    pub fn find_run(
+        &mut self,
+        source: &mut impl Source,
+        id: DeltaId,
+        part: ChunkPart,
+    ) -> Result<(&Arc<DecodedChunk>, usize)> {
+        let cursor = self.cursor.take().filter(|(chunk, _)| chunk.has_part(part));
+        let cursor = cursor.and_then(|(chunk, run_index)| {
+            let run_index = match chunk.content.get_deltas(run_index + 1) {
+                Some((next_id, _)) if next_id == id => run_index + 1,
+                _ => chunk.find_run(id)?,
+            };
+            Some((chunk, run_index))
+        });
+        let cursor = match cursor.or_else(|| self.find_cached_run(id, part)) {
+            Some(cursor) => cursor,
+            None => self.decode_chunk(source, id, part)?,
+        };
+        let (chunk, run_index) = self.cursor.insert(cursor);
+        Ok((chunk, *run_index))
+    }
+
+    fn find_cached_run(
+        &mut self,
+        id: DeltaId,
+        part: ChunkPart,
+    ) -> Option<(Arc<DecodedChunk>, usize)> {
+        let (_, &key) = self.keys.range(..=id).next_back()?;
+        let chunk = self.chunks.get(key).filter(|chunk| chunk.has_part(part))?;
+        Some((chunk.clone(), chunk.find_run(id)?))
+    }
+
+    #[inline(never)]
+    fn decode_chunk(
+        &mut self,
+        source: &mut impl Source,
+        delta: DeltaId,
+        part: ChunkPart,
+    ) -> Result<(Arc<DecodedChunk>, usize)> {
+        let chunk = source.read_chunk(delta, part != ChunkPart::Files)?;
+        let content = Content::decode(&chunk, part).map_err(|cause| match cause {
+            DecodeError::MissingTranscript => Error::MissingTranscript(delta),
+            cause => Error::CorruptChunk { delta, cause },
+        })?;
+        let chunk = self.insert_content(content, part);
+        let cause = DecodeError::Invalid("the chunk lacks the delta");
+        let run_index = chunk
+            .find_run(delta)
+            .ok_or(Error::CorruptChunk { delta, cause })?;
+        Ok((chunk, run_index))
     }
 }

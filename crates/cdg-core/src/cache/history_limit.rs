@@ -4,9 +4,8 @@
 //! then only reads of that file fail.
 
 use cdg_delta::{FileId, RunBody};
-use cdg_text::{MAX_CONTENT_LENGTH, SpliceRun};
+use cdg_text::MAX_CONTENT_LENGTH;
 
-use super::weaves::CachedWeave;
 use crate::tree::FileState;
 use crate::{Error, Options, Result};
 
@@ -27,13 +26,6 @@ impl Options {
             return Err(Error::HistoryTooLong { file, limit });
         }
         Ok(())
-    }
-}
-
-impl CachedWeave {
-    pub(super) fn check_capacity(&self, options: &Options, runs: &[SpliceRun]) -> Result<()> {
-        let bodies = runs.iter().map(|run| &run.body);
-        options.check_history_length(self.file, self.weave.get_character_count(), bodies)
     }
 }
 

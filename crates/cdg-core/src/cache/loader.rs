@@ -1,135 +1,224 @@
 //! Reads runs and blobs from the source, with redactions applied.
+//!
+//! Stored runs need not have the boundaries that they had when they were ingested, and may extend
+//! past the known deltas. A redaction may span the deltas of one save, so it is applied to the whole
+//! stored run, before any slicing.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, RunBody, RunHeader};
-use cdg_graph::DeltaId;
+use cdg_delta::{BlobId, Run, RunBody, redact_blob};
+use cdg_graph::{ActorId, DeltaId};
 use cdg_text::SpliceRun;
+use rustc_hash::FxHashMap;
 
-use super::chunks::{Bodies, Request, SectionCache};
-use crate::index::{Index, RunRecord};
+use super::chunks::{ChunkCache, ChunkPart};
+use crate::index::Index;
 use crate::{Error, Options, Result, Source};
 
-/// Headers are read again only for logs and comments, so they get a small share of the budget.
-const HEADER_BUDGET_DIVISOR: usize = 16;
+/// A range of sequence numbers for each of some actors.
+pub(crate) type ActorRanges = FxHashMap<ActorId, Range<u32>>;
 
 pub(crate) struct Loader<S> {
     pub source: S,
-    headers: SectionCache<Vec<RunHeader>>,
-    bodies: SectionCache<Bodies>,
+    chunks: ChunkCache,
 }
 
-fn list_requests(runs: &[RunRecord]) -> Vec<Request<usize>> {
-    let create_request = |(key, run): (usize, &RunRecord)| Request {
-        position: run.position,
-        count: 1,
-        key,
-    };
-    runs.iter().enumerate().map(create_request).collect()
-}
-
+/// Returns `body`, which has `count` deltas from `id`, with placeholders if a redaction names one.
 #[inline]
-fn apply_redactions(index: &Index, run: DeltaId, mut body: RunBody) -> RunBody {
-    if let Some(ranges) = index.redactions.ranges.get(&run) {
-        body.redact(run, ranges);
+fn redact_body(index: &Index, id: DeltaId, count: u32, body: &RunBody) -> Option<RunBody> {
+    if index.redactions.ranges.is_empty() {
+        return None;
     }
-    body
+    let ranges = index.redactions.ranges.range(id..id.advance_by(count));
+    let ranges: Vec<_> = ranges.flat_map(|(_, ranges)| ranges).copied().collect();
+    let mut body = body.clone();
+    body.redact(id, &ranges).then_some(body)
+}
+
+/// Removes from `ranges` the deltas from `start` to `end_sequence` that are next in their range.
+fn take_next_deltas(
+    ranges: &mut ActorRanges,
+    start: DeltaId,
+    end_sequence: u32,
+) -> Option<Range<u32>> {
+    let range = ranges.get_mut(&start.actor)?;
+    let taken = range.start..range.end.min(end_sequence);
+    (start.sequence <= taken.start && !taken.is_empty()).then(|| {
+        range.start = taken.end;
+        taken
+    })
 }
 
 impl<S: Source> Loader<S> {
     pub fn new(source: S, options: Options) -> Self {
-        let header_bytes = options.chunk_cache_bytes / HEADER_BUDGET_DIVISOR;
         Self {
             source,
-            headers: SectionCache::new(header_bytes, options.is_parallel),
-            bodies: SectionCache::new(
-                options.chunk_cache_bytes - header_bytes,
-                options.is_parallel,
-            ),
+            chunks: ChunkCache::new(options.get_chunk_budget()),
         }
     }
 
-    pub fn cache_bodies(&mut self, position: u64, bodies: Vec<RunBody>) {
-        self.bodies.insert_section(position, Bodies(bodies));
+    pub fn cache_runs(&mut self, runs: Vec<Run>) {
+        self.chunks.insert_runs(runs);
     }
 
-    pub fn clear_bodies(&mut self) {
-        self.bodies.clear();
+    pub fn clear_chunks(&mut self) {
+        self.chunks.clear();
     }
 
-    pub fn load_headers(&mut self, runs: &[RunRecord]) -> Result<Vec<RunHeader>> {
-        let mut headers = vec![None; runs.len()];
-        self.headers.visit_parts(
-            &mut self.source,
-            list_requests(runs),
-            |run_index, _, header| headers[run_index] = Some(header),
-        )?;
-        Ok(headers.into_iter().flatten().collect())
+    /// Returns the known deltas of the stored run that holds `delta`.
+    pub fn load_run(&mut self, index: &Index, delta: DeltaId, part: ChunkPart) -> Result<Run> {
+        index.check_delta(delta)?;
+        let known_sequences = 0..index.graph.get_actor_length(delta.actor);
+        self.load_slice(index, delta, known_sequences, part)
     }
 
-    pub fn load_bodies(&mut self, index: &Index, runs: &[RunRecord]) -> Result<Vec<RunBody>> {
-        let mut bodies = vec![RunBody::default(); runs.len()];
-        self.bodies.visit_parts(
-            &mut self.source,
-            list_requests(runs),
-            |run_index, _, body| {
-                bodies[run_index] = apply_redactions(index, runs[run_index].get_id(), body);
-            },
-        )?;
-        Ok(bodies)
-    }
-
-    /// Loads the runs in each file's list of series. Files share chunks, so they load together.
-    pub fn load_splice_runs(
+    /// Returns runs that consist of the `count` deltas from `id`, in order.
+    pub fn load_runs(
         &mut self,
         index: &Index,
-        files: Vec<Vec<RunRecord>>,
-    ) -> Result<Vec<Vec<SpliceRun>>> {
-        let mut requests = Vec::<Request<_>>::new();
-        let mut runs_by_file = Vec::with_capacity(files.len());
-        for (series, file_index) in files.into_iter().zip(0u32..) {
-            let mut runs = Vec::with_capacity(series.len());
-            for series in &series {
-                let count = (series.get_end_position() - series.position) as u32;
-                match requests.last_mut() {
-                    Some(last)
-                        if !runs.is_empty()
-                            && last.position + u64::from(last.count) == series.position =>
-                    {
-                        last.count += count
-                    }
-                    _ => requests.push(Request {
-                        position: series.position,
-                        count,
-                        key: (file_index, runs.len() as u32),
-                    }),
-                }
-                runs.extend(series.list_runs().map(|run| SpliceRun {
-                    id: run.get_id(),
-                    count: run.delta_count,
-                    body: RunBody::default(),
-                }));
-            }
-            runs_by_file.push(runs);
+        mut id: DeltaId,
+        count: u32,
+        part: ChunkPart,
+    ) -> Result<Vec<Run>> {
+        let (mut runs, end_sequence) = (Vec::new(), id.sequence + count);
+        while id.sequence < end_sequence {
+            let run = self.load_slice(index, id, id.sequence..end_sequence, part)?;
+            id.sequence = run.header.get_end_sequence();
+            runs.push(run);
         }
-        self.bodies.visit_parts(
-            &mut self.source,
-            requests,
-            |(file_index, first_run), run_index, body| {
-                let run = &mut runs_by_file[file_index as usize][(first_run + run_index) as usize];
-                run.body = apply_redactions(index, run.id, body);
-            },
-        )?;
-        Ok(runs_by_file)
+        Ok(runs)
     }
 
-    /// Returns the content of `blob`, or `None` if it is redacted.
+    /// Returns the part in `sequences` of the stored run that holds `delta`.
+    fn load_slice(
+        &mut self,
+        index: &Index,
+        delta: DeltaId,
+        sequences: Range<u32>,
+        part: ChunkPart,
+    ) -> Result<Run> {
+        let (chunk, run_index) = self.chunks.find_run(&mut self.source, delta, part)?;
+        let Run { header, body } = chunk.get_run(run_index);
+        let sequences =
+            sequences.start.max(header.id.sequence)..sequences.end.min(header.get_end_sequence());
+        if part == ChunkPart::Headers
+            || (part == ChunkPart::Files && header.operation.has_message_text())
+        {
+            return Ok(header.slice(sequences).into());
+        }
+        let body = redact_body(index, header.id, header.get_delta_count(), &body).unwrap_or(body);
+        Ok(Run { header, body }.slice(sequences))
+    }
+
+    /// Returns the splices from `id` on that are in its stored run and before `end_sequence`.
+    #[inline]
+    pub fn load_splices(
+        &mut self,
+        index: &Index,
+        id: DeltaId,
+        end_sequence: u32,
+    ) -> Result<SpliceRun> {
+        let (chunk, run_index) = self
+            .chunks
+            .find_run(&mut self.source, id, ChunkPart::Files)?;
+        let (stored_id, stored_count, body) = chunk.get_body(run_index);
+        let mut body = redact_body(index, stored_id, stored_count, &body).unwrap_or(body);
+        let count = end_sequence.min(stored_id.sequence + stored_count) - id.sequence;
+        if count < stored_count {
+            let parts = body.split_splices([id.sequence - stored_id.sequence, count]);
+            body = parts.last().unwrap_or_default();
+        }
+        Ok(SpliceRun { id, count, body })
+    }
+
+    /// Calls `visit` with runs that have `part`, which is not `Files`, and
+    /// with the sequence numbers of each that are in `ranges`
+    /// and were not visited before. A chunk is decoded about once, whatever the budget. Returns the
+    /// deltas of each chunk whose transcript is not stored.
+    pub fn scan_transcripts(
+        &mut self,
+        index: &Index,
+        mut ranges: ActorRanges,
+        part: ChunkPart,
+        mut visit: impl FnMut(&Run, Range<u32>),
+    ) -> Result<Vec<ActorRanges>> {
+        let get_key = |(&actor, range): (&ActorId, &Range<u32>)| {
+            (!range.is_empty())
+                .then(|| Reverse(index.get_order_key(DeltaId::new(actor, range.start))))
+        };
+        // In causal order, the deltas of a chunk are usually the next ones of all its actors.
+        let mut queue: BinaryHeap<_> = ranges.iter().filter_map(get_key).collect();
+        let mut missing = Vec::new();
+        while let Some(Reverse((_, id))) = queue.pop() {
+            if ranges[&id.actor].start == id.sequence {
+                match self.chunks.find_run(&mut self.source, id, part) {
+                    Ok((chunk, _)) => {
+                        visit_next_runs(index, chunk.list_complete_runs(), &mut ranges, &mut visit)
+                    }
+                    Err(Error::MissingTranscript(_)) => {
+                        missing.push(self.skip_chunk(id, &mut ranges)?)
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            queue.extend(get_key((&id.actor, &ranges[&id.actor])));
+        }
+        Ok(missing)
+    }
+
+    /// Removes from `ranges` the next deltas that are in the chunk of `id`, and returns them.
+    fn skip_chunk(&mut self, id: DeltaId, ranges: &mut ActorRanges) -> Result<ActorRanges> {
+        let (chunk, _) = self
+            .chunks
+            .find_run(&mut self.source, id, ChunkPart::Files)?;
+        let skipped = chunk.ranges.iter().filter_map(|range| {
+            Some((
+                range.start.actor,
+                take_next_deltas(ranges, range.start, range.end_sequence)?,
+            ))
+        });
+        Ok(skipped.collect())
+    }
+
+    /// Returns the content of `blob`, or `None` if it is redacted as a whole.
     pub fn read_blob(&mut self, index: &Index, blob: BlobId) -> Result<Option<Bytes>> {
         if index.redactions.blobs.contains(&blob) {
             return Ok(None);
         }
         match self.source.read_blob(blob)? {
-            None if !self.source.is_blob_erased(blob)? => Err(Error::MissingBlob(blob)),
-            content => Ok(content),
+            Some(content) => {
+                let ranges = index.redactions.blob_ranges.get(&blob);
+                let redacted = ranges.and_then(|ranges| redact_blob(blob, &content, ranges));
+                Ok(Some(redacted.map_or(content, Bytes::from)))
+            }
+            None if self.source.is_blob_erased(blob)? => Ok(None),
+            None => Err(Error::MissingBlob(blob)),
+        }
+    }
+}
+
+fn visit_next_runs(
+    index: &Index,
+    runs: &[Run],
+    ranges: &mut ActorRanges,
+    visit: &mut impl FnMut(&Run, Range<u32>),
+) {
+    for run in runs {
+        let header = &run.header;
+        if let Some(sequences) = take_next_deltas(ranges, header.id, header.get_end_sequence()) {
+            match redact_body(index, header.id, header.get_delta_count(), &run.body) {
+                Some(body) => visit(
+                    &Run {
+                        header: header.clone(),
+                        body,
+                    },
+                    sequences,
+                ),
+                None => visit(run, sequences),
+            }
         }
     }
 }

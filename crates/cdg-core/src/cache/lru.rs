@@ -1,7 +1,6 @@
 //! An ordered map that evicts its least recently used entries by size.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 struct Entry<V> {
     value: V,
@@ -57,26 +56,24 @@ impl<K: Ord + Copy, V> LruMap<K, V> {
         Some(entry.value)
     }
 
-    pub fn remove_range(&mut self, keys: Range<K>) {
-        while let Some((&key, _)) = self.entries.range(keys.clone()).next() {
-            self.remove(key);
-        }
-    }
-
-    /// Returns the entry with the greatest key up to `key`, and marks it as used.
-    pub fn find_floor(&mut self, key: K) -> Option<(K, &V)> {
-        let (&key, entry) = self.entries.range_mut(..=key).next_back()?;
+    /// Returns the value of `key`, and marks it as used.
+    pub fn get(&mut self, key: K) -> Option<&V> {
+        let entry = self.entries.get_mut(&key)?;
         if entry.last_use != self.use_count {
             self.use_count += 1;
             self.keys_by_use.remove(&entry.last_use);
             self.keys_by_use.insert(self.use_count, key);
             entry.last_use = self.use_count;
         }
-        Some((key, &entry.value))
+        Some(&entry.value)
     }
 
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
-        self.entries.values_mut().map(|entry| &mut entry.value)
+    pub fn get_oldest(&self) -> Option<&V> {
+        Some(&self.entries[self.keys_by_use.first_key_value()?.1].value)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.entries.values().map(|entry| &entry.value)
     }
 
     /// Removes and returns entries until the rest fit in `max_bytes` or only one is left.

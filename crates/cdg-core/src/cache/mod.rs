@@ -1,22 +1,43 @@
 //! Data that is derived from the source on demand and kept under a memory budget.
 
-mod batches;
 mod chunks;
+mod external_ids;
 mod history_limit;
 mod loader;
 mod lru;
-mod materialized;
-mod patch_steps;
-mod prepared;
+mod replay;
 mod snapshots;
 mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
+pub(crate) use self::chunks::ChunkPart;
+pub(crate) use self::external_ids::ExternalIds;
 pub(crate) use self::loader::Loader;
-pub(crate) use self::materialized::TextCache;
-pub(crate) use self::prepared::PreparedMerges;
-pub(crate) use self::weaves::{Overflow, WeaveCache};
+pub(crate) use self::weaves::WeaveCache;
+use crate::Options;
+
+/// The shares of [`Options::memory_budget_bytes`]. The rest is for the merge that is in progress.
+impl Options {
+    fn get_chunk_budget(self) -> usize {
+        self.memory_budget_bytes / 16
+    }
+
+    /// Returns the budget of merged files between reads.
+    fn get_weave_budget(self) -> usize {
+        self.memory_budget_bytes / 16 * 5
+    }
+
+    /// Returns the budget of files while runs wait for their merge, including those runs.
+    fn get_replay_budget(self) -> usize {
+        self.memory_budget_bytes / 16 * 12
+    }
+
+    /// Returns the size of the runs of one file that are merged together.
+    fn get_step_bytes(self) -> usize {
+        self.memory_budget_bytes / 16 * 3
+    }
+}
 
 /// Maps `items` in order, on the `rayon` pool if `is_parallel` and there is more than one.
 fn map_items<T: Send, U: Send>(

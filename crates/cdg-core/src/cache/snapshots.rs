@@ -1,69 +1,96 @@
-//! Loads and saves the snapshots of weaves.
+//! Loads and saves snapshots.
 //!
-//! A stored snapshot is the weave's own blocks followed by one fingerprint block. Blocks are
+//! A file's stored snapshot is the weave's own blocks followed by one fingerprint block. Blocks are
 //! verified on demand, so any read or encoding can find damage. It then drops the weave, and the
 //! file's next load replays the deltas.
 
 use bytes::Bytes;
-use cdg_delta::{DecodeError, FileId};
-use cdg_text::Weave;
-use rustc_hash::FxHashSet;
+use cdg_delta::FileId;
+use cdg_delta::binary::{append_checksum, verify_checksum};
+use cdg_text::{DamagedSnapshot, Weave};
 
-use super::batches::plan_batches;
 use super::history_limit::skip_oversized_files;
 use super::map_items;
-use super::weaves::{CachedWeave, Overflow};
+use super::weaves::CachedWeave;
 use crate::index::{FileRecord, Index, RunNumber};
 use crate::tree::BaseText;
 use crate::{Document, Options, Result, Source};
 
 /// Storing a snapshot takes about as long as encoding a weave of this size.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
-/// Files share chunks, so each step of a pass over all files may decompress every chunk.
-const STEP_BYTES_PER_THREAD: usize = 16 << 20;
-/// A step holds the bodies of all its runs, so it does not grow with more threads than this.
-const MAX_STEP_THREAD_COUNT: usize = 8;
-/// Runs that are this many positions apart are probably in different chunks.
-const CHUNK_RUN_COUNT: u64 = 512;
+/// Records whose numbers are this far apart are probably in different chunks.
+const CHUNK_RECORD_COUNT: u32 = 64;
 /// What a file is charged, in replayed deltas, for each chunk that it needs.
 const CHUNK_REPLAY_COST: u64 = 256;
 
-pub(super) type EncodedSnapshot = (FileId, Result<Vec<Bytes>, DecodeError>);
-
 /// Identifies the inputs of a snapshot, other than runs, so that a stale one is never used.
 fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> Bytes {
-    let mut hasher = blake3::Hasher::new();
+    let (mut hasher, redactions) = (blake3::Hasher::new(), &index.redactions);
     hasher.update(file.to_string().as_bytes());
     if let Some(base) = base {
+        let range_count = redactions.blob_ranges.get(&base.blob).map_or(0, Vec::len);
         hasher
             .update(&base.blob.0)
-            .update(&base.scalar_count.to_le_bytes());
-        hasher.update(&[index.redactions.blobs.contains(&base.blob).into()]);
+            .update(&base.scalar_count.to_le_bytes())
+            .update(&[redactions.blobs.contains(&base.blob).into()])
+            .update(&(range_count as u64).to_le_bytes());
     }
-    for redaction in index.redactions.files.get(&file).into_iter().flatten() {
+    for redaction in redactions.files.get(&file).into_iter().flatten() {
         hasher.update(redaction.to_string().as_bytes());
     }
     Bytes::copy_from_slice(hasher.finalize().as_bytes())
 }
 
-fn estimate_replay_cost(index: &Index, record: &FileRecord) -> u64 {
-    let get_chunk = |&series: &RunNumber| index.runs[series].position / CHUNK_RUN_COUNT;
-    let chunks = record
-        .splice_runs
-        .chunk_by(|left, right| get_chunk(left) == get_chunk(right));
-    record.splice_count + chunks.count() as u64 * CHUNK_REPLAY_COST
+fn estimate_replay_cost(record: &FileRecord) -> u64 {
+    let is_near =
+        |left: &RunNumber, right: &RunNumber| left.get_distance(*right) < CHUNK_RECORD_COUNT;
+    record.splice_count + record.splice_runs.chunk_by(is_near).count() as u64 * CHUNK_REPLAY_COST
 }
 
 impl<S: Source> Document<S> {
-    /// Returns `None` if the snapshot is absent, stale or known to be damaged.
-    pub(super) fn load_snapshot(&mut self, file: FileId, base: Option<BaseText>) -> Option<Weave> {
-        if !self.options.reads_snapshots
-            || self.damaged_snapshots.remove(&file)
-            || self.index.files.find_record(file)?.splice_runs.is_empty()
-        {
-            return None;
+    /// Returns what [`Self::write_cached`] last stored as `name`, unless it is damaged.
+    pub fn read_cached(&mut self, name: &str) -> Option<Vec<u8>> {
+        let mut block = Vec::new();
+        let blocks = self
+            .options
+            .reads_snapshots
+            .then(|| self.loader.source.open_snapshot(name))??;
+        blocks.read_block(0, &mut block)?;
+        let redaction_count = (self.get_redaction_count() as u64).to_le_bytes();
+        block.truncate(
+            verify_checksum(&block)
+                .ok()?
+                .strip_suffix(&redaction_count)?
+                .len(),
+        );
+        Some(block)
+    }
+
+    /// Stores derived data as the snapshot `name`, which must be valid as a file name. The next
+    /// redaction discards it.
+    pub fn write_cached(&mut self, name: &str, mut bytes: Vec<u8>) -> Result<()> {
+        bytes.extend((self.get_redaction_count() as u64).to_le_bytes());
+        append_checksum(&mut bytes, 0);
+        self.write_snapshots(vec![(name.to_owned(), vec![bytes.into()])])
+    }
+
+    pub(super) fn write_snapshots(&mut self, snapshots: Vec<(String, Vec<Bytes>)>) -> Result<()> {
+        if !snapshots.is_empty() {
+            let redaction_count = self.get_redaction_count();
+            self.loader
+                .source
+                .write_snapshots(snapshots, redaction_count)?;
         }
-        let (blocks, mut fingerprint) = (self.loader.source.open_snapshot(file)?, Vec::new());
+        Ok(())
+    }
+
+    /// Returns `None` if the snapshot is absent, stale or damaged.
+    pub(super) fn load_snapshot(&mut self, file: FileId, base: Option<BaseText>) -> Option<Weave> {
+        self.index.files.find_record(file)?.splice_runs.first()?;
+        let (blocks, mut fingerprint) = (
+            self.loader.source.open_snapshot(&file.to_string())?,
+            Vec::new(),
+        );
         blocks.read_block(blocks.get_block_count().checked_sub(1)?, &mut fingerprint)?;
         if fingerprint != compute_fingerprint(&self.index, file, base) {
             return None;
@@ -77,19 +104,50 @@ impl<S: Source> Document<S> {
         self.damaged_snapshots.insert(file);
     }
 
-    pub(super) fn write_snapshots(&mut self, snapshots: Vec<EncodedSnapshot>) -> Result<()> {
-        let mut valid_snapshots = Vec::new();
-        for (file, blocks) in snapshots {
-            match blocks {
-                Ok(blocks) => valid_snapshots.push((file, blocks)),
-                Err(_) => self.reject_snapshot(file),
-            }
+    /// Writes the snapshots of `weaves`, and removes those that turn out to be damaged.
+    #[expect(
+        clippy::vec_box,
+        reason = "the weaves move between this list and the cache"
+    )]
+    pub(super) fn save_weaves(&mut self, weaves: &mut Vec<Box<CachedWeave>>) -> Result<()> {
+        let index = &self.index;
+        let encoded = map_items(
+            std::mem::take(weaves),
+            self.options.is_parallel,
+            |mut cached| (cached.weave.encode_snapshot(&index.graph), cached),
+        );
+        let mut snapshots = Vec::new();
+        for (blocks, cached) in encoded {
+            let Ok(mut blocks) = blocks else {
+                self.reject_snapshot(cached.file);
+                continue;
+            };
+            blocks.push(compute_fingerprint(&self.index, cached.file, cached.base));
+            snapshots.push((cached.file.to_string(), blocks));
+            weaves.push(cached);
         }
-        if !valid_snapshots.is_empty() {
-            let redaction_count = self.get_redaction_count();
-            self.loader
-                .source
-                .write_snapshots(valid_snapshots, redaction_count)?;
+        self.write_snapshots(snapshots)?;
+        weaves.iter_mut().for_each(|cached| cached.replay_cost = 0);
+        Ok(())
+    }
+
+    /// Merges the queued runs of `cached`, and frees its memory by moving it to its snapshot. It stays
+    /// in memory if the source cannot store that.
+    pub(super) fn spill_weave(&mut self, cached: &mut CachedWeave) -> Result<(), DamagedSnapshot> {
+        let (file, base) = (cached.file, cached.base);
+        let result = cached.weave.encode_snapshot(&self.index.graph);
+        let mut blocks = result.inspect_err(|_| self.reject_snapshot(file))?;
+        blocks.push(compute_fingerprint(&self.index, file, base));
+        let (name, root) = (file.to_string(), blocks[0].clone());
+        let mut stored_root = Vec::new();
+        // Another process may replace the snapshot at any time.
+        if self.write_snapshots(vec![(name.clone(), blocks)]).is_ok()
+            && let Some(stored) = self.loader.source.open_snapshot(&name)
+            && stored.read_block(0, &mut stored_root).is_some()
+            && stored_root == root
+            && let Ok(weave) = Weave::decode_snapshot(stored, base.is_some())
+        {
+            (cached.weave, cached.replay_cost) = (weave, 0);
         }
         Ok(())
     }
@@ -103,67 +161,54 @@ impl<S: Source> Document<S> {
     /// As [`Self::save_snapshots`], but only for the `max_count` files that have replayed the most
     /// for their size. The cost of a snapshot follows the size, and its gain the replayed deltas.
     pub fn save_costliest_snapshots(&mut self, max_count: usize) -> Result<usize> {
-        let (index, options) = (&self.index, self.options);
-        let mut weaves: Vec<_> = self
+        let options = self.options;
+        let due = self
             .weaves
-            .values_mut()
-            .filter(|cached| cached.needs_snapshot(options))
-            .collect();
-        weaves.sort_by_cached_key(|cached| {
+            .values()
+            .filter(|cached| cached.needs_snapshot(options));
+        let mut files = Vec::from_iter(due.map(|cached| {
             let byte_count = SNAPSHOT_OVERHEAD_BYTES + cached.weave.get_total_bytes() as u64;
-            byte_count / cached.replay_cost
-        });
-        weaves.truncate(max_count);
-        let files: FxHashSet<_> = weaves.iter().map(|cached| cached.file).collect();
-        let snapshots = map_items(weaves, options.is_parallel, |cached| {
-            cached.encode_snapshot(index)
-        });
-        self.write_snapshots(snapshots)?;
-        let mut reloaded_files = Vec::new();
-        for cached in self.weaves.values_mut() {
-            if files.contains(&cached.file) {
-                cached.replay_cost = 0;
-                reloaded_files.extend(cached.weave.is_backed_by_snapshot().then_some(cached.file));
-            }
-        }
-        // Loading the new snapshot takes less time than scanning the edited blocks again and again.
-        for file in reloaded_files {
-            self.weaves.remove(file);
-        }
-        Ok(files.len())
+            (byte_count / cached.replay_cost, cached.file)
+        }));
+        files.sort_unstable();
+        let files = files.into_iter().take(max_count);
+        let mut weaves = Vec::from_iter(files.filter_map(|(_, file)| self.weaves.remove(file)));
+        let result = self.save_weaves(&mut weaves).map(|()| weaves.len());
+        self.cache_weaves(weaves);
+        result
     }
 
     /// Merges every file whose replay costs at least [`Options::snapshot_interval`] deltas, on any
-    /// branch, and brings its snapshot up to date. The merged files are not cached.
+    /// branch, and brings its snapshot up to date.
     ///
     /// It proceeds in steps, smallest files first, and returns false as soon as `should_continue` does.
+    /// A later call skips the files that are done.
     pub fn update_snapshots(&mut self, should_continue: impl Fn() -> bool) -> Result<bool> {
         let interval = self.options.snapshot_interval;
-        let (clock, states) = self.list_edited_files(|index, record| {
-            record.splice_count >= interval || estimate_replay_cost(index, record) >= interval
-        })?;
-        let thread_count = if self.options.is_parallel {
-            rayon::current_num_threads()
-        } else {
-            1
+        let (clock, states) =
+            self.list_edited_files(|_, record| estimate_replay_cost(record) >= interval)?;
+        let update_files = |document: &mut Self| {
+            skip_oversized_files(states.clone(), |states| {
+                document.visit_weave_groups(states, &[clock], |document, group| {
+                    if !should_continue() {
+                        return Ok(false);
+                    }
+                    let weaves = group.into_iter().map(|(_, cached)| cached);
+                    document.save_weaves(
+                        &mut weaves.filter(|cached| cached.replay_cost > 0).collect(),
+                    )?;
+                    Ok(true)
+                })
+            })
         };
-        let step_bytes = thread_count.min(MAX_STEP_THREAD_COUNT) * STEP_BYTES_PER_THREAD;
-        for batch in plan_batches(&self.index, &states, step_bytes) {
-            if !should_continue() {
-                return Ok(false);
-            }
-            let step = Vec::from_iter(
-                batch
-                    .file_indexes
-                    .iter()
-                    .map(|&index| states[index].clone()),
-            );
-            skip_oversized_files(step, |states| {
-                self.map_weaves(states, clock, Overflow::SaveAll, |_, _, _, _| ())
-            })?;
+        let is_complete = should_continue()
+            && update_files(self)?
+            && (self.damaged_snapshots.is_empty() || update_files(self)?);
+        if is_complete {
+            self.save_snapshots()?;
+            self.update_external_ids()?;
         }
-        self.save_snapshots()?;
-        Ok(true)
+        Ok(is_complete)
     }
 }
 
@@ -172,13 +217,5 @@ impl CachedWeave {
         // Saving costs time in proportion to the whole weave, however little of it has changed.
         let size_factor = 1 + (self.weave.get_total_bytes() >> 20) as u64;
         self.replay_cost >= options.snapshot_interval.max(1).saturating_mul(size_factor)
-    }
-
-    pub(super) fn encode_snapshot(&self, index: &Index) -> EncodedSnapshot {
-        let mut result = self.weave.encode_snapshot();
-        if let Ok(blocks) = &mut result {
-            blocks.push(compute_fingerprint(index, self.file, self.base));
-        }
-        (self.file, result)
     }
 }

@@ -1,29 +1,23 @@
-//! Merged files: loading, replay and eviction.
+//! Merged files: loading, reading and eviction.
 //!
-//! A file's weave comes from the cache, else from its snapshot, else from its base text. The runs
-//! that it lacks are replayed on it when a read needs them.
-
-use std::sync::atomic::{AtomicUsize, Ordering};
+//! A file's weave comes from the cache, else from its snapshot, else from its base text.
+//! [`super::replay`] adds the runs that it lacks when a read needs them.
 
 use cdg_delta::limits::MAX_BLOB_BYTES;
 use cdg_delta::{FileId, REDACTION_PLACEHOLDER};
 use cdg_graph::{Clock, DeltaId};
-use cdg_text::{SpliceRun, Weave};
+use cdg_text::Weave;
 
-use super::batches::plan_batches;
 use super::history_limit::skip_oversized_files;
 use super::lru::LruMap;
 use super::map_items;
-use super::snapshots::EncodedSnapshot;
-use crate::index::{FileRecord, Index, RunNumber, RunRecord};
+use crate::index::{FileRecord, Index};
 use crate::tree::{BaseText, FileState};
 use crate::unit::OffsetCache;
-use crate::{Document, Result, Source};
+use crate::{Document, Error, Result, Source};
 
-/// Replaying this much inserted text costs about as much as replaying one more delta.
-const BYTES_PER_REPLAY_UNIT: usize = 256;
-/// Each read checks the runs whose merge is deferred, so after this many reads they are merged.
-const MAX_DEFERRAL_COUNT: u32 = 32;
+/// Smaller weaves take less time to merge and read than waking other threads does.
+const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
 pub(crate) type WeaveCache = LruMap<FileId, Box<CachedWeave>>;
 
@@ -32,26 +26,20 @@ pub(crate) struct CachedWeave {
     pub base: Option<BaseText>,
     pub weave: Weave,
     offsets: OffsetCache,
-    /// The weave has this many of the file's first series, though the last may have grown.
-    merged_series_count: usize,
-    /// The number of reads since the weave last had all series.
-    deferral_count: u32,
+    /// Whether the weave's snapshot had deltas that the graph lacked.
+    pub has_unknown_deltas: bool,
+    /// The number of reads since the weave last had all runs.
+    pub deferral_count: u32,
     /// The last version read. The weave has all of its runs.
-    last_clock: Clock,
+    pub last_clock: Clock,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
     pub replay_cost: u64,
 }
 
-/// What a read of many files does with the weaves that exceed the memory budget.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Overflow {
-    /// Writes their snapshots, so that the next read does not merge them again.
-    Save,
-    /// Drops them. This read ends sooner, and [`Document::update_snapshots`] merges them again.
-    Discard,
-    /// Writes the snapshot of every changed weave and keeps none, for files that are not read again.
-    /// The caller has planned the files as one batch.
-    SaveAll,
+impl CachedWeave {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.weave.get_memory_bytes()
+    }
 }
 
 impl<S: Source> Document<S> {
@@ -61,103 +49,65 @@ impl<S: Source> Document<S> {
         &mut self,
         state: &FileState,
         clocks: &[Clock],
-        read: impl Fn(&Index, &mut Weave, &mut OffsetCache) -> T,
+        read: impl Fn(&Index, &mut Weave, &mut OffsetCache) -> Result<T>,
     ) -> Result<T> {
-        let (mut cached, missing_series) = self.plan_merge(state, clocks)?;
-        let runs = self
-            .loader
-            .load_splice_runs(&self.index, vec![missing_series])?
-            .remove(0);
-        cached.check_capacity(&self.options, &runs)?;
-        cached.merge_runs(&self.index, runs);
-        let result = read(&self.index, &mut cached.weave, &mut cached.offsets);
-        if cached.weave.check_intact().is_err() {
-            self.reject_snapshot(cached.file);
-            return self.map_weave(state, clocks, read);
+        let try_read = |document: &mut Self| {
+            let mut cached = document.take_weave(state)?;
+            document.queue_needed_runs(std::slice::from_mut(&mut cached), clocks)?;
+            match read(&document.index, &mut cached.weave, &mut cached.offsets) {
+                Err(error @ Error::DamagedSnapshot(_)) => Err(error),
+                result => {
+                    document.cache_weaves([cached]);
+                    result
+                }
+            }
+        };
+        match try_read(self) {
+            Err(Error::DamagedSnapshot(_)) => {
+                self.reject_snapshot(state.entry.file);
+                try_read(self)
+            }
+            result => result,
         }
-        self.cache_weave(cached);
-        self.evict_weaves(self.options.weave_cache_bytes);
-        Ok(result)
     }
 
-    /// Calls `read` with the weave of each file, which is complete for the version `clock`.
-    ///
-    /// Files are merged largest first, in parallel batches that fit the memory budget. Only the last
-    /// batch is cached. The other weaves are freed as soon as they are read, so that the next merge
-    /// reuses their memory.
+    /// As [`Self::map_weave`] for each of `states`, in parallel. Files share chunks, so the runs of
+    /// all files whose weaves fit in the budget are loaded in one pass.
     pub(crate) fn map_weaves<T: Send>(
         &mut self,
         states: &[FileState],
-        clock: Clock,
-        overflow: Overflow,
-        read: impl Fn(&Index, &FileState, &mut Weave, &mut OffsetCache) -> T + Sync,
+        clocks: &[Clock],
+        read: impl Fn(&Index, &FileState, &mut Weave, &mut OffsetCache) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
-        let options = self.options;
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
-        let max_batch_bytes = match overflow {
-            Overflow::SaveAll => usize::MAX,
-            Overflow::Save | Overflow::Discard => options.weave_cache_bytes,
-        };
-        let mut batches = plan_batches(&self.index, states, max_batch_bytes);
-        while let Some(batch) = batches.pop() {
-            let is_parallel = options.is_parallel && batch.is_parallel();
-            let (file_indexes, byte_count) = (batch.file_indexes, batch.byte_count);
-            let weaves = file_indexes
-                .iter()
-                .map(|&file_index| self.plan_merge(&states[file_index], &[clock]));
-            let (weaves, missing_series): (Vec<_>, Vec<_>) = weaves.collect::<Result<_>>()?;
-            self.evict_weaves(options.weave_cache_bytes.saturating_sub(byte_count));
-            let runs = self.loader.load_splice_runs(&self.index, missing_series)?;
-            for (cached, runs) in weaves.iter().zip(&runs) {
-                cached.check_capacity(&options, runs)?;
-            }
-            let jobs = file_indexes.iter().zip(weaves).zip(runs).collect();
-
-            let (index, kept_bytes) = (&self.index, AtomicUsize::new(0));
-            let outputs = map_items(jobs, is_parallel, |((&file_index, mut cached), runs)| {
-                cached.merge_runs(index, runs);
-                let result = read(
-                    index,
-                    &states[file_index],
-                    &mut cached.weave,
-                    &mut cached.offsets,
-                );
-                // Large splices make weaves much larger than the batch's estimate.
-                let is_kept = batches.is_empty()
-                    && overflow != Overflow::SaveAll
-                    && kept_bytes.fetch_add(cached.weave.get_memory_bytes(), Ordering::Relaxed)
-                        <= options.weave_cache_bytes;
-                let is_saved = match overflow {
-                    Overflow::Save => !is_kept && cached.needs_snapshot(options),
-                    Overflow::Discard => false,
-                    Overflow::SaveAll => !cached.matches_snapshot(),
-                };
+        self.visit_weave_groups(states, clocks, |document, group| {
+            let (index, is_parallel) = (&document.index, document.is_parallel_group(&group));
+            let outputs = map_items(group, is_parallel, |(file_index, mut cached)| {
+                let CachedWeave { weave, offsets, .. } = &mut *cached;
                 (
-                    cached.weave.check_intact().ok().map(|()| result),
-                    is_saved.then(|| cached.encode_snapshot(index)),
-                    is_kept.then_some(cached),
+                    file_index,
+                    read(index, &states[file_index], weave, offsets),
+                    cached,
                 )
             });
-            let mut snapshots = Vec::new();
-            for (file_index, (result, snapshot, cached)) in file_indexes.into_iter().zip(outputs) {
-                results[file_index] = result;
-                snapshots.extend(snapshot);
-                // Unedited files are cheap to reload, and a large tree of them would evict the rest.
-                if let Some(cached) = cached.filter(|cached| cached.weave.get_delta_count() > 0) {
-                    self.cache_weave(cached);
+            let mut weaves = Vec::new();
+            for (file_index, result, cached) in outputs {
+                if let Err(Error::DamagedSnapshot(_)) = result {
+                    document.reject_snapshot(cached.file);
+                    continue;
                 }
+                results[file_index] = Some(result?);
+                // Unedited files are cheap to reload, and a large tree of them would evict the rest.
+                weaves.extend((cached.weave.get_delta_count() > 0).then_some(cached));
             }
-            self.spill_snapshots(snapshots);
-        }
-        self.enforce_weave_budget(overflow);
+            document.cache_weaves(weaves);
+            Ok(true)
+        })?;
         let complete_result = |(result, state): (Option<T>, &FileState)| match result {
             Some(result) => Ok(result),
-            None => {
-                self.reject_snapshot(state.entry.file);
-                self.map_weave(state, &[clock], |index, weave, offsets| {
-                    read(index, state, weave, offsets)
-                })
-            }
+            None => self.map_weave(state, clocks, |index, weave, offsets| {
+                read(index, state, weave, offsets)
+            }),
         };
         results
             .into_iter()
@@ -166,17 +116,70 @@ impl<S: Source> Document<S> {
             .collect()
     }
 
-    pub(super) fn enforce_weave_budget(&mut self, overflow: Overflow) {
-        let max_bytes = self.options.weave_cache_bytes;
-        match overflow {
-            Overflow::Save | Overflow::SaveAll => self.evict_weaves(max_bytes),
-            Overflow::Discard => drop(self.weaves.evict_to(max_bytes)),
+    /// Calls `visit` with groups of weaves that are complete for `clocks`, each after its index in
+    /// `states`, until it returns false. Returns whether it never did. The largest files come last, so
+    /// that they stay cached. Files whose snapshots turn out to be damaged may be omitted.
+    pub(super) fn visit_weave_groups(
+        &mut self,
+        states: &[FileState],
+        clocks: &[Clock],
+        mut visit: impl FnMut(&mut Self, Vec<(usize, Box<CachedWeave>)>) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut end = 0;
+        while end < states.len() {
+            let (start, mut weaves, mut loaded_bytes) = (end, Vec::new(), 0);
+            while end < states.len() && loaded_bytes <= self.options.get_weave_budget() {
+                let cached_bytes = self.weaves.get_byte_count();
+                let cached = self.take_weave(&states[end])?;
+                if cached_bytes == self.weaves.get_byte_count() {
+                    loaded_bytes += cached.get_memory_bytes();
+                }
+                weaves.push(cached);
+                end += 1;
+            }
+            match self.queue_needed_runs(&mut weaves, clocks) {
+                Err(Error::DamagedSnapshot(_)) => continue,
+                result => result?,
+            }
+            let mut weaves = Vec::from_iter((start..).zip(weaves));
+            weaves.sort_by_cached_key(|(_, cached)| std::cmp::Reverse(cached.get_memory_bytes()));
+            // With one thread, each file reuses the memory that the previous one has freed.
+            let max_bytes = match self.options.is_parallel && rayon::current_num_threads() > 1 {
+                true => self.options.get_step_bytes(),
+                false => MIN_PARALLEL_BYTES,
+            };
+            while !weaves.is_empty() {
+                let mut byte_count = 0;
+                let fitting = weaves.iter().rev().take_while(|(_, cached)| {
+                    byte_count += cached.get_memory_bytes();
+                    byte_count <= max_bytes
+                });
+                let group = weaves.split_off(weaves.len() - fitting.count().max(1));
+                if !visit(self, group)? {
+                    return Ok(false);
+                }
+            }
         }
+        Ok(true)
+    }
+
+    pub(super) fn is_parallel_group(&self, group: &[(usize, Box<CachedWeave>)]) -> bool {
+        let sizes = group
+            .iter()
+            .map(|(_, cached)| cached.weave.get_total_bytes());
+        self.options.is_parallel && sizes.sum::<usize>() >= MIN_PARALLEL_BYTES
     }
 
     /// Takes a file's weave out of the cache, or loads it.
     pub(super) fn take_weave(&mut self, state: &FileState) -> Result<Box<CachedWeave>> {
-        let (file, base) = (state.entry.file, state.base);
+        self.take_file_weave(state.entry.file, state.base)
+    }
+
+    pub(super) fn take_file_weave(
+        &mut self,
+        file: FileId,
+        base: Option<BaseText>,
+    ) -> Result<Box<CachedWeave>> {
         if let Some(cached) = self
             .weaves
             .remove(file)
@@ -184,59 +187,24 @@ impl<S: Source> Document<S> {
         {
             return Ok(cached);
         }
-        let mut cached = Box::new(CachedWeave {
+        let weave = self.load_weave(file, base)?;
+        Ok(Box::new(CachedWeave {
             file,
             base,
-            weave: self.load_weave(file, base)?,
+            has_unknown_deltas: !weave.is_within_graph(&self.index.graph),
+            weave,
             offsets: OffsetCache::default(),
-            merged_series_count: 0,
             deferral_count: 0,
             last_clock: Clock::default(),
             replay_cost: 0,
-        });
-        cached.merged_series_count = cached.count_merged_series(&self.index);
-        Ok(cached)
-    }
-
-    /// Takes a file's weave, and lists the series to merge into it for the versions `clocks`.
-    fn plan_merge(
-        &mut self,
-        state: &FileState,
-        clocks: &[Clock],
-    ) -> Result<(Box<CachedWeave>, Vec<RunRecord>)> {
-        let mut cached = self.take_weave(state)?;
-        let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != cached.last_clock) else {
-            return Ok((cached, Vec::new()));
-        };
-        cached.last_clock = new_clock;
-        let series_count = cached.list_series(&self.index).len();
-        let mut missing_series = Vec::with_capacity(series_count - cached.merged_series_count);
-        missing_series.extend(cached.list_missing_series(&self.index));
-        // Reading the past, or another branch, must not pay for the runs outside its version.
-        let missing_count = missing_series.len();
-        if cached.deferral_count < MAX_DEFERRAL_COUNT
-            && !self.index.graph.is_latest(new_clock, missing_count)
-        {
-            missing_series.retain(|series| {
-                clocks
-                    .iter()
-                    .any(|&clock| self.index.graph.includes(clock, series.get_id()))
-            });
-        }
-        if missing_series.len() == missing_count {
-            cached.merged_series_count = series_count;
-            cached.deferral_count = 0;
-            if self.prepared.take_overlay(cached.file).get_memory_bytes() > 0 {
-                self.prepared.cancel_steps(&self.index);
-            }
-        } else {
-            cached.deferral_count += 1;
-        }
-        Ok((cached, missing_series))
+        }))
     }
 
     fn load_weave(&mut self, file: FileId, base: Option<BaseText>) -> Result<Weave> {
-        if let Some(weave) = self.load_snapshot(file, base) {
+        if self.options.reads_snapshots
+            && !self.damaged_snapshots.remove(&file)
+            && let Some(weave) = self.load_snapshot(file, base)
+        {
             return Ok(weave);
         }
         let Some(base) = base else {
@@ -244,43 +212,45 @@ impl<S: Source> Document<S> {
         };
         Ok(match self.loader.read_blob(&self.index, base.blob)? {
             Some(bytes) => Weave::new(&String::from_utf8_lossy(&bytes)),
-            None => Weave::new(
-                &REDACTION_PLACEHOLDER
-                    .to_string()
-                    .repeat(base.scalar_count.min(MAX_BLOB_BYTES as u32) as usize),
-            ),
+            None => {
+                let length = base.scalar_count.min(MAX_BLOB_BYTES as u32) as usize;
+                Weave::new(&REDACTION_PLACEHOLDER.to_string().repeat(length))
+            }
         })
     }
 
-    pub(super) fn cache_weave(&mut self, cached: Box<CachedWeave>) {
-        if cached.weave.check_intact().is_err() {
-            return self.reject_snapshot(cached.file);
+    /// Caches `weaves`, and evicts the files that exceed the budget. Prepared runs raise the budget
+    /// until they are merged.
+    pub(super) fn cache_weaves(&mut self, weaves: impl IntoIterator<Item = Box<CachedWeave>>) {
+        let options = self.options;
+        for mut cached in weaves {
+            if cached.get_memory_bytes() > options.get_weave_budget()
+                && self.spill_weave(&mut cached).is_err()
+            {
+                continue;
+            }
+            let byte_count = cached.get_memory_bytes();
+            self.weaves.insert(cached.file, cached, byte_count);
         }
-        let byte_count = size_of::<CachedWeave>() + cached.weave.get_memory_bytes();
-        self.weaves.insert(cached.file, cached, byte_count);
-    }
-
-    fn evict_weaves(&mut self, max_bytes: usize) {
-        let (index, options) = (&self.index, self.options);
-        let mut evicted = self.weaves.evict_to(max_bytes);
-        evicted.retain(|cached| cached.needs_snapshot(options));
-        let snapshots = map_items(evicted, options.is_parallel, |cached| {
-            cached.encode_snapshot(index)
+        let has_prepared_runs = self
+            .weaves
+            .get_oldest()
+            .is_some_and(|cached| cached.weave.get_queued_bytes() > 0);
+        let mut evicted = self.weaves.evict_to(match has_prepared_runs {
+            true => options.get_replay_budget(),
+            false => options.get_weave_budget(),
         });
-        self.spill_snapshots(snapshots);
-    }
-
-    fn spill_snapshots(&mut self, snapshots: Vec<EncodedSnapshot>) {
+        evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
-        self.write_snapshots(snapshots).ok();
+        self.save_weaves(&mut evicted).ok();
     }
 
     /// Lists the splices that replay treats as no-ops because they are out of range.
     pub fn list_invalid_deltas(&mut self) -> Result<Vec<DeltaId>> {
         let (clock, states) = self.list_edited_files(|_, _| true)?;
         let mut ids = skip_oversized_files(states, |states| {
-            self.map_weaves(states, clock, Overflow::Save, |_, _, weave, _| {
-                weave.list_invalid_deltas().to_vec()
+            self.map_weaves(states, &[clock], |index, _, weave, _| {
+                Ok(weave.list_invalid_deltas(&index.graph)?)
             })
         })?
         .concat();
@@ -291,7 +261,7 @@ impl<S: Source> Document<S> {
 
     /// Returns the version of all deltas, and each file with splices that `is_selected`.
     /// That includes removed files and those of all branches.
-    pub(super) fn list_edited_files(
+    pub(crate) fn list_edited_files(
         &mut self,
         is_selected: impl Fn(&Index, &FileRecord) -> bool,
     ) -> Result<(Clock, Vec<FileState>)> {
@@ -303,65 +273,5 @@ impl<S: Source> Document<S> {
             .filter_map(|record| self.tree.compute_state(record.id, &self.index))
             .collect();
         Ok((clock, states))
-    }
-}
-
-impl CachedWeave {
-    fn list_series<'a>(&self, index: &'a Index) -> &'a [RunNumber] {
-        let record = index.files.find_record(self.file);
-        record.map_or(&[], |record| &record.splice_runs)
-    }
-
-    /// Returns a number of first series that the weave has, and visits only the later ones.
-    fn count_merged_series(&self, index: &Index) -> usize {
-        let delta_count = self.weave.get_delta_count();
-        let record = index.files.find_record(self.file);
-        let Some(record) =
-            record.filter(|_| delta_count > 0 && self.weave.is_within_graph(&index.graph))
-        else {
-            return 0;
-        };
-        let mut missing_count = record.splice_count.wrapping_sub(delta_count);
-        let mut series = &record.splice_runs[..];
-        while missing_count != 0
-            && let Some(&last) = series.split_off_last()
-        {
-            let missing = index.runs[last].get_suffix(|id| !self.weave.contains_run(id));
-            missing_count =
-                missing_count.wrapping_sub(missing.map_or(0, |runs| runs.delta_count.into()));
-        }
-        series.len()
-    }
-
-    /// Lists the file's unmerged series, on all branches, ancestors first.
-    pub(super) fn list_missing_series(
-        &self,
-        index: &Index,
-    ) -> impl DoubleEndedIterator<Item = RunRecord> {
-        // The last merged series may have grown since. The missing runs of a series are a suffix.
-        let unchecked_series =
-            &self.list_series(index)[self.merged_series_count.saturating_sub(1)..];
-        unchecked_series
-            .iter()
-            .filter_map(|&series| index.runs[series].get_suffix(|id| !self.weave.contains_run(id)))
-    }
-
-    /// Returns true only if the weave has all runs of the version `clock`.
-    pub(super) fn is_merged_at(&self, clock: Clock) -> bool {
-        self.last_clock == clock
-    }
-
-    pub(super) fn matches_snapshot(&self) -> bool {
-        self.replay_cost == 0
-    }
-
-    pub(super) fn merge_runs(&mut self, index: &Index, runs: Vec<SpliceRun>) {
-        if !runs.is_empty() {
-            self.weave.merge_runs(&index.graph, &runs);
-        }
-        for run in runs {
-            self.replay_cost +=
-                u64::from(run.count) + (run.body.get_byte_count() / BYTES_PER_REPLAY_UNIT) as u64;
-        }
     }
 }

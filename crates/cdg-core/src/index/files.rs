@@ -4,11 +4,11 @@ use std::num::NonZeroU32;
 use std::ops::Index;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, FileId, FileMode, Operation, RunHeader};
+use cdg_delta::{BlobId, ConflictRecord, FileId, FileMode, Operation, RunHeader};
 use cdg_graph::{DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
-use super::{Register, RunNumber};
+use super::{Register, RunNumber, RunRecord};
 
 /// The replica-local number of a file.
 #[derive(
@@ -24,7 +24,8 @@ pub(crate) struct FileRecord {
     pub blob: Register<Option<BlobId>>,
     pub removals: Register<()>,
     pub resolutions: Register<()>,
-    /// The series of splice runs, ancestors first.
+    pub conflict_records: Vec<(DeltaId, Arc<ConflictRecord>)>,
+    /// The records of splices, in the order in which their last deltas arrived.
     pub splice_runs: Vec<RunNumber>,
     pub splice_count: u64,
     /// The runs that write `path`, `mode` or `blob`.
@@ -32,6 +33,7 @@ pub(crate) struct FileRecord {
     /// Whether any two splices are concurrent. Otherwise no version of the file has an overlap.
     pub has_concurrent_splices: bool,
     last_splice: Option<DeltaId>,
+    newest_splice_run: RunNumber,
 }
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -58,20 +60,18 @@ impl FileTable {
         }
     }
 
-    /// Records `header` if it changes a file, and returns that file.
+    /// Records `header`, which is all or the end of the record `run`, if it changes a file.
     pub fn add_run(
         &mut self,
         graph: &Graph,
         header: &RunHeader,
+        deltas: &RunRecord,
         run: RunNumber,
-    ) -> Option<FileNumber> {
-        let number = self.intern_file(Self::get_changed_file(header)?);
-        let record = &mut self.records[number.0.get() as usize - 1];
-        let id = header.id;
+    ) {
+        let Some(number) = deltas.file else { return };
+        let (record, id) = (&mut self.records[number.0.get() as usize - 1], header.id);
         match &header.operation {
-            &Operation::Splices { count, .. } => {
-                self.add_splices(graph, number, (id, count), Some(run))
-            }
+            Operation::Splices { .. } => self.add_splices(graph, deltas, run),
             Operation::CreateFile { path, mode, blob } => {
                 record.register_runs.push(run);
                 record.path.add_write(graph, id, path.clone());
@@ -94,22 +94,26 @@ impl FileTable {
             }
             Operation::RemoveFile { .. } => record.removals.add_write(graph, id, ()),
             Operation::Resolve { .. } => record.resolutions.add_write(graph, id, ()),
-            operation => unreachable!("{operation:?} does not change a file"),
+            Operation::MarkConflict {
+                record: conflict, ..
+            } => record.conflict_records.push((id, conflict.clone())),
+            _ => {}
         }
-        Some(number)
     }
 
-    /// Records `count` splices from `id`. They start the series `run`, or else extend the last one.
+    /// Records `splices`, which are all or the end of the record `run`.
     #[inline]
-    pub fn add_splices(
-        &mut self,
-        graph: &Graph,
-        file: FileNumber,
-        (id, count): (DeltaId, u32),
-        run: Option<RunNumber>,
-    ) {
-        let record = &mut self.records[file.0.get() as usize - 1];
-        record.splice_runs.extend(run);
+    pub fn add_splices(&mut self, graph: &Graph, splices: &RunRecord, run: RunNumber) {
+        let Some(number) = splices.file else { return };
+        let record = &mut self.records[number.0.get() as usize - 1];
+        let (id, count) = (splices.get_id(), splices.delta_count);
+        if run <= record.newest_splice_run
+            && let Some(index) = record.splice_runs.iter().rposition(|&other| other == run)
+        {
+            record.splice_runs.remove(index);
+        }
+        record.splice_runs.push(run);
+        record.newest_splice_run = record.newest_splice_run.max(run);
         record.splice_count += u64::from(count);
         let previous = record.last_splice.replace(id.advance_by(count - 1));
         if !record.has_concurrent_splices {
@@ -118,7 +122,7 @@ impl FileTable {
         }
     }
 
-    fn intern_file(&mut self, id: FileId) -> FileNumber {
+    pub fn intern_file(&mut self, id: FileId) -> FileNumber {
         *self.numbers.entry(id).or_insert_with(|| {
             let number = FileNumber(NonZeroU32::MIN.saturating_add(self.records.len() as u32));
             self.records.push(FileRecord {
@@ -128,11 +132,13 @@ impl FileTable {
                 blob: Register::default(),
                 removals: Register::default(),
                 resolutions: Register::default(),
+                conflict_records: Vec::new(),
                 splice_runs: Vec::new(),
                 splice_count: 0,
                 register_runs: Vec::new(),
                 has_concurrent_splices: false,
                 last_splice: None,
+                newest_splice_run: RunNumber::default(),
             });
             number
         })

@@ -1,243 +1,263 @@
-//! Validates series and adds them to the index.
+//! Adds validated runs to the index.
 //!
-//! Only the first new series of each template looks up its cause, file and branch.
+//! No header is built for the two frequent cases: an actor's consecutive messages, which the graph
+//! and the branch learn as one range, and splices that repeat a template.
 
-use std::hint::select_unpredictable;
+use std::iter::Peekable;
 
-use cdg_delta::{Operation, RunHeader, RunSeries, SeriesTable};
-use cdg_graph::{ActorId, DeltaId, Graph};
-use rustc_hash::FxHashMap;
+use cdg_delta::{
+    BlobId, BlobRange, Operation, RunHeader, RunSeries, SeriesKind, SeriesTable, TextRange,
+};
+use cdg_graph::DeltaId;
 use smallvec::{SmallVec, smallvec};
 
-use super::{FileNumber, FileTable, Index, MessageNumber};
-use crate::{Error, Result};
+use super::{CommentRecord, FileTable, ImportRecord, Index, RunKind, RunNumber, RunRecord};
+use crate::Result;
 
-/// What the later series of a template have in common with its first.
+/// A record of this many deltas is not extended. Records are loaded in the order of their numbers,
+/// so those of concurrent writers must not span many chunks.
+const MAX_EXTENDED_DELTA_COUNT: u32 = 2048;
+
+/// A template of splices that was ingested.
 #[derive(Clone, Copy)]
 struct ResolvedTemplate<'a> {
     header: &'a RunHeader,
-    message: MessageNumber,
-    file: Option<FileNumber>,
-    /// The last delta of the later series. The branch learns only this one.
+    record: RunRecord,
+    /// The last delta of the later runs. The branch learns only this one.
     last_id: Option<DeltaId>,
 }
 
-/// The number of deltas that each actor has after the series validated so far.
-#[derive(Default)]
-struct PendingLengths {
-    indexes: FxHashMap<ActorId, usize>,
-    /// The first ID that each actor lacks.
-    ends: SmallVec<[DeltaId; 4]>,
-    /// The indexes of the last two distinct actors. Most parents are theirs, and need no lookup.
-    recent_indexes: [usize; 2],
-}
-
-impl PendingLengths {
-    #[inline]
-    fn is_missing(&self, graph: &Graph, id: DeltaId) -> bool {
-        let previous = self
-            .ends
-            .get(self.recent_indexes[1])
-            .filter(|end| end.actor == id.actor);
-        match previous.or_else(|| Some(&self.ends[*self.indexes.get(&id.actor)?])) {
-            Some(end) => id.sequence >= end.sequence,
-            None => !graph.contains(id),
-        }
-    }
-
-    /// Returns the index of `actor` in `ends`.
-    fn add_actor(&mut self, graph: &Graph, actor: ActorId) -> usize {
-        *self.indexes.entry(actor).or_insert_with(|| {
-            self.ends
-                .push(DeltaId::new(actor, graph.get_actor_length(actor)));
-            self.ends.len() - 1
-        })
-    }
-
-    #[inline]
-    fn mark_recent(&mut self, index: usize) {
-        let [current, previous] = self.recent_indexes;
-        self.recent_indexes = [
-            index,
-            select_unpredictable(index == current, previous, current),
-        ];
-    }
+/// Returns whether `id` has no parent by another actor.
+#[inline]
+fn is_sequential(id: DeltaId, parents: &[DeltaId]) -> bool {
+    parents.iter().all(|parent| parent.actor == id.actor)
 }
 
 impl Index {
-    /// Adds the runs stored from `position` on. An error changes nothing.
-    pub fn add_series(&mut self, mut position: u64, table: &SeriesTable) -> Result<()> {
-        let has_known_series = self.validate_series(table)?;
+    /// Adds the deltas of `table` that are not known. An error changes nothing.
+    pub fn add_series(&mut self, table: &SeriesTable) -> Result<()> {
+        let has_known_deltas = self.validate_series(table)?;
         let mut templates: SmallVec<[Option<ResolvedTemplate<'_>>; 4]> =
             smallvec![None; table.get_template_count()];
-        for series in table.iter() {
-            let resolved = &mut templates[series.template_index];
-            match resolved {
-                _ if has_known_series && self.graph.contains(series.id) => {}
-                Some(ResolvedTemplate {
-                    message,
-                    file: Some(file),
-                    last_id,
-                    ..
-                }) => {
-                    self.add_later_series(position, series, *message, *file);
-                    *last_id = Some(series.get_last_id());
+        let (mut rows, mut sequences) = (table.iter().peekable(), Vec::new());
+        while let Some(series) = rows.next() {
+            let (id, template) = (series.id, &mut templates[series.template_index]);
+            if has_known_deltas && self.graph.contains(id) {
+                let new_sequences =
+                    self.graph.get_actor_length(id.actor)..id.sequence + series.get_delta_count();
+                if !new_sequences.is_empty() {
+                    self.add_run(&series.get_header().slice(new_sequences));
                 }
-                _ => *resolved = Some(self.add_first_series(position, series)),
+            } else if let SeriesKind::Message(_) = series.kind {
+                self.add_messages(series, &mut rows, &mut sequences);
+            } else if let Some(template) = template {
+                self.add_repeated_splices(series, template.record);
+                template.last_id = Some(series.get_last_id());
+            } else {
+                let record = self.add_run(&series.get_header());
+                let record = record.filter(|record| record.kind == RunKind::Splices);
+                *template = record.map(|record| ResolvedTemplate {
+                    header: series.template,
+                    record,
+                    last_id: None,
+                });
             }
-            position += u64::from(series.run_count);
         }
-        for ResolvedTemplate {
-            header, last_id, ..
-        } in templates.into_iter().flatten()
-        {
-            if let Some(id) = last_id {
+        for template in templates.into_iter().flatten() {
+            if let Some(id) = template.last_id {
                 self.branches
-                    .add_deltas(&self.graph, &header.branch, (id, 1), None);
+                    .add_deltas(&self.graph, &template.header.branch, (id, 1), None);
             }
         }
         Ok(())
     }
 
-    /// Returns whether any series is known, or repeats an earlier one.
-    fn validate_series(&self, table: &SeriesTable) -> Result<bool> {
-        let mut pending = PendingLengths::default();
-        // The index in `pending` for each template whose dependencies are present.
-        let mut actor_indexes: SmallVec<[Option<usize>; 4]> =
-            smallvec![None; table.get_template_count()];
-        let (mut has_known_series, mut previous_parents) = (false, &[][..]);
-        for series in table.iter() {
-            let (id, known_index) = (series.id, &mut actor_indexes[series.template_index]);
-            let index = known_index.unwrap_or_else(|| pending.add_actor(&self.graph, id.actor));
-            pending.mark_recent(index);
-            let length = pending.ends[index].sequence;
-            let is_missing = |id: &DeltaId| pending.is_missing(&self.graph, *id);
-            let missing_dependency = if known_index.is_some() && id.sequence == length {
-                let is_checked = series.parents.len() > 2
-                    && std::mem::replace(&mut previous_parents, series.parents) == series.parents;
-                let parents = if is_checked { &[] } else { series.parents };
-                let is_own =
-                    |parent: &DeltaId| parent.actor == id.actor && parent.sequence < id.sequence;
-                parents
-                    .iter()
-                    .copied()
-                    .find(|parent| !is_own(parent) && is_missing(parent))
-            } else if id.sequence >= length {
-                *known_index = Some(index);
-                series.get_header().list_dependencies().find(is_missing)
-            } else if is_missing(&series.get_last_id())
-                || self.has_different_run(&series.get_header())
-            {
-                return Err(Error::ConflictingRun(id));
-            } else {
-                has_known_series = true;
-                continue;
+    fn add_to_graph(&mut self, header: &RunHeader, deltas: (DeltaId, u32), parents: &[DeltaId]) {
+        self.graph
+            .add_run(deltas.0, deltas.1, parents)
+            .expect("the run was validated");
+        self.branches
+            .add_deltas(&self.graph, &header.branch, deltas, Some(parents));
+    }
+
+    /// Adds the message `first`, and the messages and their chunks that directly follow it in `rows`.
+    fn add_messages<'a>(
+        &mut self,
+        first: RunSeries<'a>,
+        rows: &mut Peekable<impl Iterator<Item = RunSeries<'a>>>,
+        sequences: &mut Vec<u32>,
+    ) {
+        let (mut message, mut end) = (first.id, first.id.advance_by(1));
+        sequences.clear();
+        sequences.push(message.sequence);
+        while let Some(next) = rows.next_if(|next| {
+            let is_transcript = match next.kind {
+                SeriesKind::Message(_) => true,
+                SeriesKind::MessageChunks => next.cause == message,
+                SeriesKind::Other => false,
             };
-            if let Some(dependency) = missing_dependency {
-                return Err(Error::MissingDependency {
-                    run: id,
-                    dependency,
+            is_transcript
+                && (next.id, next.template_index) == (end, first.template_index)
+                && is_sequential(next.id, next.parents)
+        }) {
+            if next.kind != SeriesKind::MessageChunks {
+                message = next.id;
+                sequences.push(message.sequence);
+            }
+            end.sequence += next.get_delta_count();
+        }
+        let deltas = (first.id, end.sequence - first.id.sequence);
+        self.add_to_graph(first.template, deltas, first.parents);
+        self.runs.add_messages(message.actor, sequences);
+    }
+
+    /// Adds `series`, whose template gave `record`, to all but its branch.
+    #[inline]
+    fn add_repeated_splices(&mut self, series: RunSeries<'_>, mut record: RunRecord) {
+        (record.sequence, record.delta_count) = (series.id.sequence, series.get_delta_count());
+        self.graph
+            .add_run(series.id, record.delta_count, series.parents)
+            .expect("the run was validated");
+        let run = self.add_record(record, is_sequential(series.id, series.parents));
+        self.files.add_splices(&self.graph, &record, run);
+    }
+
+    /// Adds `record`. With `can_extend`, it extends its actor's last record if they are alike.
+    #[inline]
+    fn add_record(&mut self, record: RunRecord, can_extend: bool) -> RunNumber {
+        let get_fields = |run: &RunRecord| (run.kind, run.message, run.file, run.certainty);
+        if can_extend
+            && record.kind != RunKind::Other
+            && let Some(number) = self.runs.find_last_record(record.actor)
+            && let last = &self.runs[number]
+            && last.get_end_sequence() == record.sequence
+            && last.delta_count < MAX_EXTENDED_DELTA_COUNT
+            && get_fields(last) == get_fields(&record)
+            && !self.attributions.contains_key(&last.get_id())
+        {
+            self.runs.extend_record(number, record.delta_count);
+            return number;
+        }
+        self.runs.add_record(record)
+    }
+
+    /// Adds a run that is not a message, and returns its record if it needs one.
+    fn add_run(&mut self, header: &RunHeader) -> Option<RunRecord> {
+        let (id, delta_count) = (header.id, header.get_delta_count());
+        self.add_to_graph(header, (id, delta_count), &header.parents);
+        // A cause that is not a message stands for its own cause, so every delta traces to a message.
+        let message = if header.cause == id {
+            id
+        } else {
+            self.get_cause(header.cause)
+        };
+        let kind = match header.operation {
+            Operation::Splices { .. } => RunKind::Splices,
+            Operation::ExtendMessage {
+                message: target, ..
+            } if target == message => {
+                if message.actor == id.actor
+                    && self.runs.find_next_start(message).is_none()
+                    && self.runs.find_record(message).is_none()
+                {
+                    return None;
+                }
+                RunKind::MessageChunks
+            }
+            _ => RunKind::Other,
+        };
+        let record = RunRecord {
+            actor: id.actor,
+            sequence: id.sequence,
+            delta_count,
+            message,
+            file: FileTable::get_changed_file(header).map(|file| self.files.intern_file(file)),
+            kind,
+            certainty: header.certainty,
+        };
+        let can_extend = header.attribution.is_none() && is_sequential(id, &header.parents);
+        let run = self.add_record(record, can_extend);
+        self.attributions.extend(
+            header
+                .attribution
+                .clone()
+                .map(|attribution| (id, attribution)),
+        );
+        self.files.add_run(&self.graph, header, &record, run);
+        if self.runs[run].get_id() == id {
+            self.add_operation(header, run);
+        }
+        Some(record)
+    }
+
+    /// Adds the new record `run` to the list for its operation.
+    fn add_operation(&mut self, header: &RunHeader, run: RunNumber) {
+        match &header.operation {
+            // An operation on a delta that is not a message has no effect.
+            Operation::ExtendMessage { message, .. } if self.check_message(*message).is_ok() => {
+                self.later_chunks.entry(*message).or_default().push(run)
+            }
+            Operation::SetMessageParent { message } if self.check_message(*message).is_ok() => {
+                self.parent_writes.entry(*message).or_default().push(run)
+            }
+            Operation::Import { commit, manifest } => self.imports.push(ImportRecord {
+                id: header.id,
+                commit: commit.clone(),
+                manifest: manifest.clone(),
+            }),
+            Operation::Git(record) => self.git_records.push((header.id, record.clone())),
+            &Operation::Comment {
+                file,
+                offset,
+                length,
+            } => {
+                let comments = self.comments.entry(file).or_default();
+                comments.push(CommentRecord {
+                    run,
+                    offset,
+                    length,
                 });
             }
-            pending.ends[index].sequence = id.sequence + series.get_delta_count();
+            Operation::Fork | Operation::Merge { .. } => self.markers.push(run),
+            Operation::Redact {
+                ranges,
+                blobs,
+                blob_ranges,
+            } => self.add_redaction(header.id, ranges, blobs, blob_ranges),
+            _ => {}
         }
-        Ok(has_known_series)
     }
 
-    /// Returns whether a known run differs from `header` in the fields that the index keeps.
-    fn has_different_run(&self, header: &RunHeader) -> bool {
-        self.runs.find_run(header.id).is_some_and(|run| {
-            run.get_id() != header.id
-                || run.delta_count != header.get_delta_count()
-                || run.file.map(|file| self.files[file].id) != FileTable::get_changed_file(header)
-        })
-    }
-
-    fn add_first_series<'a>(
+    fn add_redaction(
         &mut self,
-        position: u64,
-        series: RunSeries<'a>,
-    ) -> ResolvedTemplate<'a> {
-        let header = &*series.get_header();
-        let (mut id, mut run_count) = (series.id, series.run_count);
-        if !self.continues_last_series(position, series, || self.get_cause(header)) {
-            self.add_run(position, header);
-            (id, run_count) = (id.advance_by(series.run_length), run_count - 1);
+        id: DeltaId,
+        ranges: &[TextRange],
+        blobs: &[BlobId],
+        blob_ranges: &[BlobRange],
+    ) {
+        let redactions = &mut self.redactions;
+        redactions.ids.insert(id);
+        redactions.blobs.extend(blobs);
+        for &range in blob_ranges {
+            redactions
+                .blob_ranges
+                .entry(range.blob)
+                .or_default()
+                .push(range);
         }
-        let record = self.runs.extend_last_series(run_count, series.run_length);
-        if run_count > 0 {
-            let delta_count = run_count * series.run_length;
-            self.graph
-                .add_run(id, delta_count, &[])
-                .expect("the series was validated");
-            self.branches
-                .add_deltas(&self.graph, &header.branch, (id, delta_count), Some(&[]));
-            if let Some(file) = record.file {
-                self.files
-                    .add_splices(&self.graph, file, (id, delta_count), None);
+        for &range in ranges {
+            redactions
+                .ranges
+                .entry(range.delta)
+                .or_default()
+                .push(range);
+            if let Some(file) = self.runs.find_record(range.delta).and_then(|run| run.file) {
+                redactions
+                    .files
+                    .entry(self.files[file].id)
+                    .or_default()
+                    .insert(id);
             }
         }
-        ResolvedTemplate {
-            header: series.template,
-            message: record.message,
-            file: record.file,
-            last_id: None,
-        }
-    }
-
-    /// Adds `series`, which has splices on `file` that `message` caused, to all but its branch.
-    #[inline]
-    fn add_later_series(
-        &mut self,
-        position: u64,
-        series: RunSeries<'_>,
-        message: MessageNumber,
-        file: FileNumber,
-    ) {
-        let deltas = (series.id, series.get_delta_count());
-        self.graph
-            .add_run(deltas.0, deltas.1, series.parents)
-            .expect("the series was validated");
-        let run = if self.continues_last_series(position, series, || message) {
-            self.runs
-                .extend_last_series(series.run_count, series.run_length);
-            None
-        } else {
-            Some(
-                self.runs
-                    .add_series(deltas, series.run_count, position, message, Some(file)),
-            )
-        };
-        self.files.add_splices(&self.graph, file, deltas, run);
-    }
-
-    /// Returns whether the new `series` repeats the last one and has it as its only parent.
-    #[inline]
-    fn continues_last_series(
-        &self,
-        position: u64,
-        series: RunSeries<'_>,
-        get_cause: impl FnOnce() -> MessageNumber,
-    ) -> bool {
-        let (Some(number), &[parent]) = (self.runs.get_last_number(), series.parents) else {
-            return false;
-        };
-        let last = &self.runs[number];
-        let is_adjacent = position == last.get_end_position()
-            && parent == last.get_last_id()
-            && series.id == parent.advance_by(1);
-        let is_repeat = || match series.template.operation {
-            Operation::Splices { file, .. } => last.file.is_some_and(|last_file| {
-                let record = &self.files[last_file];
-                record.id == file
-                    && record.splice_runs.last() == Some(&number)
-                    && series.run_length == last.get_run_length()
-            }),
-            Operation::ExtendMessage { message, .. } => self
-                .get_message_number(message)
-                .is_ok_and(|message| self.messages[message].text_runs[1..].last() == Some(&number)),
-            _ => false,
-        };
-        is_adjacent && is_repeat() && get_cause() == last.message
     }
 }

@@ -1,33 +1,34 @@
-//! Everything that run headers say, for all versions at once. It is append-only.
+//! What the files parts of chunks say about structure, for all versions at once. It is append-only.
 
 mod branches;
 mod files;
 mod ingestion;
-mod messages;
 mod paged_vec;
 mod register;
 mod runs;
+mod validation;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, FileId, Operation, Role, RunHeader, TextRange};
+use cdg_delta::{Attribution, BlobId, BlobRange, Certainty, FileId, GitRecord, TextRange};
 use cdg_graph::{Clock, DeltaId, Graph, GraphError};
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use self::branches::Branches;
 use self::files::FileTable;
 pub(crate) use self::files::{FileNumber, FileRecord};
-pub(crate) use self::messages::MessageNumber;
-use self::messages::{MessageRecord, MessageTable};
 pub(crate) use self::register::Register;
 use self::runs::RunTable;
-pub(crate) use self::runs::{RunNumber, RunRecord};
+pub(crate) use self::runs::{RunEntry, RunKind, RunNumber, RunRecord};
 use crate::{Error, Result};
 
 /// Causal depth and ID: a total order that extends ancestry and is equal on every replica.
 pub(crate) type OrderKey = (u64, DeltaId);
+
+/// The deltas that a read covers: one version, or all branches if `None`.
+pub(crate) type Scope = Option<Clock>;
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct ImportRecord {
@@ -46,9 +47,11 @@ pub(crate) struct CommentRecord {
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Redactions {
     pub ids: BTreeSet<DeltaId>,
-    pub ranges: FxHashMap<DeltaId, Vec<TextRange>>,
+    /// By the delta that they name.
+    pub ranges: BTreeMap<DeltaId, Vec<TextRange>>,
     pub blobs: FxHashSet<BlobId>,
-    /// The redactions that name an earlier splice run of each file.
+    pub blob_ranges: FxHashMap<BlobId, Vec<BlobRange>>,
+    /// The redactions that name an earlier splice of each file.
     pub files: FxHashMap<FileId, BTreeSet<DeltaId>>,
 }
 
@@ -58,140 +61,98 @@ pub(crate) struct Index {
     pub runs: RunTable,
     pub branches: Branches,
     pub files: FileTable,
-    pub messages: MessageTable,
     pub imports: Vec<ImportRecord>,
+    pub git_records: Vec<(DeltaId, Arc<GitRecord>)>,
     pub comments: FxHashMap<FileId, Vec<CommentRecord>>,
+    /// By the first delta of their records.
+    pub attributions: FxHashMap<DeltaId, Arc<Attribution>>,
+    /// For each message, the chunks that do not directly follow it.
+    pub later_chunks: FxHashMap<DeltaId, SmallVec<[RunNumber; 2]>>,
+    /// For each message, the runs that make their cause its parent.
+    pub parent_writes: FxHashMap<DeltaId, SmallVec<[RunNumber; 2]>>,
     /// The fork and merge markers.
     pub markers: Vec<RunNumber>,
     pub redactions: Redactions,
 }
 
 impl Index {
-    fn add_run(&mut self, position: u64, header: &RunHeader) {
-        let (run, deltas) = (
-            self.runs.get_next_number(),
-            (header.id, header.get_delta_count()),
-        );
-        self.graph
-            .add_run(header.id, header.get_delta_count(), &header.parents)
-            .expect("the run was validated");
-        self.branches
-            .add_deltas(&self.graph, &header.branch, deltas, Some(&header.parents));
-        let file = self.files.add_run(&self.graph, header, run);
-        let message = self.link_message(header, run);
-        self.runs.add_series(deltas, 1, position, message, file);
-        match &header.operation {
-            Operation::Splices { .. } => {
-                let edited_files = &mut self.messages[message].edited_files;
-                edited_files.extend(file.filter(|file| edited_files.last() != Some(file)));
-            }
-            Operation::ExtendMessage { message, .. } => {
-                // A chunk for a delta that is not a message is a no-op.
-                if let Ok(message) = self.get_message_number(*message) {
-                    self.messages[message].text_runs.push(run);
-                }
-            }
-            Operation::Import { commit, manifest } => self.imports.push(ImportRecord {
-                id: header.id,
-                commit: commit.clone(),
-                manifest: manifest.clone(),
-            }),
-            &Operation::Comment {
-                file,
-                offset,
-                length,
-            } => {
-                self.comments.entry(file).or_default().push(CommentRecord {
-                    run,
-                    offset,
-                    length,
-                });
-            }
-            Operation::Fork | Operation::Merge { .. } => self.markers.push(run),
-            Operation::Redact { ranges, blobs, .. } => self.add_redaction(header.id, ranges, blobs),
-            _ => {}
-        }
-    }
-
-    /// A cause that is not a message stands for its own cause, so every delta traces to a message.
-    fn get_cause(&self, header: &RunHeader) -> MessageNumber {
-        self.messages
-            .find_number(header.cause)
-            .unwrap_or_else(|| self.runs[header.cause].message)
-    }
-
-    /// Adds the message that `header` creates, or finds its cause.
-    fn link_message(&mut self, header: &RunHeader, run: RunNumber) -> MessageNumber {
-        let (role, external_id) = match &header.operation {
-            Operation::Message { role, external_id } => (*role, external_id.clone()),
-            // A redaction is its own cause: an empty message outside the transcript.
-            Operation::Redact { .. } => (Role::System, None),
-            _ => return self.get_cause(header),
-        };
-        let record = MessageRecord {
-            id: header.id,
-            role,
-            author: header.author.clone(),
-            time_ms: header.time_ms,
-            parent: (header.cause != header.id).then(|| self.get_cause(header)),
-            external_id,
-            is_in_transcript: !header.is_redaction(),
-            text_runs: smallvec![run],
-            edited_files: SmallVec::new(),
-        };
-        self.messages.add_message(&self.graph, record)
-    }
-
-    fn add_redaction(&mut self, id: DeltaId, ranges: &[TextRange], blobs: &[BlobId]) {
-        self.redactions.ids.insert(id);
-        self.redactions.blobs.extend(blobs);
-        for range in ranges {
-            self.redactions
-                .ranges
-                .entry(range.delta)
-                .or_default()
-                .push(*range);
-            if let Some(file) = self.runs.find_run(range.delta).and_then(|run| run.file) {
-                self.redactions
-                    .files
-                    .entry(self.files[file].id)
-                    .or_default()
-                    .insert(id);
-            }
-        }
-    }
-
     pub fn get_order_key(&self, id: DeltaId) -> OrderKey {
-        (
-            self.graph.get_depth(id).expect("the delta was ingested"),
-            id,
-        )
+        (self.graph.get_depth(id).unwrap_or(u64::MAX), id)
     }
 
-    /// Returns the single run that holds `id`.
-    pub fn get_run(&self, id: DeltaId) -> Result<RunRecord> {
-        Ok(self.runs.find_run(id).ok_or(GraphError::UnknownDelta(id))?)
+    pub fn check_delta(&self, id: DeltaId) -> Result<()> {
+        match self.graph.contains(id) {
+            true => Ok(()),
+            false => Err(GraphError::UnknownDelta(id).into()),
+        }
     }
 
-    pub fn get_message_number(&self, id: DeltaId) -> Result<MessageNumber> {
-        self.messages
-            .find_number(id)
-            .or_else(|| {
-                Some(self.runs.find_run(id)?.message)
-                    .filter(|&message| self.messages[message].id == id)
+    /// Checks that `id` can be a cause: a message, or a redaction or git record without a cause.
+    pub fn check_message(&self, id: DeltaId) -> Result<()> {
+        match self.graph.contains(id) && self.get_cause(id) == id {
+            true => Ok(()),
+            false => Err(Error::MessageNotFound(id)),
+        }
+    }
+
+    /// Returns the message that caused the ingested delta `id`, or `id` if that is a message.
+    pub fn get_cause(&self, id: DeltaId) -> DeltaId {
+        match self.runs.get_entry(id) {
+            RunEntry::Message(message) => message,
+            RunEntry::Record(record) => record.message,
+        }
+    }
+
+    /// Returns how [`Self::get_cause`] was established.
+    pub fn get_certainty(&self, id: DeltaId) -> Certainty {
+        let record = self.runs.find_record(id);
+        record.map_or(Certainty::Exact, |record| record.certainty)
+    }
+
+    pub fn get_attribution(&self, id: DeltaId) -> Option<&Arc<Attribution>> {
+        self.attributions.get(&self.runs.find_record(id)?.get_id())
+    }
+
+    /// Returns the number of deltas of `actor` in `scope`.
+    pub fn get_scoped_count(&self, actor: cdg_graph::ActorId, scope: Scope) -> u32 {
+        match scope {
+            Some(clock) => self.graph.get_included_count(clock, actor),
+            None => self.graph.get_actor_length(actor),
+        }
+    }
+
+    /// Lists the first ID and the count of the deltas in `scope` that hold text of `message`. The
+    /// range that starts with `message` is the first.
+    pub fn list_message_ranges(
+        &self,
+        message: DeltaId,
+        scope: Scope,
+    ) -> impl Iterator<Item = (DeltaId, u32)> {
+        let first = (
+            message,
+            self.runs.find_next_start(message).unwrap_or(u32::MAX),
+        );
+        let later = self.later_chunks.get(&message).into_iter().flatten();
+        let later = later.map(|&run| (self.runs[run].get_id(), self.runs[run].get_end_sequence()));
+        std::iter::once(first)
+            .chain(later)
+            .filter_map(move |(id, end)| {
+                let end = end.min(self.get_scoped_count(id.actor, scope));
+                (id.sequence < end).then(|| (id, end - id.sequence))
             })
-            .ok_or(Error::MessageNotFound(id))
     }
 
-    /// Returns the ID that `message` has in the version `clock`.
-    pub fn resolve_message(&self, message: MessageNumber, clock: Clock) -> DeltaId {
-        self.messages
-            .resolve_alias(message, |id| self.graph.includes(clock, id))
+    /// Lists the files in which `message` caused splices. A file may repeat.
+    pub fn list_edited_files(&self, message: DeltaId) -> impl Iterator<Item = FileId> {
+        let records = self.runs.list_records(RunNumber::default());
+        records
+            .filter(move |(_, run)| run.message == message && run.kind == RunKind::Splices)
+            .filter_map(|(_, run)| Some(self.files[run.file?].id))
     }
 
     /// Returns the last delta of `run` that the version `clock` contains.
     pub fn get_last_included_id(&self, run: &RunRecord, clock: Clock) -> Option<DeltaId> {
-        run.get_last_included_id(self.graph.get_included_count(clock, run.get_id().actor))
+        run.get_last_included_id(self.graph.get_included_count(clock, run.actor))
     }
 
     /// Lists the last included delta of each run that edits, creates, renames or rewrites `file`.

@@ -97,24 +97,9 @@ impl<T: DeserializeOwned> PagedVec<T> {
         self.length += 1;
     }
 
-    #[inline]
-    pub fn last_mut(&mut self) -> Option<&mut T> {
-        self.length.checked_sub(1).map(|index| &mut self[index])
-    }
-
     /// Lists the items from the index `start` on.
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = &T> {
         (start..self.length).map(|index| &self[index])
-    }
-
-    /// As [`slice::partition_point`].
-    pub fn partition_point(&self, is_before: impl Fn(&T) -> bool) -> usize {
-        let page_count = self
-            .pages
-            .partition_point(|page| is_before(&page.get_items()[0]));
-        page_count.checked_sub(1).map_or(0, |page| {
-            page * PAGE_LENGTH + self.pages[page].get_items().partition_point(is_before)
-        })
     }
 }
 
@@ -151,13 +136,6 @@ mod tests {
             expected[index] += 1;
             let bytes = postcard::to_extend(&actual, Vec::new()).unwrap();
             actual = postcard::from_bytes(&bytes).unwrap();
-            for limit in [0, 10 * PAGE_LENGTH, 10 * PAGE_LENGTH + 5, usize::MAX] {
-                let is_before = |&item: &usize| item < limit;
-                assert_eq!(
-                    actual.partition_point(is_before),
-                    expected.partition_point(is_before)
-                );
-            }
             assert!(actual.iter_from(0).eq(&expected));
             actual = postcard::from_bytes(&bytes).unwrap();
         }

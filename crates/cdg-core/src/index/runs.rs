@@ -1,35 +1,55 @@
-//! The table of all runs. Parents, author and time stay in the stored chunk.
+//! The kind and the cause of every delta. Parents, names, roles and times stay in the stored chunk.
 //!
-//! One record of 40 bytes covers a whole series of runs, such as the keystrokes of one burst of
-//! typing. For ancestry, causes and conflicts a series behaves as one long run. Only reading stored
-//! headers and bodies needs the single runs, which [`RunRecord::list_runs`] gives.
+//! Each actor's deltas are tiled by messages and by [`RunRecord`]s. Most deltas of an agent are a
+//! message or the chunks that directly follow it, and those take 4 bytes for each message. A record
+//! covers any other run, or several adjacent ones that differ only in their time.
 
 use std::ops::{Index, Range};
 
+use cdg_delta::Certainty;
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::FileNumber;
 use super::paged_vec::PagedVec;
-use super::{FileNumber, MessageNumber};
 
-/// The replica-local number of a series of runs. Ancestors have lower numbers.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+/// The replica-local number of a [`RunRecord`]. Ancestors have lower numbers.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub(crate) struct RunNumber(u32);
 
+impl RunNumber {
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn get_distance(self, other: Self) -> u32 {
+        self.0.abs_diff(other.0)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum RunKind {
+    Splices,
+    /// Chunks of the run's cause.
+    MessageChunks,
+    Other,
+}
+
+/// Consecutive deltas of one actor, of which only the first has parents by other actors.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RunRecord {
-    actor: ActorId,
-    sequence: u32,
-    /// The deltas of all the runs, which have equal lengths.
+    pub(super) actor: ActorId,
+    pub(super) sequence: u32,
     pub delta_count: u32,
-    run_count: u32,
-    /// The position of the first run.
-    pub position: u64,
-    /// The cause, or the run itself if it is a message.
-    pub message: MessageNumber,
-    /// The file that the runs change.
+    /// The cause. A redaction or a git record may be its own.
+    pub message: DeltaId,
+    /// The file that the deltas change.
     pub file: Option<FileNumber>,
+    pub kind: RunKind,
+    pub certainty: Certainty,
 }
 
 impl RunRecord {
@@ -37,70 +57,48 @@ impl RunRecord {
         DeltaId::new(self.actor, self.sequence)
     }
 
-    pub fn get_last_id(&self) -> DeltaId {
-        self.get_id().advance_by(self.delta_count - 1)
-    }
-
-    pub fn get_end_position(&self) -> u64 {
-        self.position + u64::from(self.run_count)
+    pub fn get_end_sequence(&self) -> u32 {
+        self.sequence + self.delta_count
     }
 
     /// Returns the record's last delta among the first `included_count` deltas of its actor.
     pub fn get_last_included_id(&self, included_count: u32) -> Option<DeltaId> {
-        let count = included_count
-            .saturating_sub(self.sequence)
-            .min(self.delta_count);
-        Some(self.get_id().advance_by(count.checked_sub(1)?))
+        let end = included_count.min(self.get_end_sequence());
+        (self.sequence < end).then(|| DeltaId::new(self.actor, end - 1))
     }
+}
 
-    /// Splits the series into records of one run each.
-    pub fn list_runs(self) -> impl DoubleEndedIterator<Item = Self> {
-        (0..self.run_count).map(move |run_index| self.get_run(run_index))
-    }
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct ActorRuns {
+    /// The sequence number of each message.
+    messages: Vec<u32>,
+    /// The first sequence number of each record.
+    records: SmallVec<[(u32, RunNumber); 2]>,
+}
 
-    /// Returns the runs whose IDs satisfy `is_selected`, which are a suffix, unless there are none.
-    #[inline]
-    pub fn get_suffix(self, is_selected: impl Fn(DeltaId) -> bool) -> Option<Self> {
-        if is_selected(self.get_id()) {
-            return Some(self);
-        }
-        let first = self
-            .list_runs()
-            .rev()
-            .take_while(|run| is_selected(run.get_id()))
-            .last()?;
-        let run_count = (self.get_end_position() - first.position) as u32;
-        Some(Self {
-            run_count,
-            delta_count: run_count * first.delta_count,
-            ..first
-        })
+impl ActorRuns {
+    /// Returns the number of messages and of records that start at or before `sequence`.
+    fn count_started(&self, sequence: u32) -> (usize, usize) {
+        (
+            self.messages.partition_point(|&start| start <= sequence),
+            self.records
+                .partition_point(|&(start, _)| start <= sequence),
+        )
     }
+}
 
-    pub fn get_run_length(&self) -> u32 {
-        if self.run_count == 1 {
-            self.delta_count
-        } else {
-            self.delta_count / self.run_count
-        }
-    }
-
-    fn get_run(&self, run_index: u32) -> Self {
-        Self {
-            sequence: self.sequence + run_index * self.get_run_length(),
-            delta_count: self.get_run_length(),
-            run_count: 1,
-            position: self.position + u64::from(run_index),
-            ..*self
-        }
-    }
+/// What a delta is part of.
+#[derive(Clone, Copy)]
+pub(crate) enum RunEntry<'a> {
+    /// This message, or the chunks that directly follow it.
+    Message(DeltaId),
+    Record(&'a RunRecord),
 }
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RunTable {
     records: PagedVec<RunRecord>,
-    /// For each actor, the first sequence number of each series.
-    actors: FxHashMap<ActorId, SmallVec<[(u32, RunNumber); 6]>>,
+    actors: FxHashMap<ActorId, ActorRuns>,
 }
 
 impl RunTable {
@@ -108,98 +106,97 @@ impl RunTable {
         RunNumber(u32::try_from(self.records.len()).expect("run count fits in 32 bits"))
     }
 
-    pub fn get_last_number(&self) -> Option<RunNumber> {
-        self.get_next_number().0.checked_sub(1).map(RunNumber)
-    }
-
-    /// Starts a series of `run_count` runs with `delta_count` deltas in all.
     #[inline]
-    pub fn add_series(
-        &mut self,
-        (DeltaId { actor, sequence }, delta_count): (DeltaId, u32),
-        run_count: u32,
-        position: u64,
-        message: MessageNumber,
-        file: Option<FileNumber>,
-    ) -> RunNumber {
+    pub(super) fn add_record(&mut self, record: RunRecord) -> RunNumber {
         let number = self.get_next_number();
-        self.actors
-            .entry(actor)
-            .or_default()
-            .push((sequence, number));
-
-        self.records.push(RunRecord {
-            actor,
-            sequence,
-            delta_count,
-            run_count,
-            position,
-            message,
-            file,
-        });
+        let actor = self.actors.entry(record.actor).or_default();
+        actor.records.push((record.sequence, number));
+        self.records.push(record);
         number
     }
 
-    /// Appends `run_count` runs of its `run_length` to the last series, and returns it.
-    pub fn extend_last_series(&mut self, run_count: u32, run_length: u32) -> RunRecord {
-        let record = self.records.last_mut().expect("a series was started");
-        record.delta_count += run_count * run_length;
-        record.run_count += run_count;
-        *record
+    pub(super) fn extend_record(&mut self, number: RunNumber, delta_count: u32) {
+        self.records[number.0 as usize].delta_count += delta_count;
     }
 
-    /// Returns the series that holds the delta `id`.
-    pub fn find_series(&self, id: DeltaId) -> Option<RunNumber> {
-        let runs = self.actors.get(&id.actor)?;
-        let (start, number) = runs[runs.partition_point(|(start, _)| *start <= id.sequence) - 1];
-        (id.sequence - start < self[number].delta_count).then_some(number)
+    pub(super) fn add_messages(&mut self, actor: ActorId, sequences: &[u32]) {
+        let actor = self.actors.entry(actor).or_default();
+        actor.messages.extend_from_slice(sequences);
     }
 
-    /// Returns the single run that holds the delta `id`.
-    pub fn find_run(&self, id: DeltaId) -> Option<RunRecord> {
-        let series = &self[self.find_series(id)?];
-        Some(series.get_run((id.sequence - series.sequence) / series.get_run_length()))
+    pub(super) fn find_last_record(&self, actor: ActorId) -> Option<RunNumber> {
+        Some(self.actors.get(&actor)?.records.last()?.1)
     }
 
-    /// Lists the series that start at or after `position`.
-    pub fn list_records(&self, position: u64) -> impl Iterator<Item = &RunRecord> {
-        self.records.iter_from(
-            self.records
-                .partition_point(|record| record.position < position),
-        )
+    /// Returns the entry of the ingested delta `id`.
+    #[inline]
+    pub fn get_entry(&self, id: DeltaId) -> RunEntry<'_> {
+        match self.find_record(id) {
+            Some(record) => RunEntry::Record(record),
+            None => {
+                let start = self.list_messages(id.actor, 0..id.sequence + 1).last();
+                RunEntry::Message(start.map_or(id, |&start| DeltaId::new(id.actor, start)))
+            }
+        }
     }
 
-    /// Lists the single runs of each of `series`.
-    pub fn list_runs(&self, series: &[RunNumber]) -> impl Iterator<Item = RunRecord> {
-        series.iter().flat_map(|&series| self[series].list_runs())
+    /// Returns the record that holds `id`. Messages and the chunks directly after them have none.
+    #[inline]
+    pub fn find_record(&self, id: DeltaId) -> Option<&RunRecord> {
+        let records = &self.actors.get(&id.actor)?.records;
+        let count = records.partition_point(|&(start, _)| start <= id.sequence);
+        Some(&self[records[..count].last()?.1]).filter(|run| id.sequence < run.get_end_sequence())
     }
 
-    /// Lists the series of a known `actor` that overlap the non-empty range `sequences`.
+    /// Returns the sequence number of the first message or record of `id.actor` after `id`.
+    pub fn find_next_start(&self, id: DeltaId) -> Option<u32> {
+        let actor = self.actors.get(&id.actor)?;
+        let (message_count, record_count) = actor.count_started(id.sequence);
+        let record_start = actor.records.get(record_count).map(|(start, _)| start);
+        let starts = actor.messages.get(message_count).into_iter();
+        starts.chain(record_start).min().copied()
+    }
+
+    /// Lists the sequence numbers of the messages of `actor` in `sequences`.
+    pub fn list_messages(&self, actor: ActorId, sequences: Range<u32>) -> &[u32] {
+        let messages = self
+            .actors
+            .get(&actor)
+            .map_or(&[][..], |runs| &runs.messages);
+        let messages = &messages[..messages.partition_point(|&start| start < sequences.end)];
+        &messages[messages.partition_point(|&start| start < sequences.start)..]
+    }
+
+    /// Lists the records from `start` on.
+    pub fn list_records(&self, start: RunNumber) -> impl Iterator<Item = (RunNumber, &RunRecord)> {
+        let records = self.records.iter_from(start.0 as usize);
+        (start.0..).map(RunNumber).zip(records)
+    }
+
+    /// Lists the records of `actor` that overlap `sequences`.
     pub fn list_actor_runs(
         &self,
         actor: ActorId,
         sequences: Range<u32>,
     ) -> impl Iterator<Item = &RunRecord> {
-        let runs = &self.actors[&actor];
-        runs[runs.partition_point(|(start, _)| *start <= sequences.start) - 1..]
+        let records = self
+            .actors
+            .get(&actor)
+            .map_or(&[][..], |runs| &runs.records);
+        let count = records.partition_point(|&(start, _)| start <= sequences.start);
+        records[count.saturating_sub(1)..]
             .iter()
-            .take_while(move |(start, _)| *start < sequences.end)
+            .take_while(move |&&(start, _)| start < sequences.end)
             .map(|&(_, number)| &self[number])
+            .filter(move |record| sequences.start < record.get_end_sequence())
     }
 }
 
 impl Index<RunNumber> for RunTable {
     type Output = RunRecord;
 
+    #[inline]
     fn index(&self, number: RunNumber) -> &RunRecord {
         &self.records[number.0 as usize]
-    }
-}
-
-impl Index<DeltaId> for RunTable {
-    type Output = RunRecord;
-
-    fn index(&self, id: DeltaId) -> &RunRecord {
-        &self[self.find_series(id).expect("the delta was ingested")]
     }
 }

@@ -8,7 +8,6 @@ use cdg_graph::DeltaId;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use crate::cache::Overflow;
 use crate::{Document, FileReader, Result, Source, Unit};
 
 /// A maximal range of characters that one delta inserted.
@@ -44,7 +43,8 @@ pub struct ChangeSpan {
 }
 
 impl FileReader<'_> {
-    fn list_blame_spans(&mut self, range: Range<u32>) -> Vec<BlameSpan> {
+    fn list_blame_spans(&mut self, range: Range<u32>) -> Result<Vec<BlameSpan>> {
+        let index = self.index;
         let mut spans = Vec::<BlameSpan>::new();
         let mut offset = u64::from(range.start);
         self.visit_spans(range, |span| {
@@ -53,6 +53,15 @@ impl FileReader<'_> {
             } else {
                 (1, span.length.into())
             };
+            let certainty = index.get_certainty(span.delta);
+            let attribution = index.get_attribution(span.delta);
+            let origin = attribution.and_then(|attribution| attribution.origin.as_ref());
+            let origin = origin.map(|origin| BlameOrigin {
+                delta: origin.character.delta,
+                message: origin.message,
+                certainty: origin.certainty,
+                is_foreign: origin.thread.is_some(),
+            });
             for delta in (0..delta_count).map(|index| span.delta.advance_by(index)) {
                 match spans.last_mut() {
                     Some(last) if last.delta == delta => last.length += length,
@@ -61,19 +70,19 @@ impl FileReader<'_> {
                         length,
                         delta,
                         message: span.message,
-                        certainty: Certainty::Exact,
-                        origin: None,
+                        certainty,
+                        origin,
                     }),
                 }
                 offset += length;
             }
-        });
-        spans
+        })?;
+        Ok(spans)
     }
 
-    fn list_change_spans(&mut self, message: DeltaId, unit: Unit) -> Vec<ChangeSpan> {
+    fn list_change_spans(&mut self, message: DeltaId, unit: Unit) -> Result<Vec<ChangeSpan>> {
         let mut ranges = Vec::<Range<u32>>::new();
-        let (mut offset, length) = (0, self.get_length());
+        let (mut offset, length) = (0, self.get_length()?);
         self.visit_spans(0..length, |span| {
             if span.message == message {
                 match ranges.last_mut() {
@@ -82,18 +91,18 @@ impl FileReader<'_> {
                 }
             }
             offset += span.length;
-        });
-        let offsets = self.build_offset_map(unit);
+        })?;
+        let offsets = self.build_offset_map(unit)?;
         let ranges = ranges
             .into_iter()
             .map(|range| offsets.convert_to_units(range));
-        ranges
+        Ok(ranges
             .map(|(offset, length)| ChangeSpan {
                 path: self.state.entry.path.clone(),
                 offset,
                 length,
             })
-            .collect()
+            .collect())
     }
 }
 
@@ -107,10 +116,10 @@ impl<S: Source> Document<S> {
         length: Option<u64>,
         unit: Unit,
     ) -> Result<Vec<BlameSpan>> {
-        let mut spans = self.map_file(version, path, |reader| -> Result<_> {
-            let offsets = reader.build_offset_map(unit);
+        self.map_file(version, path, |reader| {
+            let offsets = reader.build_offset_map(unit)?;
             let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
-            let mut spans = reader.list_blame_spans(offsets.convert_to_scalars(offset, length)?);
+            let mut spans = reader.list_blame_spans(offsets.convert_to_scalars(offset, length)?)?;
             if unit != Unit::Scalar {
                 for span in &mut spans {
                     (span.offset, span.length) = offsets
@@ -118,23 +127,7 @@ impl<S: Source> Document<S> {
                 }
             }
             Ok(spans)
-        })??;
-        let mut header: Option<cdg_delta::RunHeader> = None;
-        for span in &mut spans {
-            let current = match header.take().filter(|header| header.contains(span.delta)) {
-                Some(header) => header,
-                None => self.get_run_header(span.delta)?,
-            };
-            span.certainty = current.certainty;
-            span.origin = current.get_origin().map(|origin| BlameOrigin {
-                delta: origin.character.delta,
-                message: origin.message,
-                certainty: origin.certainty,
-                is_foreign: origin.thread.is_some(),
-            });
-            header = Some(current);
-        }
-        Ok(spans)
+        })
     }
 
     /// Lists the text that `message` caused and that is visible at `version`, by path and offset.
@@ -146,13 +139,9 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<ChangeSpan>> {
         let clock = self.check_out(version)?;
         let index = &self.index;
-        let message = index.get_message_number(message)?;
-        let aliases = index.messages.list_aliases(&message);
-        let edited_files = aliases
-            .iter()
-            .flat_map(|&alias| &index.messages[alias].edited_files);
-        let mut files: FxHashSet<_> = edited_files.map(|&file| index.files[file].id).collect();
-        let is_caused = |&import: &DeltaId| aliases.contains(&index.runs[import].message);
+        index.check_message(message)?;
+        let mut files: FxHashSet<_> = index.list_edited_files(message).collect();
+        let is_caused = |&import: &DeltaId| index.get_cause(import) == message;
         if self.tree.list_imports().iter().any(is_caused) {
             let imported = self
                 .tree
@@ -160,10 +149,9 @@ impl<S: Source> Document<S> {
                 .filter(|state| state.import.as_ref().is_some_and(is_caused));
             files.extend(imported.map(|state| state.entry.file));
         }
-        let message = index.resolve_message(message, clock);
         let states = self.tree.select_states(files.into_iter());
         Ok(self
-            .map_visible_texts(states, clock, Overflow::Save, |reader| {
+            .map_text_files(states, clock, |reader| {
                 reader.list_change_spans(message, unit)
             })?
             .concat())

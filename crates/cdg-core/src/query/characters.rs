@@ -49,7 +49,7 @@ pub(super) fn visit_indexed_fragments(
     graph: &Graph,
     clock: Clock,
     mut visit: impl FnMut(Fragment<'_>, u32),
-) {
+) -> Result<()> {
     // The characters of one delta keep their order, so counting them gives their indexes.
     let mut visited_counts = FxHashMap::<Option<DeltaId>, u32>::default();
     weave.visit_fragments(graph, clock, |fragment| {
@@ -59,7 +59,8 @@ pub(super) fn visit_indexed_fragments(
         let visited_count = visited_counts.entry(fragment.span.origin).or_default();
         visit(fragment, *visited_count);
         *visited_count += fragment.span.length;
-    });
+    })?;
+    Ok(())
 }
 
 /// Identifies the visible characters in `range`. Base text belongs to `import`.
@@ -69,7 +70,7 @@ fn collect_character_spans(
     clock: Clock,
     import: Option<DeltaId>,
     range: Range<u32>,
-) -> Vec<CharacterSpan> {
+) -> Result<Vec<CharacterSpan>> {
     let mut spans = Vec::new();
     visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
         let start = range.start.max(fragment.offset);
@@ -105,7 +106,7 @@ fn collect_character_spans(
                 first_index + start - fragment.offset,
             );
         }
-    });
+    })?;
     spans.dedup_by(|next, span| {
         let is_consecutive = next.character.delta == span.character.delta
             && u64::from(next.character.offset) == u64::from(span.character.offset) + span.length;
@@ -114,7 +115,7 @@ fn collect_character_spans(
         }
         is_consecutive
     });
-    spans
+    Ok(spans)
 }
 
 impl<S: Source> Document<S> {
@@ -128,17 +129,11 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<CharacterSpan>> {
         let (clock, state) = self.open_text_file(version, path)?;
         self.map_weave(&state, &[clock], |index, weave, offsets| {
-            let offsets = offsets.get_map(weave, &index.graph, clock, Unit::Scalar);
+            let offsets = offsets.get_map(weave, &index.graph, clock, Unit::Scalar)?;
             let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
             let range = offsets.convert_to_scalars(offset, length)?;
-            Ok(collect_character_spans(
-                weave,
-                &index.graph,
-                clock,
-                state.import,
-                range,
-            ))
-        })?
+            collect_character_spans(weave, &index.graph, clock, state.import, range)
+        })
     }
 
     /// Returns the identity and the cause of the character at `offset`, in scalars.
@@ -150,7 +145,7 @@ impl<S: Source> Document<S> {
     ) -> Result<CharacterTrace> {
         let character = self.list_characters(version, path, offset, Some(1))?[0].character;
         let span = self.blame_file(version, path, offset, Some(1), Unit::Scalar)?[0];
-        let header = self.get_run_header(character.delta)?;
+        let header = self.get_run_structure(character.delta)?;
         let mut attribution = header.attribution.as_deref().cloned().unwrap_or_default();
         if let Some(origin) = &mut attribution.origin {
             origin.character.offset = origin.character.offset.saturating_add(character.offset);
@@ -192,7 +187,7 @@ impl<S: Source> Document<S> {
         let mut requests: Vec<_> = keys.zip(0..).collect();
         requests.sort_unstable();
         self.map_weave(&state, &[clock], |index, weave, offsets| {
-            let offsets = offsets.get_map(weave, &index.graph, clock, unit);
+            let offsets = offsets.get_map(weave, &index.graph, clock, unit)?;
             let mut positions = vec![None; characters.len()];
             visit_indexed_fragments(weave, &index.graph, clock, |fragment, first_index| {
                 let Fragment {
@@ -220,8 +215,8 @@ impl<S: Source> Document<S> {
                         is_deleted: is_hidden || !deleters.is_empty(),
                     });
                 }
-            });
-            positions
+            })?;
+            Ok(positions)
         })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cdg_graph::{Clock, DeltaId};
 use serde::Serialize;
 
-use crate::cache::Overflow;
+use crate::cache::ChunkPart;
 use crate::index::{CommentRecord, RunNumber};
 use crate::{Document, FileReader, Result, Source, Unit};
 
@@ -52,7 +52,7 @@ impl CommentRecord {
 }
 
 impl FileReader<'_> {
-    fn locate_comments(&mut self, unit: Unit) -> Vec<CommentLocation> {
+    fn locate_comments(&mut self, unit: Unit) -> Result<Vec<CommentLocation>> {
         let (index, graph) = (self.index, &self.index.graph);
         let get_id = |comment: &CommentRecord| index.runs[comment.run].get_id();
         let comments = index.comments[&self.state.entry.file].iter();
@@ -68,8 +68,8 @@ impl FileReader<'_> {
         };
         let anchors: Vec<_> = comments.iter().flat_map(list_anchors).collect();
         let clock = self.clock;
-        let anchors = self.get_weave().map_anchors(graph, &anchors, clock);
-        let offsets = self.build_offset_map(unit);
+        let anchors = self.get_weave().map_anchors(graph, &anchors, clock)?;
+        let offsets = self.build_offset_map(unit)?;
         let locations = comments
             .iter()
             .zip(anchors.chunks(2))
@@ -82,7 +82,7 @@ impl FileReader<'_> {
                     length,
                 }
             });
-        locations.collect()
+        Ok(locations.collect())
     }
 }
 
@@ -100,33 +100,25 @@ impl<S: Source> Document<S> {
             None => self.tree.select_states(self.index.comments.keys().copied()),
         };
         states.retain(|state| self.index.comments.contains_key(&state.entry.file));
-        let locations = self.map_text_files(states, clock, Overflow::Save, |reader| {
-            reader.locate_comments(unit)
-        })?;
+        let locations =
+            self.map_text_files(states, clock, |reader| reader.locate_comments(unit))?;
         let mut locations: Vec<_> = locations.into_iter().flatten().collect();
         let index = &self.index;
         locations
             .sort_by_cached_key(|location| index.get_order_key(index.runs[location.run].get_id()));
 
-        let runs: Vec<_> = locations
-            .iter()
-            .map(|location| index.runs[location.run])
-            .collect();
-        let headers = self.loader.load_headers(&runs)?;
-        let bodies = self.loader.load_bodies(index, &runs)?;
-        let comments =
-            locations
-                .into_iter()
-                .zip(headers)
-                .zip(bodies)
-                .map(|((location, header), body)| Comment {
-                    comment: header.id,
-                    path: location.path,
-                    offset: location.offset,
-                    length: location.length,
-                    text: body.get_text().to_owned(),
-                    author: header.author,
-                });
-        Ok(comments.collect())
+        let comments = locations.into_iter().map(|location| {
+            let comment = index.runs[location.run].get_id();
+            let run = self.loader.load_run(index, comment, ChunkPart::Files)?;
+            Ok(Comment {
+                comment,
+                path: location.path,
+                offset: location.offset,
+                length: location.length,
+                text: run.body.get_text().to_owned(),
+                author: run.header.author,
+            })
+        });
+        comments.collect()
     }
 }

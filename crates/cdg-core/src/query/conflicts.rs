@@ -9,7 +9,6 @@ use serde::Serialize;
 
 use super::merge_sides::MergeSides;
 use super::overlaps::{find_overlaps, has_common_descendant};
-use crate::cache::Overflow;
 use crate::index::{FileRecord, Index, Register};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::{Document, FileReader, Result, Source, Unit};
@@ -52,15 +51,7 @@ struct ConflictFinder<'a> {
 
 impl ConflictFinder<'_> {
     fn create_conflict(self, kind: ConflictKind, path: &Arc<str>, sides: &[DeltaId]) -> Conflict {
-        let mut causes: Vec<_> = sides
-            .iter()
-            .map(|&side| self.index.runs[side].message)
-            .collect();
-        causes.dedup();
-        let mut messages: Vec<_> = causes
-            .into_iter()
-            .map(|cause| self.index.resolve_message(cause, self.clock))
-            .collect();
+        let mut messages = Vec::from_iter(sides.iter().map(|&side| self.index.get_cause(side)));
         messages.sort_unstable();
         messages.dedup();
         Conflict {
@@ -214,7 +205,7 @@ impl FileReader<'_> {
         merge: Option<MergeSides>,
         limit: usize,
         unit: Unit,
-    ) -> Vec<Conflict> {
+    ) -> Result<Vec<Conflict>> {
         let finder = ConflictFinder {
             index: self.index,
             clock: self.clock,
@@ -227,8 +218,8 @@ impl FileReader<'_> {
             finder.clock,
             merge,
             &resolutions,
-        );
-        let offsets = self.build_offset_map(unit);
+        )?;
+        let offsets = self.build_offset_map(unit)?;
         let conflicts = overlaps.iter().take(limit).map(|overlap| {
             let (offset, length) =
                 offsets.convert_to_units(overlap.extent.start..overlap.extent.end);
@@ -243,7 +234,7 @@ impl FileReader<'_> {
                 ..conflict
             }
         });
-        conflicts.collect()
+        Ok(conflicts.collect())
     }
 }
 
@@ -334,10 +325,9 @@ impl<S: Source> Document<S> {
             if conflicts.len() >= limit {
                 break;
             }
-            let overlaps =
-                self.map_text_files(batch.to_vec(), clock, Overflow::Save, |reader| {
-                    reader.list_overlaps(merge, limit, unit)
-                })?;
+            let overlaps = self.map_text_files(batch.to_vec(), clock, |reader| {
+                reader.list_overlaps(merge, limit, unit)
+            })?;
             conflicts.extend(overlaps.into_iter().flatten());
         }
         conflicts.truncate(limit);

@@ -155,17 +155,18 @@ impl<S: Source> Document<S> {
         self.map_weave(new, &[from, to], |index, weave, offsets| {
             let graph = &index.graph;
             if old.as_ref().filter(is_text).is_none() {
-                let text = weave.read_text(graph, to);
-                return if text.is_empty() {
+                let text = weave.read_text(graph, to)?;
+                return Ok(if text.is_empty() {
                     Vec::new()
                 } else {
                     vec![(0, 0, text)]
-                };
+                });
             }
-            let mut offsets =
-                (unit != Unit::Scalar).then(|| offsets.get_map(weave, graph, from, unit));
+            let mut offsets = (unit != Unit::Scalar)
+                .then(|| offsets.get_map(weave, graph, from, unit))
+                .transpose()?;
             let splices = weave
-                .diff_versions(graph, from, to)
+                .diff_versions(graph, from, to)?
                 .into_iter()
                 .map(|change| {
                     let Some(offsets) = &mut offsets else {
@@ -180,7 +181,7 @@ impl<S: Source> Document<S> {
                     offsets.apply_splice(range, &change.text);
                     (offset, delete_count, change.text)
                 });
-            splices.collect()
+            Ok(splices.collect())
         })
     }
 }

@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cdg_graph::{ActorId, Clock, DeltaId};
-use cdg_text::{MaterializedText, Span, Weave};
+use cdg_text::{Span, Weave};
 
-use crate::cache::Overflow;
 use crate::index::Index;
 use crate::tree::FileState;
 use crate::unit::{OffsetCache, OffsetMap};
@@ -23,55 +22,43 @@ pub struct OriginSpan {
     pub message: DeltaId,
 }
 
-enum Text<'a> {
-    Weave(&'a mut Weave, &'a mut OffsetCache),
-    Materialized(&'a MaterializedText),
-}
-
 /// One text file at one version. Offsets count Unicode scalar values.
+///
+/// A method fails if it finds the file's snapshot damaged. Return that error to the document, which
+/// rebuilds the file and repeats the read.
 pub struct FileReader<'a> {
     pub(super) index: &'a Index,
     pub(super) state: &'a FileState,
-    text: Text<'a>,
+    weave: &'a mut Weave,
+    offsets: &'a mut OffsetCache,
     pub(super) clock: Clock,
 }
 
-impl<'a> FileReader<'a> {
-    fn new(index: &'a Index, state: &'a FileState, text: Text<'a>, clock: Clock) -> Self {
-        Self {
-            index,
-            state,
-            text,
-            clock,
-        }
-    }
-
+impl FileReader<'_> {
     pub fn get_entry(&self) -> &FileEntry {
         &self.state.entry
     }
 
-    pub fn get_length(&mut self) -> u32 {
-        match &mut self.text {
-            Text::Weave(weave, _) => weave.get_length(&self.index.graph, self.clock),
-            Text::Materialized(text) => text.get_length(),
-        }
+    pub fn get_length(&mut self) -> Result<u32> {
+        Ok(self.weave.get_length(&self.index.graph, self.clock)?)
     }
 
-    pub fn read_text(&mut self) -> String {
-        match &mut self.text {
-            Text::Weave(weave, _) => weave.read_text(&self.index.graph, self.clock),
-            Text::Materialized(text) => text.read_text(),
-        }
+    pub fn read_text(&mut self) -> Result<String> {
+        Ok(self.weave.read_text(&self.index.graph, self.clock)?)
     }
 
     /// Visits the provenance of the characters in `range`, in order. Spans need not be maximal.
-    pub fn visit_spans(&mut self, range: Range<u32>, mut visit: impl FnMut(OriginSpan)) {
+    pub fn visit_spans(
+        &mut self,
+        range: Range<u32>,
+        mut visit: impl FnMut(OriginSpan),
+    ) -> Result<()> {
         let (index, state, clock) = (self.index, self.state, self.clock);
         let splice_count = index
             .files
             .find_record(state.entry.file)
             .map_or(0, |record| record.splice_count);
-        let mut causes = CauseCache::new(index, clock, range.len().min(splice_count as usize));
+        let mut causes = CauseCache::new(index, range.len().min(splice_count as usize));
         let visit_span = std::convert::identity(
             #[inline(always)]
             |span: Span| {
@@ -100,30 +87,19 @@ impl<'a> FileReader<'a> {
                 }
             },
         );
-        match &mut self.text {
-            Text::Weave(weave, _) => weave.visit_spans(&index.graph, clock, range, visit_span),
-            Text::Materialized(text) => text.visit_spans(range, visit_span),
-        }
+        Ok(self
+            .weave
+            .visit_spans(&index.graph, clock, range, visit_span)?)
     }
 
-    pub(super) fn build_offset_map(&mut self, unit: Unit) -> OffsetMap {
-        match &mut self.text {
-            Text::Weave(weave, offsets) => {
-                offsets.get_map(weave, &self.index.graph, self.clock, unit)
-            }
-            Text::Materialized(text) if unit == Unit::Scalar => {
-                OffsetMap::from_scalar_count(text.get_length())
-            }
-            Text::Materialized(text) => OffsetMap::from_text(&text.read_text(), unit),
-        }
+    pub(super) fn build_offset_map(&mut self, unit: Unit) -> Result<OffsetMap> {
+        Ok(self
+            .offsets
+            .get_map(self.weave, &self.index.graph, self.clock, unit)?)
     }
 
-    /// Only the readers of [`Document::map_text_files`] have one.
     pub(super) fn get_weave(&mut self) -> &mut Weave {
-        match &mut self.text {
-            Text::Weave(weave, _) => weave,
-            Text::Materialized(_) => unreachable!("the reader was opened for visible text only"),
-        }
+        self.weave
     }
 }
 
@@ -138,14 +114,13 @@ struct CachedCause {
 /// uncached lookup is a hash probe, a binary search and two dependent loads.
 struct CauseCache<'a> {
     index: &'a Index,
-    clock: Clock,
     slots: Vec<CachedCause>,
 }
 
 impl<'a> CauseCache<'a> {
     const MAX_SLOT_COUNT: usize = 8192;
 
-    fn new(index: &'a Index, clock: Clock, max_delta_count: usize) -> Self {
+    fn new(index: &'a Index, max_delta_count: usize) -> Self {
         let empty_slot = CachedCause {
             actor: ActorId(0),
             sequences: 0..0,
@@ -156,7 +131,6 @@ impl<'a> CauseCache<'a> {
             .min(Self::MAX_SLOT_COUNT);
         Self {
             index,
-            clock,
             slots: vec![empty_slot; slot_count],
         }
     }
@@ -169,13 +143,13 @@ impl<'a> CauseCache<'a> {
         let slot_index = hash & (self.slots.len() - 1);
         let slot = &mut self.slots[slot_index];
         if slot.actor != delta.actor || !slot.sequences.contains(&delta.sequence) {
-            let run = &self.index.runs[delta];
-            let start = run.get_id().sequence;
-            let message = self.index.resolve_message(run.message, self.clock);
+            let run = self.index.runs.find_record(delta);
             *slot = CachedCause {
                 actor: delta.actor,
-                sequences: start..start + run.delta_count,
-                message,
+                sequences: run.map_or(delta.sequence..delta.sequence + 1, |run| {
+                    run.get_id().sequence..run.get_end_sequence()
+                }),
+                message: run.map_or(delta, |run| run.message),
             };
         }
         (slot.message, slot.sequences.end)
@@ -201,7 +175,7 @@ impl<S: Source> Document<S> {
 
     pub fn get_file_length(&mut self, version: &[DeltaId], path: &str, unit: Unit) -> Result<u64> {
         self.map_file(version, path, |reader| {
-            reader.build_offset_map(unit).get_unit_count()
+            Ok(reader.build_offset_map(unit)?.get_unit_count())
         })
     }
 
@@ -229,86 +203,47 @@ impl<S: Source> Document<S> {
         &mut self,
         version: &[DeltaId],
         path: &str,
-        read: impl Fn(&mut FileReader<'_>) -> T,
+        read: impl Fn(&mut FileReader<'_>) -> Result<T>,
     ) -> Result<T> {
         let (clock, state) = self.open_text_file(version, path)?;
         let state = &state;
-        if let Some((index, text)) = self.materialize_text(state, clock)? {
-            return Ok(read(&mut FileReader::new(
-                index,
-                state,
-                Text::Materialized(text),
-                clock,
-            )));
-        }
         self.map_weave(state, &[clock], |index, weave, offsets| {
-            read(&mut FileReader::new(
+            read(&mut FileReader {
                 index,
                 state,
-                Text::Weave(weave, offsets),
+                weave,
+                offsets,
                 clock,
-            ))
+            })
         })
     }
 
     /// Calls `read` with each text file, in parallel, and returns the results in path order.
-    ///
-    /// Merged files that exceed the memory budget are dropped without a snapshot, so that the read
-    /// ends as soon as possible. [`Self::update_snapshots`] persists them later.
     pub fn map_files<T: Send>(
         &mut self,
         version: &[DeltaId],
-        read: impl Fn(&mut FileReader<'_>) -> T + Sync,
+        read: impl Fn(&mut FileReader<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
-        self.map_visible_texts(self.tree.list_states(), clock, Overflow::Discard, read)
+        self.map_text_files(self.tree.list_states(), clock, read)
     }
 
-    /// As [`Self::map_text_files`], for a `read` that needs only the version's text and provenance.
-    pub(super) fn map_visible_texts<T: Send>(
-        &mut self,
-        mut states: Vec<FileState>,
-        clock: Clock,
-        overflow: Overflow,
-        read: impl Fn(&mut FileReader<'_>) -> T + Sync,
-    ) -> Result<Vec<T>> {
-        states.retain(|state| state.entry.blob.is_none());
-        let results =
-            self.map_materialized_texts(&states, clock, overflow, |index, state, text| {
-                read(&mut FileReader::new(
-                    index,
-                    state,
-                    Text::Materialized(text),
-                    clock,
-                ))
-            })?;
-        let mut is_unread = results.iter().map(Option::is_none);
-        states.retain(|_| is_unread.next() == Some(true));
-        let mut merged_results = self
-            .map_text_files(states, clock, overflow, read)?
-            .into_iter();
-        Ok(results
-            .into_iter()
-            .filter_map(|result| result.or_else(|| merged_results.next()))
-            .collect())
-    }
-
-    /// Calls `read` with each of `states` that is a text file, merged into its weave.
+    /// Calls `read` with each of `states` that is a text file.
     pub(super) fn map_text_files<T: Send>(
         &mut self,
         mut states: Vec<FileState>,
         clock: Clock,
-        overflow: Overflow,
-        read: impl Fn(&mut FileReader<'_>) -> T + Sync,
+        read: impl Fn(&mut FileReader<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         states.retain(|state| state.entry.blob.is_none());
-        self.map_weaves(&states, clock, overflow, |index, state, weave, offsets| {
-            read(&mut FileReader::new(
+        self.map_weaves(&states, &[clock], |index, state, weave, offsets| {
+            read(&mut FileReader {
                 index,
                 state,
-                Text::Weave(weave, offsets),
+                weave,
+                offsets,
                 clock,
-            ))
+            })
         })
     }
 }

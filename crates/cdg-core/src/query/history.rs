@@ -1,9 +1,17 @@
 //! The log of runs.
+//!
+//! An entry of the log is a message, the chunks that directly follow it, or a record of the index.
+//! Which adjacent saves share an entry may differ between replicas.
 
-use cdg_delta::{FileId, Run, RunHeader};
-use cdg_graph::DeltaId;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use crate::index::RunRecord;
+use cdg_delta::{Attribution, Certainty, FileId, Run, RunHeader};
+use cdg_graph::{ActorId, Clock, DeltaId};
+
+use crate::cache::ChunkPart;
+use crate::index::{Index, RunEntry, RunNumber, RunRecord};
 use crate::{Document, Result, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,21 +24,115 @@ pub enum HistoryFilter {
     ForksAndMerges,
 }
 
-impl<S: Source> Document<S> {
-    /// Returns the header of the run that holds `delta`.
-    pub fn get_run_header(&mut self, delta: DeltaId) -> Result<RunHeader> {
-        let run = self.index.get_run(delta)?;
-        Ok(self.loader.load_headers(&[run])?.remove(0))
+impl Index {
+    /// Lists the last deltas of entries of `clock` before `before`, latest first. `find_last` returns
+    /// the sequence numbers of an actor's last entry before a sequence number.
+    pub(super) fn merge_backward(
+        &self,
+        clock: Clock,
+        before: Option<DeltaId>,
+        find_last: impl Fn(ActorId, u32) -> Option<Range<u32>>,
+    ) -> impl Iterator<Item = DeltaId> {
+        let before_key = before.map(|before| self.get_order_key(before));
+        let get_end_key = move |actor, end: u32| {
+            Some(self.get_order_key(DeltaId::new(actor, end.checked_sub(1)?)))
+        };
+        // An item without a start is an upper bound. Most actors never reach the front.
+        let mut queue = Vec::new();
+        self.graph
+            .diff_clocks(Clock::default(), clock, |actor, _, end| {
+                let end = before_key.map_or(end, |key| {
+                    end.min(1 + self.count_preceding_deltas(actor, end, key))
+                });
+                queue.extend(get_end_key(actor, end).map(|key| (key, None)));
+            });
+        let mut queue = BinaryHeap::from(queue);
+        std::iter::from_fn(move || {
+            loop {
+                let (key @ (_, id), start) = queue.pop()?;
+                let Some(start) = start else {
+                    let entry = find_last(id.actor, id.sequence + 1);
+                    queue.extend(entry.and_then(|entry| {
+                        Some((get_end_key(id.actor, entry.end)?, Some(entry.start)))
+                    }));
+                    continue;
+                };
+                queue.extend(get_end_key(id.actor, start).map(|key| (key, None)));
+                if before_key.is_none_or(|before_key| key < before_key) {
+                    return Some(id);
+                }
+            }
+        })
     }
 
-    /// Returns the run that holds `delta`.
+    /// Returns the sequence numbers before `end` of the entry that holds the delta before `end`.
+    fn find_last_entry(&self, actor: ActorId, end: u32) -> Range<u32> {
+        match self.runs.get_entry(DeltaId::new(actor, end - 1)) {
+            RunEntry::Message(message) => (message.sequence + 1).min(end - 1)..end,
+            RunEntry::Record(record) => record.get_id().sequence..end,
+        }
+    }
+
+    /// Lists the last delta in `clock` of each record that `is_selected`.
+    fn select_records(
+        &self,
+        clock: Clock,
+        is_selected: impl Fn(&RunRecord) -> bool,
+    ) -> Vec<DeltaId> {
+        let records = self.runs.list_records(RunNumber::default());
+        records
+            .filter(|(_, run)| is_selected(run))
+            .filter_map(|(_, run)| self.get_last_included_id(run, clock))
+            .collect()
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Returns the stored run that holds `delta`.
     pub fn get_run(&mut self, delta: DeltaId) -> Result<Run> {
-        let run = self.index.get_run(delta)?;
-        let body = self.loader.load_bodies(&self.index, &[run])?.remove(0);
-        Ok(Run {
-            header: self.get_run_header(delta)?,
-            body,
+        self.loader
+            .load_run(&self.index, delta, ChunkPart::Transcript)
+    }
+
+    /// Returns the header of the stored run that holds `delta`, with the time of `delta`.
+    pub fn get_run_header(&mut self, delta: DeltaId) -> Result<RunHeader> {
+        let run = self.get_run(delta)?;
+        let content = run
+            .list_deltas()
+            .nth((delta.sequence - run.header.id.sequence) as usize);
+        let time_ms = content.map_or(run.header.time_ms, |content| content.time_ms);
+        Ok(RunHeader {
+            time_ms,
+            ..run.header
         })
+    }
+
+    /// As [`Self::get_run_header`], with the time 0 and no external ID. It needs no transcript.
+    pub fn get_run_structure(&mut self, delta: DeltaId) -> Result<RunHeader> {
+        let mut header = self
+            .loader
+            .load_run(&self.index, delta, ChunkPart::Files)?
+            .header;
+        header.time_ms = 0;
+        if let cdg_delta::Operation::Message { external_id, .. } = &mut header.operation {
+            *external_id = None;
+        }
+        Ok(header)
+    }
+
+    /// Returns the message that caused `delta`, how that was established, and any further evidence.
+    /// It reads no chunk.
+    pub fn get_cause(
+        &self,
+        delta: DeltaId,
+    ) -> Result<(DeltaId, Certainty, Option<&Arc<Attribution>>)> {
+        let index = &self.index;
+        index.check_delta(delta)?;
+        Ok((
+            index.get_cause(delta),
+            index.get_certainty(delta),
+            index.get_attribution(delta),
+        ))
     }
 
     /// Lists the last delta in `version` of each matching run, by causal depth and ID.
@@ -39,37 +141,60 @@ impl<S: Source> Document<S> {
         version: &[DeltaId],
         filter: HistoryFilter,
     ) -> Result<Vec<DeltaId>> {
+        let mut ids = self.list_recent_history(version, filter, None, usize::MAX)?;
+        ids.reverse();
+        Ok(ids)
+    }
+
+    /// As [`Self::list_history`], for up to `limit` runs that end before the delta `before`, latest first.
+    pub fn list_recent_history(
+        &mut self,
+        version: &[DeltaId],
+        filter: HistoryFilter,
+        before: Option<DeltaId>,
+        limit: usize,
+    ) -> Result<Vec<DeltaId>> {
         let clock = self.get_clock(version)?;
         let index = &self.index;
-        let all_runs = index.runs.list_records(0);
-        let runs: Vec<&RunRecord> = match filter {
-            HistoryFilter::All => all_runs.collect(),
-            HistoryFilter::File(file) => all_runs
-                .filter(|run| {
-                    run.file
-                        .is_some_and(|number| index.files[number].id == file)
-                })
-                .collect(),
+        before.map_or(Ok(()), |before| index.check_delta(before))?;
+        let ids = match filter {
+            HistoryFilter::All => {
+                let find_last = |actor, end| Some(index.find_last_entry(actor, end));
+                return Ok(index
+                    .merge_backward(clock, before, find_last)
+                    .take(limit)
+                    .collect());
+            }
+            HistoryFilter::File(file) => index.select_records(clock, |run| {
+                run.file
+                    .is_some_and(|number| index.files[number].id == file)
+            }),
             HistoryFilter::Cause(message) => {
-                let message = index.get_message_number(message)?;
-                let aliases = index.messages.list_aliases(&message);
-                all_runs
-                    .filter(|run| {
-                        aliases.contains(&run.message)
-                            && index.messages[run.message].id != run.get_id()
-                    })
-                    .collect()
+                index.check_message(message)?;
+                let mut ids = index.select_records(clock, |run| {
+                    run.message == message && run.get_id() != message
+                });
+                let first_range = index.list_message_ranges(message, Some(clock)).next();
+                let chunks = first_range.filter(|&(id, count)| id == message && count > 1);
+                ids.extend(chunks.map(|(id, count)| id.advance_by(count - 1)));
+                ids
             }
             HistoryFilter::ForksAndMerges => {
-                index.markers.iter().map(|&run| &index.runs[run]).collect()
+                let markers = index.markers.iter();
+                markers
+                    .filter_map(|&run| index.get_last_included_id(&index.runs[run], clock))
+                    .collect()
             }
         };
-        let mut ids: Vec<_> = runs
+        let before_key = before.map(|before| index.get_order_key(before));
+        let mut keys = Vec::from_iter(ids.into_iter().map(|id| index.get_order_key(id)));
+        keys.retain(|&key| before_key.is_none_or(|before_key| key < before_key));
+        keys.sort_unstable();
+        Ok(keys
             .into_iter()
-            .flat_map(|series| series.list_runs())
-            .filter_map(|run| index.get_last_included_id(&run, clock))
-            .collect();
-        ids.sort_by_cached_key(|&id| index.get_order_key(id));
-        Ok(ids)
+            .rev()
+            .take(limit)
+            .map(|(_, id)| id)
+            .collect())
     }
 }

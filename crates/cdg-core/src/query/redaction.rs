@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use cdg_delta::{BlobId, RunBody, TextRange};
+use cdg_delta::{BlobId, Run, TextRange};
 use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
-use crate::cache::Overflow;
-use crate::index::RunRecord;
+use crate::cache::ChunkPart;
 use crate::{Document, FileReader, Result, Source, Unit};
 
 /// Stored text and blobs to erase.
@@ -21,6 +20,18 @@ pub struct Redaction {
 impl Redaction {
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty() && self.blobs.is_empty()
+    }
+
+    fn add_selection(&mut self, selection: Selection) {
+        self.blobs.extend(selection.imported_blob);
+        for (delta, ranges) in selection.insertions {
+            self.ranges
+                .extend(ranges.into_iter().map(|range| TextRange {
+                    delta,
+                    offset: range.start,
+                    length: range.end - range.start,
+                }));
+        }
     }
 
     /// Sorts the items, drops empty and repeated ones, and joins ranges that touch.
@@ -73,10 +84,10 @@ fn clip_ranges(ranges: &[Range<u32>], window: Range<u32>) -> impl Iterator<Item 
 
 impl FileReader<'_> {
     /// Selects the visible characters in the sorted, disjoint `ranges`.
-    fn select_ranges(&mut self, ranges: &[Range<u32>]) -> Selection {
+    fn select_ranges(&mut self, ranges: &[Range<u32>]) -> Result<Selection> {
         let mut selection = Selection::default();
         if ranges.is_empty() {
-            return selection;
+            return Ok(selection);
         }
         // The characters of one delta keep their order, so counting them gives their indexes.
         let mut visited_counts = FxHashMap::<Option<DeltaId>, u32>::default();
@@ -108,8 +119,8 @@ impl FileReader<'_> {
                 *visited_count += length;
                 offset += visible_length;
             }
-        });
-        selection
+        })?;
+        Ok(selection)
     }
 }
 
@@ -130,13 +141,13 @@ impl<S: Source> Document<S> {
             return Ok(redaction);
         }
         let (clock, state) = self.open_text_file(version, path)?;
-        let mut selections = self.map_text_files(vec![state], clock, Overflow::Save, |reader| {
+        let mut selections = self.map_text_files(vec![state], clock, |reader| {
             let range = reader
-                .build_offset_map(Unit::Scalar)
+                .build_offset_map(Unit::Scalar)?
                 .convert_to_scalars(offset, length);
-            range.map(|range| reader.select_ranges(&[range]))
+            reader.select_ranges(&[range?])
         })?;
-        self.locate_selection(&selections.remove(0)?, &mut redaction)?;
+        redaction.add_selection(selections.remove(0));
         Ok(redaction.normalize())
     }
 
@@ -166,20 +177,21 @@ impl<S: Source> Document<S> {
             .is_empty())
     }
 
-    /// Locates the whole text of `message`, its chunks and its aliases.
+    /// Locates the whole text of `message`, its chunks and the other messages with its external ID.
     pub fn locate_message(&mut self, message: DeltaId) -> Result<Redaction> {
-        let index = &self.index;
-        let message = index.get_message_number(message)?;
-        let aliases = index.messages.list_aliases(&message).iter();
-        let runs: Vec<_> = aliases
-            .flat_map(|&alias| index.runs.list_runs(&index.messages[alias].text_runs))
-            .collect();
-        let bodies = self.loader.load_bodies(index, &runs)?;
-        let ranges = runs.iter().zip(bodies).map(|(run, body)| TextRange {
-            delta: run.get_id(),
-            offset: 0,
-            length: body.get_text().chars().count() as u32,
-        });
+        self.index.check_message(message)?;
+        let mut messages = vec![message];
+        if let Some(external_id) = self.get_run_header(message)?.get_external_id() {
+            self.update_external_ids()?;
+            messages.extend(self.list_external_messages(external_id, None, Some(message))?);
+        }
+        let stream = messages
+            .into_iter()
+            .flat_map(|message| self.index.list_message_ranges(message, None));
+        let runs = self.load_stream(&Vec::from_iter(stream))?;
+        let ranges = runs
+            .iter()
+            .flat_map(|run| run.locate_text(std::iter::once(0..u32::MAX)));
         Ok(Redaction {
             ranges: ranges.collect(),
             blobs: Vec::new(),
@@ -199,53 +211,55 @@ impl<S: Source> Document<S> {
         Ok(redaction.normalize())
     }
 
-    /// Lists sequences of runs whose concatenated text was written as one stream.
-    fn list_text_streams(&self) -> Vec<Vec<RunRecord>> {
-        let index = &self.index;
-        let mut streams: Vec<_> = index
-            .messages
-            .list_messages(&index.graph, None)
-            .map(|message| index.list_text_runs(message, None))
-            .collect();
-        streams.extend(
-            index
-                .comments
-                .values()
-                .flatten()
-                .map(|comment| vec![index.runs[comment.run]]),
-        );
-        let get_actor = |run: &RunRecord| run.get_id().actor;
-        for record in index.files.list_records() {
-            let mut runs: Vec<_> = index.runs.list_runs(&record.splice_runs).collect();
-            runs.sort_by_key(get_actor);
-            streams.extend(
-                runs.chunk_by(|first, second| get_actor(first) == get_actor(second))
-                    .map(<[_]>::to_vec),
-            );
+    /// Lists sequences of delta ranges whose concatenated text was written as one stream.
+    fn list_text_streams(&self) -> Vec<Vec<(DeltaId, u32)>> {
+        let (index, mut streams) = (&self.index, Vec::new());
+        for (actor, length) in index.graph.list_actors() {
+            for &sequence in index.runs.list_messages(actor, 0..length) {
+                let mut ranges =
+                    Vec::from_iter(index.list_message_ranges(DeltaId { actor, sequence }, None));
+                ranges[1..].sort_by_key(|&(id, _)| index.get_order_key(id));
+                streams.push(ranges);
+            }
         }
-        streams.sort_by_key(|runs| runs[0].position);
+        let comments = index.comments.values().flatten();
+        streams.extend(comments.map(|comment| vec![(index.runs[comment.run].get_id(), 1)]));
+        for record in index.files.list_records() {
+            let runs = record.splice_runs.iter().map(|&run| &index.runs[run]);
+            let mut ranges = Vec::from_iter(runs.map(|run| (run.get_id(), run.delta_count)));
+            ranges.sort_unstable();
+            let groups = ranges.chunk_by(|first, second| first.0.actor == second.0.actor);
+            streams.extend(groups.map(<[_]>::to_vec));
+        }
+        streams.sort_by_cached_key(|ranges| {
+            (index.graph.get_actor_number(ranges[0].0.actor), ranges[0].0)
+        });
         streams
     }
 
+    fn load_stream(&mut self, ranges: &[(DeltaId, u32)]) -> Result<Vec<Run>> {
+        let mut runs = Vec::new();
+        for &(id, count) in ranges {
+            runs.append(&mut self.loader.load_runs(
+                &self.index,
+                id,
+                count,
+                ChunkPart::Transcript,
+            )?);
+        }
+        Ok(runs)
+    }
+
     fn search_runs(&mut self, pattern: &str, redaction: &mut Redaction) -> Result<()> {
-        for runs in self.list_text_streams() {
-            let bodies = self.loader.load_bodies(&self.index, &runs)?;
-            let occurrences = find_occurrences(
-                &bodies.iter().map(RunBody::get_text).collect::<String>(),
-                pattern,
-            );
-            let mut offset = 0;
-            for (run, body) in runs.iter().zip(&bodies) {
-                let (run, end) = (
-                    run.get_id(),
-                    offset + body.get_text().chars().count() as u32,
-                );
-                let ranges = clip_ranges(&occurrences, offset..end);
-                redaction.ranges.extend(ranges.map(|range| TextRange {
-                    delta: run,
-                    offset: range.start,
-                    length: range.end - range.start,
-                }));
+        for stream in self.list_text_streams() {
+            let runs = self.load_stream(&stream)?;
+            let text: String = runs.iter().map(|run| run.body.get_text()).collect();
+            let (occurrences, mut offset) = (find_occurrences(&text, pattern), 0);
+            for run in runs {
+                let end = offset + run.body.get_text().chars().count() as u32;
+                redaction
+                    .ranges
+                    .extend(run.locate_text(clip_ranges(&occurrences, offset..end)));
                 offset = end;
             }
         }
@@ -295,43 +309,14 @@ impl<S: Source> Document<S> {
                     .into_iter()
                     .filter_map(|change| Some(change.new?.file)),
             );
-            let selections = self.map_text_files(states, clock, Overflow::Save, |reader| {
-                let occurrences = find_occurrences(&reader.read_text(), pattern);
+            let selections = self.map_text_files(states, clock, |reader| {
+                let occurrences = find_occurrences(&reader.read_text()?, pattern);
                 reader.select_ranges(&occurrences)
             })?;
             for selection in selections {
-                self.locate_selection(&selection, redaction)?;
+                redaction.add_selection(selection);
             }
             previous_head = head;
-        }
-        Ok(())
-    }
-
-    fn locate_selection(&mut self, selection: &Selection, redaction: &mut Redaction) -> Result<()> {
-        redaction.blobs.extend(selection.imported_blob);
-        let runs: BTreeSet<_> = selection
-            .insertions
-            .keys()
-            .filter_map(|&delta| Some(self.index.runs.find_run(delta)?.get_id()))
-            .collect();
-        for run in runs {
-            let body = self.get_run(run)?.body;
-            let mut offset = 0;
-            for (splice, delta_index) in body.list_splices().zip(0..) {
-                for range in selection
-                    .insertions
-                    .get(&run.advance_by(delta_index))
-                    .into_iter()
-                    .flatten()
-                {
-                    redaction.ranges.push(TextRange {
-                        delta: run,
-                        offset: offset + range.start,
-                        length: range.end - range.start,
-                    });
-                }
-                offset += splice.text.chars().count() as u32;
-            }
         }
         Ok(())
     }

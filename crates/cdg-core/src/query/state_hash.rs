@@ -5,24 +5,28 @@
 //! ```text
 //! 'F' path mode blob-or-nothing            each file, by path
 //! 'T' BLAKE3(text provenance)              each text file, by path
-//! 'M' sum                                  all messages
 //! 'C' id path offset length author text    each comment, in order
+//! 'M' sum                                  the transcript; omitted from the file hash
 //! ```
 //!
-//! `sum` adds the first 128 bits of each message's `BLAKE3(depth id role parent-or-id author text)`,
-//! so messages can be read in any order. Depth and ID determine the transcript order.
+//! `sum` adds the 128-bit XXH3 of each delta that starts a message, extends one or sets its parent:
+//! `depth id cause`, then `role author` or the message, then the text. So chunks can be read in any
+//! order. Depth and ID determine the transcript order.
 //!
 //! Provenance is the greedy partition of the characters into [`OriginSpan`]s, so it does not depend
 //! on how a replica's weave happens to be fragmented.
 
 use std::fmt;
+use std::ops::Range;
 
-use cdg_delta::binary::write_varint;
+use cdg_delta::binary::{write_bytes, write_varint};
+use cdg_delta::{Operation, Run};
 use cdg_graph::{DeltaId, Frontier};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::cache::Overflow;
+use crate::index::Index;
 use crate::tree::FileState;
-use crate::{Document, FileReader, Message, OriginSpan, Result, Source, Unit};
+use crate::{Document, FileReader, OriginSpan, Result, Source, Unit};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -127,11 +131,11 @@ fn extend_span(span: &mut OriginSpan, next: &mut OriginSpan) {
     }
 }
 
-fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
+fn hash_text_file(reader: &mut FileReader<'_>) -> Result<[u8; 32]> {
     let mut hasher = RecordHasher::default();
-    hasher.write_bytes(reader.read_text());
+    hasher.write_bytes(reader.read_text()?);
     let mut pending = None;
-    let length = reader.get_length();
+    let length = reader.get_length()?;
     reader.visit_spans(0..length, |mut span| {
         if let Some(pending) = &mut pending {
             extend_span(pending, &mut span);
@@ -142,24 +146,51 @@ fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
         {
             hasher.write_span(finished);
         }
-    });
+    })?;
     if let Some(finished) = pending {
         hasher.write_span(finished);
     }
-    hasher.finish()
+    Ok(hasher.finish())
 }
 
-fn hash_message(depth: u64, message: &Message) -> u128 {
-    let mut hasher = RecordHasher::default();
-    hasher
-        .write_integer(depth)
-        .write_id(message.message)
-        .write_integer(message.role as u8)
-        .write_id(message.parent.unwrap_or(message.message))
-        .write_bytes(&*message.author)
-        .write_bytes(&message.text);
-    let digest = hasher.finish();
-    u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+/// Returns the sum of the hashes of the deltas `sequences` of `run`, if they are in the transcript.
+fn hash_transcript_deltas(
+    index: &Index,
+    run: &Run,
+    sequences: Range<u32>,
+    buffer: &mut Vec<u8>,
+) -> u128 {
+    let header = &run.header;
+    let write_id = |buffer: &mut Vec<u8>, id: DeltaId| {
+        buffer.extend(id.actor.0.to_le_bytes());
+        buffer.extend(id.sequence.to_le_bytes());
+    };
+    let (tag, target) = match header.operation {
+        Operation::Message { role, .. } => (role as u8, None),
+        Operation::ExtendMessage { message, .. } => (b'E', Some(message)),
+        Operation::SetMessageParent { message } => (b'P', Some(message)),
+        _ => return 0,
+    };
+    let (depth, _) = index.get_order_key(header.id);
+    let deltas = run
+        .body
+        .list_texts()
+        .zip(header.id.sequence..sequences.end)
+        .zip(depth..);
+    let deltas = deltas.filter(|((_, sequence), _)| *sequence >= sequences.start);
+    deltas.fold(0u128, |sum, ((text, sequence), depth)| {
+        buffer.clear();
+        buffer.extend(depth.to_le_bytes());
+        write_id(buffer, DeltaId::new(header.id.actor, sequence));
+        write_id(buffer, header.cause);
+        buffer.push(tag);
+        match target {
+            Some(message) => write_id(buffer, message),
+            None => write_bytes(buffer, header.author.as_bytes()),
+        }
+        buffer.extend_from_slice(text.as_bytes());
+        sum.wrapping_add(xxh3_128(buffer))
+    })
 }
 
 impl<S: Source> Document<S> {
@@ -176,8 +207,23 @@ impl<S: Source> Document<S> {
         key
     }
 
-    /// Hashes the paths, contents, provenance, messages and comments of `version`.
+    /// Hashes the paths, contents, provenance, comments and messages of `version`.
     pub fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
+        let (clock, mut sum, mut buffer) = (self.get_clock(version)?, 0u128, Vec::new());
+        self.visit_message_runs(Some(clock), |index, run, sequences| {
+            sum = sum.wrapping_add(hash_transcript_deltas(index, run, sequences, &mut buffer));
+        })?;
+        let mut hasher = self.hash_files(version)?;
+        hasher.write_integer(b'M').write_bytes(sum.to_le_bytes());
+        Ok(StateHash(hasher.finish()))
+    }
+
+    /// As [`Self::compute_state_hash`], without the messages. It reads no transcript.
+    pub fn compute_file_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
+        Ok(StateHash(self.hash_files(version)?.finish()))
+    }
+
+    fn hash_files(&mut self, version: &[DeltaId]) -> Result<RecordHasher> {
         let mut hasher = RecordHasher::default();
         let clock = self.check_out(version)?;
         let states = self.tree.list_states();
@@ -188,16 +234,9 @@ impl<S: Source> Document<S> {
                 .write_integer(entry.mode as u8);
             hasher.write_bytes(entry.blob.as_ref().map_or(&[][..], |blob| &blob.0));
         }
-        for digest in self.map_visible_texts(states, clock, Overflow::Save, hash_text_file)? {
+        for digest in self.map_text_files(states, clock, hash_text_file)? {
             hasher.write_integer(b'T').write_bytes(digest);
         }
-        let mut message_sum = 0u128;
-        self.visit_messages(clock, |depth, message| {
-            message_sum = message_sum.wrapping_add(hash_message(depth, message));
-        })?;
-        hasher
-            .write_integer(b'M')
-            .write_bytes(message_sum.to_le_bytes());
         for comment in self.list_comments(version, None, Unit::Scalar)? {
             hasher
                 .write_integer(b'C')
@@ -210,6 +249,6 @@ impl<S: Source> Document<S> {
                 .write_bytes(&*comment.author)
                 .write_bytes(&comment.text);
         }
-        Ok(StateHash(hasher.finish()))
+        Ok(hasher)
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps the offset map of a large file up to date, so that a call does not scan the whole text.
 
 use cdg_graph::{Clock, Graph};
-use cdg_text::Weave;
+use cdg_text::{DamagedSnapshot, Weave};
 
 use super::{OffsetMap, Unit};
 
@@ -19,22 +19,24 @@ impl OffsetCache {
         graph: &Graph,
         clock: Clock,
         unit: Unit,
-    ) -> OffsetMap {
+    ) -> Result<OffsetMap, DamagedSnapshot> {
         if unit == Unit::Scalar {
-            return OffsetMap::from_scalar_count(weave.get_length(graph, clock));
+            return weave
+                .get_length(graph, clock)
+                .map(OffsetMap::from_scalar_count);
         }
         let map = match self.0.take().filter(|(_, map)| map.unit == unit) {
             Some((cached_clock, map)) if cached_clock == clock => map,
             Some((cached_clock, mut map)) => {
-                for change in weave.diff_versions(graph, cached_clock, clock) {
+                for change in weave.diff_versions(graph, cached_clock, clock)? {
                     let range = change.offset..change.offset + change.delete_count;
                     map.apply_splice(range, &change.text);
                 }
                 map
             }
-            None => OffsetMap::from_text(&weave.read_text(graph, clock), unit),
+            None => OffsetMap::from_text(&weave.read_text(graph, clock)?, unit),
         };
         self.0 = (map.get_scalar_count() >= MIN_CACHED_SCALAR_COUNT).then(|| (clock, map.clone()));
-        map
+        Ok(map)
     }
 }

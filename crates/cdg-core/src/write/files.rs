@@ -347,8 +347,8 @@ impl<S: Source> Transaction<'_, S> {
         let (mut offsets, character_count) =
             self.document
                 .map_weave(state, &[self.clock], |index, weave, offsets| {
-                    let map = offsets.get_map(weave, &index.graph, self.clock, unit);
-                    (map, weave.get_character_count())
+                    let map = offsets.get_map(weave, &index.graph, self.clock, unit)?;
+                    Ok((map, weave.get_character_count()))
                 })?;
         let pending = self
             .pending_texts

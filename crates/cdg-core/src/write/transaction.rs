@@ -185,11 +185,24 @@ impl<'a, S: Source> Transaction<'a, S> {
     }
 
     /// Returns the message that has `external_id`, in this transaction or on any branch.
-    pub fn find_external_message(&self, external_id: &str) -> Option<DeltaId> {
-        self.new_external_ids
-            .get(external_id)
-            .copied()
-            .or_else(|| self.document.find_external_message(external_id))
+    pub fn find_external_message(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
+        self.find_scoped_message(external_id, None)
+    }
+
+    /// As [`Self::find_external_message`], among the ancestors of the next write.
+    pub fn find_external_ancestor(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
+        self.find_scoped_message(external_id, Some(self.clock))
+    }
+
+    fn find_scoped_message(
+        &mut self,
+        external_id: &str,
+        scope: Option<Clock>,
+    ) -> Result<Option<DeltaId>> {
+        match self.new_external_ids.get(external_id) {
+            Some(&message) => Ok(Some(message)),
+            None => self.document.find_scoped_message(external_id, scope),
+        }
     }
 
     /// Adds a message and returns its ID. If a message has `external_id` already, returns that one.
@@ -200,11 +213,22 @@ impl<'a, S: Source> Transaction<'a, S> {
         parent: Option<DeltaId>,
         external_id: Option<&str>,
     ) -> Result<DeltaId> {
-        if let Some(message) =
-            external_id.and_then(|external_id| self.find_external_message(external_id))
+        if let Some(external_id) = external_id
+            && let Some(message) = self.find_external_message(external_id)?
         {
             return Ok(message);
         }
+        self.create_message(role, text, parent, external_id)
+    }
+
+    /// As [`Self::append_message`], but adds the message even if another one has `external_id`.
+    pub fn create_message(
+        &mut self,
+        role: Role,
+        text: &str,
+        parent: Option<DeltaId>,
+        external_id: Option<&str>,
+    ) -> Result<DeltaId> {
         parent.map_or(Ok(()), |parent| self.check_message(parent))?;
         let external_id = external_id.map(Arc::<str>::from);
         let run = self.build_run(
@@ -304,7 +328,7 @@ impl<'a, S: Source> Transaction<'a, S> {
         .map_err(Error::InvalidWrite)?;
         let index = &self.document.index;
         for range in &redaction.ranges {
-            index.get_run(range.delta)?;
+            index.check_delta(range.delta)?;
         }
         let manifest_parts: FxHashSet<_> = index
             .imports
@@ -355,7 +379,7 @@ impl<'a, S: Source> Transaction<'a, S> {
 
     fn check_message(&self, message: DeltaId) -> Result<()> {
         if !self.new_messages.contains(&message) {
-            self.document.index.get_message_number(message)?;
+            self.document.index.check_message(message)?;
         }
         Ok(())
     }
@@ -381,8 +405,7 @@ impl<'a, S: Source> Transaction<'a, S> {
     }
 
     fn get_stored_cause(&self, id: DeltaId) -> DeltaId {
-        let index = &self.document.index;
-        index.messages[index.runs[id].message].id
+        self.document.index.get_cause(id)
     }
 
     /// Validates and adds a run with the current cause. Returns the ID of its first delta.
@@ -399,7 +422,7 @@ impl<'a, S: Source> Transaction<'a, S> {
         if let Some(origin) = origin.as_ref().filter(|origin| origin.thread.is_none()) {
             self.check_message(origin.message)?;
             let delta = origin.character.delta;
-            if let Err(error) = self.document.index.get_run(delta)
+            if let Err(error) = self.document.index.check_delta(delta)
                 && !self
                     .commit
                     .runs

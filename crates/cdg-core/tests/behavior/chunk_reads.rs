@@ -1,7 +1,7 @@
-//! A pass over a thread that exceeds every cache reads each chunk a bounded number of times.
+//! A pass over a thread that exceeds the chunk cache reads each chunk a bounded number of times.
 
 use cdg_core::{Options, Source, SourceError};
-use cdg_delta::{BlobId, Chunk, FileId};
+use cdg_delta::{BlobId, Chunk};
 use cdg_text::BlockSource;
 
 use super::*;
@@ -15,22 +15,22 @@ struct CountingSource {
 }
 
 impl Source for CountingSource {
-    fn read_chunk(&mut self, position: u64) -> Result<(u64, Chunk), SourceError> {
+    fn read_chunk(&mut self, delta: DeltaId, needs_transcript: bool) -> Result<Chunk, SourceError> {
         self.read_count += 1;
-        self.source.read_chunk(position)
+        self.source.read_chunk(delta, needs_transcript)
     }
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
         self.source.read_blob(blob)
     }
 
-    fn open_snapshot(&mut self, file: FileId) -> Option<Box<dyn BlockSource>> {
-        self.source.open_snapshot(file)
+    fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {
+        self.source.open_snapshot(name)
     }
 
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(FileId, Vec<Bytes>)>,
+        snapshots: Vec<(String, Vec<Bytes>)>,
         redaction_count: usize,
     ) -> Result<(), SourceError> {
         self.source.write_snapshots(snapshots, redaction_count)
@@ -65,14 +65,13 @@ fn create_forks() -> Fixture {
     fixture
 }
 
-/// Runs `read` with minimal caches. Returns its result and the mean number of reads of a chunk.
+/// Runs `read` with a cache for few chunks. Returns its result and the mean number of reads of a chunk.
 fn count_passes<T>(
     fixture: &Fixture,
     read: impl FnOnce(&mut Document<CountingSource>) -> Result<T>,
 ) -> (T, usize) {
     let options = Options {
-        weave_cache_bytes: 0,
-        chunk_cache_bytes: 0,
+        memory_budget_bytes: 4 << 20,
         snapshot_interval: 1,
         ..Options::default()
     };
@@ -84,10 +83,8 @@ fn count_passes<T>(
         },
         options,
     );
-    for (position, chunk) in source.list_chunks() {
-        document
-            .ingest_series(*position, &chunk.decode_series().unwrap())
-            .unwrap();
+    for chunk in source.list_chunks() {
+        document.ingest_chunk(chunk).unwrap();
     }
     let result = read(&mut document).unwrap();
     (
@@ -100,28 +97,22 @@ fn count_passes<T>(
 }
 
 #[test]
-fn reading_all_files_builds_their_patches_in_one_pass() {
+fn reading_all_files_decodes_each_chunk_once() {
     let mut fixture = create_forks();
     let head = fixture.get_head();
     let (texts, pass_count) = count_passes(&fixture, |document| {
         document.map_files(&head, |reader| reader.read_text())
     });
-    assert!(pass_count <= 2, "{pass_count} passes");
+    assert_eq!(pass_count, 1);
     assert_eq!(texts, vec![fixture.read_text("0"); FILE_COUNT]);
 }
 
 #[test]
-fn merging_all_files_takes_far_fewer_passes_than_files() {
-    let (_, pass_count) = count_passes(&create_forks(), Document::list_invalid_deltas);
-    assert!(pass_count <= FILE_COUNT / 4, "{pass_count} passes");
-}
-
-#[test]
-fn a_step_of_updating_snapshots_takes_one_pass() {
+fn updating_snapshots_takes_one_pass_for_files_and_one_for_external_ids() {
     let result = count_passes(&create_forks(), |document| {
         document.update_snapshots(|| true)
     });
-    assert_eq!(result, (true, 1));
+    assert_eq!(result, (true, 2));
 }
 
 #[test]

@@ -1,5 +1,5 @@
 use cdg_core::{Document, ErrorKind, Options, Unit};
-use cdg_delta::{FileMode, SpliceWriter};
+use cdg_delta::FileMode;
 
 use crate::Fixture;
 
@@ -33,28 +33,14 @@ fn write_beyond_the_limit_is_refused() {
 
 #[test]
 fn downloaded_history_beyond_the_limit_fails_only_reads_of_its_file() {
-    const LENGTH: u32 = 20_000_000;
     let mut fixture = Fixture::with_text("text");
-    let head = fixture.get_head();
-    reopen_document(
-        &mut fixture,
-        Options {
-            chunk_cache_bytes: usize::MAX,
-            snapshot_interval: 1,
-            ..Options::default()
-        },
-    );
-    // The runs share one body and are never encoded, so they need little memory.
-    let mut splices = SpliceWriter::default();
-    splices.push(0, 0, &"x".repeat(LENGTH as usize));
-    let mut run = fixture.document.get_run(head[0]).unwrap();
-    run.body = splices.finish();
-    let runs = Vec::from_iter((0..4_000_000_000 / LENGTH).map(|_| {
-        run.header.parents = run.header.id.into();
-        run.header.id = run.header.id.advance_by(1);
-        run.clone()
-    }));
-    fixture.document.ingest_runs(1000, &runs).unwrap();
+    fixture.edit_head((0, 4, "a longer text"));
+    let options = Options {
+        max_history_length: 10,
+        snapshot_interval: 1,
+        ..Options::default()
+    };
+    reopen_document(&mut fixture, options);
 
     let head = fixture.get_head();
     let error = fixture.document.read_file(&head, "a").unwrap_err();

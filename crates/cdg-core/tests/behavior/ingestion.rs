@@ -11,7 +11,7 @@ fn list_runs(fixture: &Fixture) -> Vec<Run> {
         .get_source()
         .list_chunks()
         .iter()
-        .flat_map(|(_, chunk)| chunk.decode_runs().unwrap())
+        .flat_map(|chunk| chunk.decode_runs().unwrap())
         .collect()
 }
 

@@ -23,7 +23,10 @@ fn range_is_erased_from_past_versions_and_snapshots() {
                 .unwrap(),
             should_continue
         );
-        let snapshot = fixture.document.get_source().get_snapshot(file);
+        let snapshot = fixture
+            .document
+            .get_source()
+            .get_snapshot(&file.to_string());
         assert_eq!(snapshot.is_some(), should_continue);
     }
     let redaction = fixture

@@ -1,6 +1,5 @@
 use bytes::Bytes;
 use cdg_core::{Document, MAIN_BRANCH, Options, Source, Writer};
-use cdg_delta::FileId;
 use cdg_graph::ActorId;
 
 use super::Fixture;
@@ -17,14 +16,14 @@ fn reopen_fixture(fixture: &Fixture, actor: u64) -> Fixture {
     }
 }
 
-fn save_snapshot(fixture: &mut Fixture) -> (FileId, Vec<Bytes>) {
+fn save_snapshot(fixture: &mut Fixture) -> (String, Vec<Bytes>) {
     let head = fixture.get_head();
-    let file = fixture.document.list_files(&head).unwrap()[0].file;
+    let file = fixture.document.list_files(&head).unwrap()[0]
+        .file
+        .to_string();
     fixture.document.update_snapshots(|| true).unwrap();
-    (
-        file,
-        fixture.document.get_source().get_snapshot(file).unwrap(),
-    )
+    let blocks = fixture.document.get_source().get_snapshot(&file).unwrap();
+    (file, blocks)
 }
 
 #[test]
@@ -53,7 +52,7 @@ fn a_read_that_finds_a_damaged_block_is_repeated_and_the_snapshot_repaired() {
         damaged_blocks[index] = blocks[index].slice(1..);
         let source = fixture.document.get_source_mut();
         source
-            .write_snapshots(vec![(file, damaged_blocks)], 0)
+            .write_snapshots(vec![(file.clone(), damaged_blocks)], 0)
             .unwrap();
         assert_eq!(reopen_fixture(&fixture, 3).read_text("a"), "text");
         let mut reader = reopen_fixture(&fixture, 3);

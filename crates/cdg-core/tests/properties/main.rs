@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cdg_core::{
     BlameSpan, ChangeSpan, ConflictKind, Document, MemorySource, Options, Source, Unit,
 };
-use cdg_delta::Run;
+use cdg_delta::{Run, join_runs};
 use cdg_graph::{DeltaId, Frontier};
 use rand::prelude::{IndexedRandom, IteratorRandom, Rng, SeedableRng, StdRng};
 
@@ -21,9 +21,7 @@ use crate::model::{Model, Version};
 
 fn generate_options(rng: &mut StdRng) -> Options {
     Options {
-        patch_cache_bytes: *[0, usize::MAX].choose(rng).unwrap(),
-        weave_cache_bytes: *[0, 4096, 1 << 30].choose(rng).unwrap(),
-        chunk_cache_bytes: *[0, 4096, 1 << 30].choose(rng).unwrap(),
+        memory_budget_bytes: *[0, 1 << 15, 1 << 30].choose(rng).unwrap(),
         snapshot_interval: *[1, 8, u64::MAX].choose(rng).unwrap(),
         is_parallel: false,
         ..Options::default()
@@ -32,8 +30,14 @@ fn generate_options(rng: &mut StdRng) -> Options {
 
 /// Flips a bit in, or truncates, the snapshot of the file of a random run.
 fn damage_snapshot(rng: &mut StdRng, history: &History, source: &mut MemorySource) -> Option<()> {
-    let file = history.runs.choose(rng)?.header.operation.get_file()?;
-    let mut blocks = source.get_snapshot(file)?;
+    let file = history
+        .runs
+        .choose(rng)?
+        .header
+        .operation
+        .get_file()?
+        .to_string();
+    let mut blocks = source.get_snapshot(&file)?;
     let index = (0..blocks.len()).choose(rng)?;
     if rng.random() {
         let mut block = blocks[index].to_vec();
@@ -222,7 +226,12 @@ fn check_seed(seed: u64) -> Vec<ConflictKind> {
     let history = History::generate(rng);
     let mut document = deliver_randomly(rng, &history);
     let mut bulk_document = Document::new(history.create_source(), Options::default());
-    bulk_document.add_runs(&history.runs).unwrap();
+    let known_runs = &history.runs[..rng.random_range(0..=history.runs.len())];
+    bulk_document.add_runs(known_runs).unwrap();
+    bulk_document.list_invalid_deltas().unwrap();
+    bulk_document
+        .add_runs(&join_runs(history.runs.clone()))
+        .unwrap();
 
     let mut versions = vec![document.get_graph().get_frontier()];
     for branch in document.list_branches() {

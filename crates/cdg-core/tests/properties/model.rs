@@ -101,6 +101,14 @@ impl Model {
         }
         if let Operation::Redact { ranges, blobs, .. } = &run.header.operation {
             self.redacted_blobs.extend(blobs);
+            let ranges = Vec::from_iter(ranges.iter().map(|range| {
+                let target = &self.deltas[&range.delta];
+                cdg_delta::TextRange {
+                    delta: target.header.id,
+                    offset: target.text_offset + range.offset,
+                    ..*range
+                }
+            }));
             for delta in self.deltas.values_mut() {
                 for (character, offset) in delta.text.iter_mut().zip(delta.text_offset..) {
                     if ranges.iter().any(|range| {
@@ -427,36 +435,24 @@ impl Version<'_> {
         }
     }
 
-    fn resolve_alias(&self, message: DeltaId) -> DeltaId {
-        let external_id = self.get_external_id(message);
-        let ids = self.deltas.iter().map(|delta| delta.id);
-        ids.filter(|&id| external_id.is_some() && self.get_external_id(id) == external_id)
-            .min()
-            .unwrap_or(message)
-    }
-
     /// Returns the message that caused `id`.
     pub fn get_cause(&self, id: DeltaId) -> DeltaId {
         let cause = self.model.deltas[&id].header.cause;
         match self.model.deltas[&cause].header.operation {
-            Operation::Message { .. } => self.resolve_alias(cause),
-            Operation::Redact { .. } => cause,
+            Operation::Message { .. } | Operation::Redact { .. } => cause,
+            Operation::Git(_) if cause == id => cause,
             _ => self.get_cause(cause),
         }
     }
 
     pub fn list_messages(&self) -> Vec<Message> {
         let mut messages = Vec::new();
-        for delta in self
-            .deltas
-            .iter()
-            .filter(|delta| self.resolve_alias(delta.id) == delta.id)
-        {
+        for delta in &self.deltas {
             let Operation::Message { role, .. } = delta.header.operation else {
                 continue;
             };
             let chunks = self.deltas.iter().filter(|chunk| {
-                matches!(chunk.header.operation, Operation::ExtendMessage { message, .. } if self.resolve_alias(message) == delta.id)
+                matches!(chunk.header.operation, Operation::ExtendMessage { message, .. } if message == delta.id)
             });
             messages.push(Message {
                 message: delta.id,
@@ -471,7 +467,20 @@ impl Version<'_> {
                 time: delta.header.time_ms,
             });
         }
+        let is_hidden = |message: &Message| {
+            let external_id = self.get_external_id(message.message);
+            messages.iter().any(|other| {
+                external_id.is_some()
+                    && self.get_external_id(other.message) == external_id
+                    && other.text.starts_with(&message.text)
+                    && (other.text != message.text || other.message < message.message)
+            })
+        };
         messages
+            .iter()
+            .filter(|message| !is_hidden(message))
+            .cloned()
+            .collect()
     }
 
     pub fn list_comments(&self, files: &BTreeMap<String, File>) -> Vec<Comment> {

@@ -183,6 +183,11 @@ impl Graph {
             .map_or(0, |&number| self.chains[number as usize].length)
     }
 
+    /// Returns the position of `actor` in the order of arrival.
+    pub fn get_actor_number(&self, actor: ActorId) -> Option<u32> {
+        self.actor_numbers.get(&actor).copied()
+    }
+
     /// Lists each actor with its number of deltas, in order of arrival.
     pub fn list_actors(
         &self,

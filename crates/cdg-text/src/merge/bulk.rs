@@ -14,7 +14,7 @@ use super::OrderedRun;
 use super::apply::{Successor, position_piece};
 use super::composed::{Change, ComposedFork};
 use super::resolved::{Deletion, ForkPieces, Point, ResolvedForks, Subtree};
-use crate::Weave;
+use crate::MergedWeave;
 use crate::piece::Stamp;
 use crate::stretches::RESERVED_STRETCH_COUNT;
 use crate::tree::{PieceTree, Position};
@@ -52,7 +52,12 @@ impl Resolver {
     }
 
     /// Resolves `fork`, the composition of `runs`, at the selected version of `weave`.
-    pub fn resolve_fork(&mut self, weave: &mut Weave, runs: &[OrderedRun<'_>], fork: ComposedFork) {
+    pub fn resolve_fork(
+        &mut self,
+        weave: &mut MergedWeave,
+        runs: &[OrderedRun<'_>],
+        fork: ComposedFork,
+    ) {
         let tree = &mut weave.tree;
         let stretch_shift = (tree.stretches.counts.len() - RESERVED_STRETCH_COUNT) as u32;
         self.output.forks.push(ForkPieces {

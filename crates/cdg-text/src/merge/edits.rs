@@ -42,6 +42,7 @@ pub fn apply_edits(
     let mut writer = RunWriter {
         target,
         is_run_start: true,
+        end_sequence: 0,
         invalid_deltas,
     };
     let mut applied_count = 0;
@@ -59,15 +60,18 @@ pub fn apply_edits(
     if applied_count < run.count {
         writer.report_invalid(run.id.advance_by(applied_count), run.count - applied_count);
     }
-    if writer.is_run_start {
-        // Every delta was invalid, and the run must still be recorded as merged.
-        writer.target.append_deltas(run.id, 1, true);
+    if writer.end_sequence < run.id.sequence + run.count {
+        // Invalid deltas at the end of the run must also be recorded as merged.
+        writer
+            .target
+            .append_deltas(run.id.advance_by(run.count - 1), 1, writer.is_run_start);
     }
 }
 
 struct RunWriter<'a, T> {
     target: &'a mut T,
     is_run_start: bool,
+    end_sequence: u32,
     invalid_deltas: &'a mut Vec<DeltaId>,
 }
 
@@ -137,6 +141,7 @@ impl<T: EditTarget> RunWriter<'_, T> {
     #[inline(always)]
     fn apply_valid_edit(&mut self, id: DeltaId, edit: Edit, content_start: u32) {
         let delta_count = edit.get_delta_count();
+        self.end_sequence = id.sequence + delta_count;
         let (stretch, index) =
             self.target
                 .append_deltas(id, delta_count, std::mem::take(&mut self.is_run_start));

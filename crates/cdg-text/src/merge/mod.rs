@@ -17,7 +17,7 @@ mod transform;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
-pub use self::apply::{Successor, TreeWriter, position_piece};
+pub use self::apply::TreeWriter;
 use self::bulk::Resolver;
 use self::compose::Composer;
 use self::composed::ComposedFork;
@@ -26,7 +26,7 @@ pub use self::resolved::ResolvedForks;
 use self::transform::Transformer;
 use crate::snapshot::try_merge_into_blocks;
 use crate::weave::Deferred;
-use crate::{SpliceRun, Weave};
+use crate::{MergedWeave, SpliceRun};
 
 /// Fewer edits are merged at once, because composing them would cost more than it saves.
 const MIN_FORK_EDIT_COUNT: usize = if cfg!(test) { 3 } else { 12 };
@@ -53,7 +53,7 @@ struct Fork<'a> {
 }
 
 struct Scheduler<'a> {
-    weave: &'a mut Weave,
+    weave: &'a mut MergedWeave,
     graph: &'a Graph,
     /// In replay order. The waiting ones are pairwise concurrent, and the merged ones are empty.
     forks: Vec<Fork<'a>>,
@@ -77,7 +77,7 @@ fn count_edits(runs: &[OrderedRun<'_>]) -> usize {
     runs.iter().map(|(run, _)| run.body.get_edit_count()).sum()
 }
 
-pub fn merge_runs(weave: &mut Weave, graph: &Graph, runs: &[SpliceRun]) {
+pub fn merge_runs(weave: &mut MergedWeave, graph: &Graph, runs: &[SpliceRun]) {
     let order = graph.sort_for_replay(runs.iter().map(|run| run.id));
     let mut order = order.map(|(index, clock)| (&runs[index], clock)).peekable();
     let (mut edit_count, mut byte_count) = (0, 0);
@@ -256,7 +256,7 @@ impl<'a> Scheduler<'a> {
 
     fn apply_in_place(&mut self, runs: &[OrderedRun<'_>]) {
         self.weave.complete_tree();
-        let Weave {
+        let MergedWeave {
             tree,
             content,
             invalid_deltas,

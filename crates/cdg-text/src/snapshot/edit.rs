@@ -15,7 +15,7 @@ use crate::merge::{EditTarget, TreeWriter, apply_run};
 use crate::piece::{Piece, Stamp};
 use crate::stretches::Stretches;
 use crate::weave::Deferred;
-use crate::{SpliceRun, Weave};
+use crate::{MergedWeave, SpliceRun};
 
 /// Adding a piece to a tree takes as long as scanning this many.
 const TREE_COST_FACTOR: usize = if cfg!(test) { 4 } else { 8 };
@@ -206,7 +206,7 @@ impl BlockList {
 
 /// Applies edits to the blocks of a weave, or to its tree once that is built.
 struct BlockWriter<'a> {
-    weave: &'a mut Weave,
+    weave: &'a mut MergedWeave,
     graph: &'a Graph,
     actor: ActorId,
     text_length: u32,
@@ -269,7 +269,7 @@ impl EditTarget for BlockWriter<'_> {
 
 /// Merges `run` if the blocks can take `edit_count` more edits. Returns whether it did.
 pub fn try_merge_into_blocks(
-    weave: &mut Weave,
+    weave: &mut MergedWeave,
     graph: &Graph,
     run: &SpliceRun,
     parent_clock: Clock,

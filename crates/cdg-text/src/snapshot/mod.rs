@@ -36,7 +36,7 @@ use self::block_reader::StoredBlocks;
 pub use self::edit::try_merge_into_blocks;
 pub use self::source::BlockSource;
 use self::source::read_verified_block;
-use crate::Weave;
+use crate::MergedWeave;
 use crate::content::MAX_CONTENT_LENGTH;
 use crate::stretches::{BASE_STRETCH, RESERVED_STRETCH_COUNT, Stretch, Stretches};
 use crate::weave::Deferred;
@@ -97,8 +97,8 @@ fn decode_stretches(block: &[u8], stretches: &mut Stretches) -> Result<(), Decod
     Ok(())
 }
 
-fn encode_pieces(weave: &Weave) -> Result<Vec<(BlockHeader, [Bytes; 2])>, DecodeError> {
-    let Weave { tree, content, .. } = weave;
+fn encode_pieces(weave: &MergedWeave) -> Result<Vec<(BlockHeader, [Bytes; 2])>, DecodeError> {
+    let MergedWeave { tree, content, .. } = weave;
     let mut encoder = BlockEncoder::new(tree.stretches.counts.len());
     match &weave.deferred {
         Some(Deferred::Snapshot(blocks)) => blocks.encode_blocks(&mut encoder)?,
@@ -117,7 +117,7 @@ fn encode_pieces(weave: &Weave) -> Result<Vec<(BlockHeader, [Bytes; 2])>, Decode
     Ok(encoder.blocks)
 }
 
-pub fn encode_weave(weave: &Weave) -> Result<Vec<Bytes>, DecodeError> {
+pub fn encode_weave(weave: &MergedWeave) -> Result<Vec<Bytes>, DecodeError> {
     let (headers, piece_blocks): (Vec<_>, Vec<_>) = encode_pieces(weave)?.into_iter().unzip();
     let (outlines, details): (Vec<_>, Vec<_>) =
         piece_blocks.into_iter().map(<(_, _)>::from).unzip();
@@ -172,7 +172,7 @@ fn decode_headers(root: &Bytes, reader: &mut Reader<'_>) -> Result<Vec<BlockHead
 pub fn decode_weave(
     source: Box<dyn BlockSource>,
     has_base_text: bool,
-) -> Result<Weave, DecodeError> {
+) -> Result<MergedWeave, DecodeError> {
     let mut buffer = Vec::new();
     source
         .read_block(0, &mut buffer)
@@ -180,7 +180,7 @@ pub fn decode_weave(
     let root = Bytes::from(std::mem::take(&mut buffer));
     let mut reader = Reader::new(verify_checksum(&root)?);
     reader.expect_version(FORMAT_VERSION)?;
-    let mut weave = Weave::new("");
+    let mut weave = MergedWeave::new("");
     weave.delta_count = reader.read_varint()?.min(i64::MAX as u64);
     weave.invalid_deltas = reader.read_list("invalid delta count", usize::MAX, |reader| {
         Ok(DeltaId::new(read_actor(reader)?, reader.read_u32()?))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cdg_delta::DecodeError;
 
-/// The blocks that [`crate::Weave::encode_snapshot`] returned, and possibly others after them.
+/// The blocks that [`crate::MergedWeave::encode_snapshot`] returned, and possibly others after them.
 /// The reader verifies each block, so a source need not.
 pub trait BlockSource: Send + Sync {
     fn get_block_count(&self) -> usize;

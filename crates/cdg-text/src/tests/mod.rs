@@ -2,7 +2,6 @@
 //! nodes and blocks, so every boundary is crossed often.
 
 mod model;
-mod overlay;
 mod selections;
 mod snapshots;
 
@@ -14,7 +13,7 @@ use rand::prelude::*;
 
 use self::model::Model;
 use self::snapshots::decode_blocks;
-use crate::{Span, SpliceRun, Weave};
+use crate::{MergedWeave, Span, SpliceRun};
 
 struct History {
     rng: StdRng,
@@ -84,20 +83,6 @@ impl History {
         }
     }
 
-    /// Adds `run_count` runs by new actors, which fork from the present history and never merge.
-    fn add_forks(&mut self, run_count: usize, has_invalid_edits: bool) {
-        let (end, fork_count) = (self.ids.len(), self.rng.random_range(1..10));
-        let actors: Vec<_> = (0..fork_count)
-            .map(|_| ActorId(2 * self.rng.random_range(0..20) + 1))
-            .collect();
-        for _ in 0..run_count {
-            let actor = *actors.choose(&mut self.rng).unwrap();
-            let mut parents = self.choose_tips(end, usize::MAX);
-            parents.retain(|_| self.graph.get_actor_length(actor) == 0);
-            self.add_actor_run(actor, parents, has_invalid_edits);
-        }
-    }
-
     fn add_actor_run(
         &mut self,
         actor: ActorId,
@@ -160,14 +145,14 @@ impl History {
     }
 
     /// Sometimes replaces `weave` by its snapshot, so that each read is tested as the first one.
-    fn reload_randomly(&mut self, weave: &mut Weave) {
+    fn reload_randomly(&mut self, weave: &mut MergedWeave) {
         if self.rng.random_bool(0.2) {
             *weave = decode_blocks(weave.encode_snapshot().unwrap()).unwrap();
         }
     }
 
     /// Checks the reads that need no tree.
-    fn check_visible_text(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
+    fn check_visible_text(&mut self, weave: &mut MergedWeave, tips: &[DeltaId]) {
         let (clock, version) = (
             self.graph.get_clock(tips).unwrap(),
             self.model.get_version(tips),
@@ -192,7 +177,7 @@ impl History {
         );
     }
 
-    fn check_version(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
+    fn check_version(&mut self, weave: &mut MergedWeave, tips: &[DeltaId]) {
         self.check_visible_text(weave, tips);
         let clock = self.graph.get_clock(tips).unwrap();
         let (graph, model) = (&self.graph, &self.model);
@@ -229,7 +214,7 @@ impl History {
         assert_eq!(characters, expected);
     }
 
-    fn check_version_pair(&mut self, weave: &mut Weave, tips: [&[DeltaId]; 2]) {
+    fn check_version_pair(&mut self, weave: &mut MergedWeave, tips: [&[DeltaId]; 2]) {
         let [from, to] = tips.map(|tips| self.graph.get_clock(tips).unwrap());
         let [from_version, to_version] = tips.map(|tips| self.model.get_version(tips));
         let mut text: Vec<_> = self.model.read_text(&from_version).chars().collect();
@@ -268,7 +253,7 @@ fn two_live_writers_match_the_model() {
         println!("seed {seed}");
         let mut history = History::generate(seed, 10);
         history.add_live_pair(60);
-        let mut weave = Weave::new(history.base_text);
+        let mut weave = MergedWeave::new(history.base_text);
         for runs in history.runs.chunks(history.rng.random_range(5..80)) {
             weave.merge_runs(&history.graph, runs);
         }
@@ -288,7 +273,7 @@ fn random_histories_match_the_model() {
     for seed in 0..400 {
         println!("seed {seed}");
         let mut history = History::generate(seed, 40);
-        let mut weave = Weave::new(history.base_text);
+        let mut weave = MergedWeave::new(history.base_text);
         let (mut run_count, mut delta_count) = (0, 0);
         while run_count < history.runs.len() {
             let end = history.rng.random_range(run_count + 1..=history.runs.len());

@@ -3,7 +3,7 @@
 use cdg_delta::SpliceWriter;
 use cdg_graph::{ActorId, DeltaId, Graph};
 
-use crate::{SpliceRun, Weave};
+use crate::{MergedWeave, SpliceRun};
 
 /// Adds a run by the new `actor` that replaces the first character of the base text by `text`.
 fn add_replacement(graph: &mut Graph, actor: u64, text: &str) -> SpliceRun {
@@ -19,7 +19,7 @@ fn add_replacement(graph: &mut Graph, actor: u64, text: &str) -> SpliceRun {
 
 #[test]
 fn each_of_many_deletions_of_one_character_hides_it() {
-    let (mut graph, mut weave) = (Graph::default(), Weave::new("ab"));
+    let (mut graph, mut weave) = (Graph::default(), MergedWeave::new("ab"));
     let runs: Vec<_> = (0..100)
         .map(|actor| add_replacement(&mut graph, actor, ""))
         .collect();
@@ -32,7 +32,7 @@ fn each_of_many_deletions_of_one_character_hides_it() {
 
 #[test]
 fn a_head_that_was_selected_before_its_merge_includes_it() {
-    let (mut graph, mut weave) = (Graph::default(), Weave::new("a"));
+    let (mut graph, mut weave) = (Graph::default(), MergedWeave::new("a"));
     for actor in 1..=20 {
         let run = add_replacement(&mut graph, actor, "x");
         let head = graph.get_clock(&graph.get_frontier()).unwrap();

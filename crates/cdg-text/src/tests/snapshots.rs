@@ -11,14 +11,14 @@ use rand::prelude::*;
 
 use super::History;
 use crate::weave::Deferred;
-use crate::{BlockSource, Fragment, Span, SpliceRun, Weave};
+use crate::{BlockSource, Fragment, MergedWeave, Span, SpliceRun};
 
-pub fn decode_blocks(blocks: Vec<Bytes>) -> Result<Weave, DecodeError> {
-    Weave::decode_snapshot(Box::new(blocks), true)
+pub fn decode_blocks(blocks: Vec<Bytes>) -> Result<MergedWeave, DecodeError> {
+    MergedWeave::decode_snapshot(Box::new(blocks), true)
 }
 
 fn encode_first_runs(history: &History, run_count: usize) -> Vec<Bytes> {
-    let mut weave = Weave::new(history.base_text);
+    let mut weave = MergedWeave::new(history.base_text);
     weave.merge_runs(&history.graph, &history.runs[..run_count]);
     weave.encode_snapshot().unwrap()
 }
@@ -29,7 +29,7 @@ fn merges_into_blocks_match_the_model() {
     for seed in 0..400 {
         println!("seed {seed}");
         let mut history = History::generate(seed, 40);
-        let (mut weave, mut delta_count) = (Weave::new(history.base_text), 0);
+        let (mut weave, mut delta_count) = (MergedWeave::new(history.base_text), 0);
         for run in history.runs.clone() {
             if weave.deferred.is_none() || history.rng.random_bool(0.5) {
                 weave = decode_blocks(weave.encode_snapshot().unwrap()).unwrap();
@@ -132,7 +132,7 @@ fn a_read_skips_the_blocks_of_other_rewrites() {
     });
     let read_count = Arc::new(AtomicUsize::new(0));
     let source = CountingSource(encode_first_runs(&history, 1), read_count.clone());
-    let mut weave = Weave::decode_snapshot(Box::new(source), false).unwrap();
+    let mut weave = MergedWeave::decode_snapshot(Box::new(source), false).unwrap();
     for index in [120, 0, 199] {
         read_count.store(0, Ordering::Relaxed);
         let clock = history.graph.get_clock(&[id.advance_by(index)]).unwrap();

@@ -129,7 +129,7 @@ impl MessageWriter<'_, '_> {
                     push_recent(&mut self.state.subagents, (subagent, open_call.message));
                 }
             }
-            EventKind::SubagentStart => drop(self.find_spawning_message()),
+            EventKind::SubagentStart => drop(self.find_spawning_message()?),
             EventKind::Stop => self.write_final_reply()?,
             EventKind::SessionEnd => {}
         }
@@ -139,7 +139,7 @@ impl MessageWriter<'_, '_> {
     /// `id` identifies the prompt within its session. Without one, equal prompts stay distinct.
     fn write_prompt(&mut self, text: &str, id: Option<&str>) -> Result<DeltaId> {
         let id = id.map(|id| format!("{id}:{}", compute_digest(text)));
-        let parent = self.find_spawning_message();
+        let parent = self.find_spawning_message()?;
         let message = self.append_message(Role::User, text, parent, id.as_deref())?;
         let (conversation, turn) = (self.event.conversation.clone(), self.event.turn.clone());
         push_recent(
@@ -157,7 +157,7 @@ impl MessageWriter<'_, '_> {
         let text = self.database.read_text(self.entry.sequence)?;
         if !text.is_empty() {
             let parent = self
-                .find_turn_start()
+                .find_turn_start()?
                 .or_else(|| self.find_session_prompt());
             let id = parent.map(|parent| format!("{parent}:{}", compute_digest(&text)));
             self.append_message(Role::Assistant, &text, parent, id.as_deref())?;
@@ -166,7 +166,7 @@ impl MessageWriter<'_, '_> {
     }
 
     fn write_call(&mut self, call: &ToolCall) -> Result<OpenCall> {
-        let message = match self.find_call_message(&call.id) {
+        let message = match self.find_call_message(&call.id)? {
             Some(message) => message,
             None => {
                 let parent = self.write_call_ancestors(&call.id)?;
@@ -185,7 +185,7 @@ impl MessageWriter<'_, '_> {
 
     /// Records what only the transcript knows about a call, and returns the call's parent.
     fn write_call_ancestors(&mut self, call_id: &str) -> Result<Option<DeltaId>> {
-        let mut parent = self.find_turn_start();
+        let mut parent = self.find_turn_start()?;
         let Some(transcript) = open_transcript(self.database, self.event)? else {
             return Ok(parent.or_else(|| self.find_session_prompt()));
         };
@@ -212,7 +212,7 @@ impl MessageWriter<'_, '_> {
     }
 
     /// Returns the prompt of the event's turn or, in a subagent, the call that started it.
-    fn find_turn_start(&mut self) -> Option<DeltaId> {
+    fn find_turn_start(&mut self) -> Result<Option<DeltaId>> {
         let HookEvent {
             conversation, turn, ..
         } = self.event;
@@ -220,9 +220,10 @@ impl MessageWriter<'_, '_> {
             prompt.conversation == *conversation
                 && (prompt.turn == *turn || prompt.turn.is_none() || turn.is_none())
         });
-        prompt
-            .map(|prompt| prompt.message)
-            .or_else(|| self.find_spawning_message())
+        match prompt {
+            Some(prompt) => Ok(Some(prompt.message)),
+            None => self.find_spawning_message(),
+        }
     }
 
     /// For a subagent whose spawning call is unknown, returns the prompt of the main conversation.
@@ -240,19 +241,22 @@ impl MessageWriter<'_, '_> {
             .map(|prompt| prompt.message)
     }
 
-    fn find_spawning_message(&mut self) -> Option<DeltaId> {
+    fn find_spawning_message(&mut self) -> Result<Option<DeltaId>> {
         let conversation = &self.event.conversation;
-        conversation.subagent.as_ref()?;
+        if conversation.subagent.is_none() {
+            return Ok(None);
+        }
         let mut known = self.state.subagents.iter().rev();
         if let Some((_, message)) = known.find(|(subagent, _)| subagent == conversation) {
-            return Some(*message);
+            return Ok(Some(*message));
         }
         let call_id = read_spawning_call(self.event).or_else(|| self.find_spawning_call_ahead());
-        let message = call_id
-            .and_then(|id| self.find_call_message(&id))
-            .or_else(|| self.find_only_spawning_call())?;
-        push_recent(&mut self.state.subagents, (conversation.clone(), message));
-        Some(message)
+        let message = call_id.map_or(Ok(None), |id| self.find_call_message(&id))?;
+        let message = message.or_else(|| self.find_only_spawning_call());
+        if let Some(message) = message {
+            push_recent(&mut self.state.subagents, (conversation.clone(), message));
+        }
+        Ok(message)
     }
 
     /// The result of a spawning call names its subagent.
@@ -294,13 +298,12 @@ impl MessageWriter<'_, '_> {
         calls.next().is_none().then_some(first.message)
     }
 
-    fn find_call_message(&self, call_id: &str) -> Option<DeltaId> {
-        self.transaction.find_external_message(
-            &self
-                .event
-                .conversation
-                .format_external_id(Role::Tool, call_id),
-        )
+    fn find_call_message(&mut self, call_id: &str) -> Result<Option<DeltaId>> {
+        let external_id = self
+            .event
+            .conversation
+            .format_external_id(Role::Tool, call_id);
+        Ok(self.transaction.find_external_message(&external_id)?)
     }
 
     fn append_message(
@@ -312,9 +315,8 @@ impl MessageWriter<'_, '_> {
     ) -> Result<DeltaId> {
         let conversation = &self.event.conversation;
         let external_id = id.map(|id| conversation.format_external_id(role, id));
-        if let Some(message) = external_id
-            .as_ref()
-            .and_then(|id| self.transaction.find_external_message(id))
+        if let Some(id) = &external_id
+            && let Some(message) = self.transaction.find_external_message(id)?
         {
             return Ok(message);
         }

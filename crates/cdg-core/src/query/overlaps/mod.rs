@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 use self::insertions::find_insertion_overlaps;
 use super::merge_sides::MergeSides;
+use crate::Result;
 
 /// Up to this many deletions at one offset cost less to keep than to deduplicate.
 const MAX_UNSORTED_DELETION_COUNT: usize = 64;
@@ -111,7 +112,7 @@ pub(super) fn find_overlaps(
     clock: Clock,
     merge: Option<MergeSides>,
     resolutions: &[DeltaId],
-) -> Vec<Overlap> {
+) -> Result<Vec<Overlap>> {
     let mut edits = EditMap {
         graph,
         merge,
@@ -124,7 +125,7 @@ pub(super) fn find_overlaps(
         tips_by_actor: FxHashMap::default(),
         listed_deletions: FxHashSet::default(),
     };
-    let (extents, shared_deletions) = edits.scan_fragments(weave, clock);
+    let (extents, shared_deletions) = edits.scan_fragments(weave, clock)?;
 
     let mut deletions: Vec<_> = extents.iter().map(|(&id, &extent)| (id, extent)).collect();
     deletions.sort_unstable_by_key(|(_, extent)| extent.start);
@@ -139,7 +140,7 @@ pub(super) fn find_overlaps(
         retain_latest(&mut sides);
         !edits.is_cleared(region.extent, &sides)
     });
-    join_overlaps(regions)
+    Ok(join_overlaps(regions))
 }
 
 fn join_overlaps(mut overlaps: Vec<Overlap>) -> Vec<Overlap> {
@@ -163,7 +164,7 @@ impl EditMap<'_> {
         &mut self,
         weave: &mut Weave,
         clock: Clock,
-    ) -> (FxHashMap<DeltaId, Extent>, Vec<SharedDeletion>) {
+    ) -> Result<(FxHashMap<DeltaId, Extent>, Vec<SharedDeletion>)> {
         let (graph, merge) = (self.graph, self.merge);
         let mut extents = FxHashMap::<DeltaId, Extent>::default();
         let mut shared_deletions = Vec::new();
@@ -204,7 +205,7 @@ impl EditMap<'_> {
                 }
             };
         match merge {
-            None => weave.visit_fragments(graph, clock, add_fragment),
+            None => weave.visit_fragments(graph, clock, add_fragment)?,
             Some(merge) => {
                 // Text that every exclusive delta saw, and that is still visible, is in none of their extents.
                 let roots = merge.list_exclusive_roots(graph);
@@ -220,7 +221,7 @@ impl EditMap<'_> {
                     merge.target,
                     is_boundary,
                     add_fragment,
-                );
+                )?;
             }
         }
         self.add_deletions(offset, &mut gap_deletions);
@@ -229,7 +230,7 @@ impl EditMap<'_> {
             .filter(|(_, extent)| extent.start < extent.end)
             .collect();
 
-        (extents, shared_deletions)
+        Ok((extents, shared_deletions))
     }
 
     fn add_visible_span(&mut self, offset: u32, span: Span) {

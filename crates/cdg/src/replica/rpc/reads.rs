@@ -69,7 +69,7 @@ pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
 pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let (document, version) = open_version(replica, parameters)?;
     let files = document.map_files(&version, |reader| {
-        (reader.get_entry().path.clone(), reader.read_text())
+        Ok((reader.get_entry().path.clone(), reader.read_text()?))
     })?;
     let files: std::collections::BTreeMap<_, _> = files.into_iter().collect();
     Ok(JsonObject::default()

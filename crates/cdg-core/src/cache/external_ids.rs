@@ -1,0 +1,244 @@
+//! Finds messages by their external IDs.
+//!
+//! External IDs are in the transcript parts, so this index is built at its first use, from the
+//! transcripts that are stored. It maps a 32-bit hash to candidates, whose headers decide.
+//!
+//! ```text
+//! snapshot = root bucket*                       each block ends with its CRC-32
+//! root     = postcard(Progress)
+//! bucket   = (hash actor sequence)*             4, 8 and 4 bytes, little-endian
+//! ```
+
+use bytes::Bytes;
+use cdg_delta::binary::{append_checksum, verify_checksum};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_text::BlockSource;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::loader::ActorRanges;
+use super::{ChunkPart, Loader};
+use crate::index::{Index, Scope};
+use crate::{Document, Result, Source};
+
+const SNAPSHOT_NAME: &str = "external-ids";
+const BUCKET_COUNT: usize = 64;
+/// A bucket is sorted when a lookup would scan more entries than this.
+const MAX_UNSORTED_ENTRY_COUNT: usize = 64;
+/// Scanning the transcripts of this many deltas takes about 2 ms.
+const MIN_UNSAVED_DELTA_COUNT: u64 = 8192;
+
+/// The hash, the sequence number and the actor.
+type Entry = (u32, u32, ActorId);
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Progress {
+    /// The number of deltas of each actor that are scanned, or are in `missing_chunks`.
+    scanned_counts: FxHashMap<ActorId, u32>,
+    /// The deltas of each chunk that had no transcript.
+    missing_chunks: Vec<ActorRanges>,
+}
+
+#[derive(Clone, Default)]
+struct Bucket {
+    entries: Vec<Entry>,
+    sorted_count: usize,
+    is_loaded: bool,
+}
+
+pub(crate) struct ExternalIds {
+    progress: Progress,
+    buckets: Vec<Bucket>,
+    stored: Option<Box<dyn BlockSource>>,
+    /// The delta count of the graph at the last scan.
+    graph_delta_count: u64,
+    unsaved_delta_count: u64,
+}
+
+fn hash_external_id(external_id: &str) -> u32 {
+    xxh3_64(external_id.as_bytes()) as u32
+}
+
+fn read_block(blocks: &dyn BlockSource, index: usize) -> Option<Vec<u8>> {
+    let mut block = Vec::new();
+    blocks.read_block(index, &mut block)?;
+    block.truncate(verify_checksum(&block).ok()?.len());
+    Some(block)
+}
+
+impl ExternalIds {
+    fn new(stored: Option<Box<dyn BlockSource>>) -> Self {
+        let root = stored.as_deref().and_then(|blocks| read_block(blocks, 0));
+        let progress = root.and_then(|root| postcard::from_bytes::<Progress>(&root).ok());
+        Self {
+            stored: stored.filter(|_| progress.is_some()),
+            progress: progress.unwrap_or_default(),
+            buckets: vec![Bucket::default(); BUCKET_COUNT],
+            graph_delta_count: 0,
+            unsaved_delta_count: 0,
+        }
+    }
+
+    /// Returns `None` if the stored bucket is damaged.
+    fn load_bucket(&mut self, index: usize) -> Option<&mut Bucket> {
+        let bucket = &mut self.buckets[index];
+        if let Some(blocks) = self.stored.as_deref().filter(|_| !bucket.is_loaded) {
+            let block = read_block(blocks, 1 + index)?;
+            let entries = block.as_chunks().0.iter().map(|&bytes| {
+                let value = u128::from_le_bytes(bytes);
+                (
+                    value as u32,
+                    (value >> 96) as u32,
+                    ActorId((value >> 32) as u64),
+                )
+            });
+            bucket.entries.splice(..0, entries);
+            (bucket.sorted_count, bucket.is_loaded) = (0, true);
+        }
+        if bucket.entries.len() > bucket.sorted_count + MAX_UNSORTED_ENTRY_COUNT {
+            bucket.entries.sort_by_key(|entry| entry.0);
+            bucket.sorted_count = bucket.entries.len();
+        }
+        Some(bucket)
+    }
+
+    fn list_candidates(&mut self, hash: u32) -> Option<SmallVec<[DeltaId; 2]>> {
+        let bucket = self.load_bucket(hash as usize % BUCKET_COUNT)?;
+        let (sorted, unsorted) = bucket.entries.split_at(bucket.sorted_count);
+        let sorted = sorted[sorted.partition_point(|entry| entry.0 < hash)..].iter();
+        let unsorted = unsorted.iter().filter(|entry| entry.0 == hash);
+        let entries = sorted.take_while(|entry| entry.0 == hash).chain(unsorted);
+        Some(
+            entries
+                .map(|&(_, sequence, actor)| DeltaId { actor, sequence })
+                .collect(),
+        )
+    }
+
+    /// Scans the new deltas, and the transcripts that have arrived.
+    fn update(&mut self, index: &Index, loader: &mut Loader<impl Source>) -> Result<()> {
+        for ranges in std::mem::take(&mut self.progress.missing_chunks) {
+            let mut last_ids = ranges
+                .iter()
+                .map(|(&actor, range)| DeltaId::new(actor, range.end.wrapping_sub(1)));
+            // Another process may have stored deltas that this one has not ingested.
+            let is_known = last_ids.clone().all(|id| index.graph.contains(id));
+            match last_ids.next() {
+                Some(id) if is_known && loader.source.has_transcript(id)? => {
+                    self.scan_ranges(index, loader, ranges)?
+                }
+                _ => self.progress.missing_chunks.push(ranges),
+            }
+        }
+        let delta_count = index.graph.get_delta_count();
+        if std::mem::replace(&mut self.graph_delta_count, delta_count) == delta_count {
+            return Ok(());
+        }
+        let new_ranges = index.graph.list_actors().filter_map(|(actor, length)| {
+            let count = self.progress.scanned_counts.entry(actor).or_default();
+            let start = std::mem::replace(count, length.max(*count));
+            let messages =
+                (start < length).then(|| index.runs.list_messages(actor, start..length))?;
+            Some((actor, *messages.first()?..messages.last()? + 1))
+        });
+        let new_ranges = new_ranges.collect();
+        self.scan_ranges(index, loader, new_ranges)
+    }
+
+    fn scan_ranges(
+        &mut self,
+        index: &Index,
+        loader: &mut Loader<impl Source>,
+        ranges: ActorRanges,
+    ) -> Result<()> {
+        let missing_chunks =
+            loader.scan_transcripts(index, ranges, ChunkPart::Headers, |run, sequences| {
+                self.unsaved_delta_count += sequences.len() as u64;
+                if let Some(hash) = run.header.get_external_id().map(hash_external_id) {
+                    let DeltaId { actor, sequence } = run.header.id;
+                    self.buckets[hash as usize % BUCKET_COUNT]
+                        .entries
+                        .push((hash, sequence, actor));
+                }
+            })?;
+        self.progress.missing_chunks.extend(missing_chunks);
+        Ok(())
+    }
+
+    /// Returns `None` if a stored bucket is damaged.
+    fn encode(&mut self) -> Option<Vec<Bytes>> {
+        let mut blocks = vec![postcard::to_extend(&self.progress, Vec::new()).ok()?];
+        for index in 0..BUCKET_COUNT {
+            let entries = self.load_bucket(index)?.entries.iter();
+            let entries = entries.map(|&(hash, sequence, actor)| {
+                u128::from(hash) | u128::from(actor.0) << 32 | u128::from(sequence) << 96
+            });
+            blocks.push(entries.flat_map(u128::to_le_bytes).collect());
+        }
+        blocks
+            .iter_mut()
+            .for_each(|block| append_checksum(block, 0));
+        Some(blocks.into_iter().map(Bytes::from).collect())
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Brings the index of external IDs up to date, and saves it if that was much work.
+    pub(crate) fn update_external_ids(&mut self) -> Result<()> {
+        let mut ids = self.external_ids.take().unwrap_or_else(|| {
+            let is_used = self.options.reads_snapshots;
+            ExternalIds::new(
+                is_used
+                    .then(|| self.loader.source.open_snapshot(SNAPSHOT_NAME))
+                    .flatten(),
+            )
+        });
+        ids.update(&self.index, &mut self.loader)?;
+        // A larger index is rewritten less often, which keeps the total cost of rewriting linear.
+        let interval =
+            MIN_UNSAVED_DELTA_COUNT.min(self.options.snapshot_interval.saturating_mul(8));
+        if ids.unsaved_delta_count >= interval.max(ids.graph_delta_count / 512)
+            && let Some(blocks) = ids.encode()
+        {
+            ids.unsaved_delta_count = 0;
+            // A lost snapshot only costs another scan, so a full disk must not fail the read.
+            self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), blocks)])
+                .ok();
+        }
+        self.external_ids = Some(ids);
+        Ok(())
+    }
+
+    /// Lists in ascending order the messages in `scope`, other than `excluded`, that had `external_id`
+    /// at the last [`Self::update_external_ids`].
+    pub(crate) fn list_external_messages(
+        &mut self,
+        external_id: &str,
+        scope: Scope,
+        excluded: Option<DeltaId>,
+    ) -> Result<SmallVec<[DeltaId; 2]>> {
+        let hash = hash_external_id(external_id);
+        let Some(candidates) = self
+            .external_ids
+            .as_mut()
+            .and_then(|ids| ids.list_candidates(hash))
+        else {
+            self.external_ids = Some(ExternalIds::new(None));
+            self.update_external_ids()?;
+            return self.list_external_messages(external_id, scope, excluded);
+        };
+        let mut messages = SmallVec::new();
+        for id in candidates {
+            if Some(id) == excluded || id.sequence >= self.index.get_scoped_count(id.actor, scope) {
+                continue;
+            }
+            let run = self.loader.load_run(&self.index, id, ChunkPart::Headers)?;
+            if run.header.get_external_id() == Some(external_id) {
+                messages.push(id);
+            }
+        }
+        messages.sort_unstable();
+        Ok(messages)
+    }
+}

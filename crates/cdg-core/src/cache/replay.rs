@@ -1,0 +1,254 @@
+//! Loads the runs that weaves lack, in the order of their arrival, so that each chunk is decoded once.
+//!
+//! A weave queues the runs and merges them together at its next read. Queued runs count toward the
+//! memory budget by their decoded size. A file that exceeds it is merged early, and its pieces and
+//! text move to its snapshot.
+
+use cdg_delta::FileId;
+use cdg_graph::{Clock, DeltaId};
+use rustc_hash::FxHashMap;
+
+use super::weaves::CachedWeave;
+use crate::index::{Index, RunKind, RunNumber};
+use crate::{Document, Result, Source};
+
+/// Replaying this much inserted text costs about as much as replaying one more delta.
+const BYTES_PER_REPLAY_UNIT: usize = 256;
+/// Each read checks the runs whose merge is deferred, so after this many reads they are merged.
+const MAX_DEFERRAL_COUNT: u32 = 32;
+/// A run costs as much as this many keystrokes in a step of [`Document::prepare_merges`].
+const RUN_COST: u64 = 64;
+/// One step takes about 3 ms, so that it delays no local edit for long.
+const STEP_COST: u64 = 100_000;
+/// Less is merged quickly enough when it is read.
+const MIN_STEP_COST: u64 = 2000;
+/// Shorter runs of a single file share the buffers of their chunk, because a copy costs more.
+const MAX_SHARED_RUN_BYTES: usize = 64;
+
+/// The deltas of a record that a weave lacks, which are a suffix.
+struct MissingRun {
+    run: RunNumber,
+    weave_index: u32,
+    id: DeltaId,
+    end_sequence: u32,
+}
+
+impl CachedWeave {
+    /// Lists the splices that the weave lacks, on all branches.
+    fn list_missing_runs(
+        &self,
+        index: &Index,
+        weave_index: u32,
+    ) -> impl Iterator<Item = MissingRun> {
+        let record = index.files.find_record(self.file);
+        let mut missing_count = match record {
+            Some(record) if !self.has_unknown_deltas => record
+                .splice_count
+                .wrapping_sub(self.weave.get_delta_count()),
+            _ => u64::MAX,
+        };
+        let runs = record
+            .into_iter()
+            .flat_map(|record| record.splice_runs.iter().rev());
+        let runs = runs.map_while(move |&run| {
+            let (mut id, end_sequence) =
+                (index.runs[run].get_id(), index.runs[run].get_end_sequence());
+            id.sequence = self
+                .weave
+                .get_end_sequence(id.actor)
+                .clamp(id.sequence, end_sequence);
+            let remaining_count = missing_count.wrapping_sub((end_sequence - id.sequence).into());
+            (std::mem::replace(&mut missing_count, remaining_count) != 0).then_some(MissingRun {
+                run,
+                weave_index,
+                id,
+                end_sequence,
+            })
+        });
+        runs.filter(|run| run.id.sequence < run.end_sequence)
+    }
+
+    /// Appends to `runs` the splices to merge for a read of the versions `clocks`.
+    fn select_needed_runs(
+        &mut self,
+        index: &Index,
+        weave_index: u32,
+        clocks: &[Clock],
+        runs: &mut Vec<MissingRun>,
+    ) {
+        let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != self.last_clock) else {
+            return;
+        };
+        self.last_clock = new_clock;
+        let mut missing = Vec::from_iter(self.list_missing_runs(index, weave_index));
+        let missing_count = missing.len();
+        // Reading the past, or another branch, must not pay for the runs outside its version.
+        if self.deferral_count < MAX_DEFERRAL_COUNT
+            && !index.graph.is_latest(new_clock, missing_count)
+        {
+            missing.retain(|run| {
+                clocks
+                    .iter()
+                    .any(|&clock| index.graph.includes(clock, run.id))
+            });
+        }
+        self.deferral_count = if missing.len() == missing_count {
+            0
+        } else {
+            self.deferral_count + 1
+        };
+        self.has_unknown_deltas =
+            self.has_unknown_deltas && !self.weave.is_within_graph(&index.graph);
+        runs.extend(missing.into_iter().rev());
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Makes `weaves` complete for the versions `clocks`. After an error they must be dropped.
+    pub(super) fn queue_needed_runs(
+        &mut self,
+        weaves: &mut [Box<CachedWeave>],
+        clocks: &[Clock],
+    ) -> Result<()> {
+        let mut runs = Vec::new();
+        for (cached, weave_index) in weaves.iter_mut().zip(0..) {
+            cached.select_needed_runs(&self.index, weave_index, clocks, &mut runs);
+        }
+        self.queue_runs(weaves, runs)
+    }
+
+    fn queue_runs(
+        &mut self,
+        weaves: &mut [Box<CachedWeave>],
+        mut runs: Vec<MissingRun>,
+    ) -> Result<()> {
+        if runs.is_empty() {
+            return Ok(());
+        }
+        runs.sort_by_key(|run| run.run);
+        let options = self.options;
+        let measure = |weaves: &[Box<CachedWeave>]| {
+            weaves
+                .iter()
+                .map(|cached| cached.get_memory_bytes())
+                .sum::<usize>()
+        };
+        let mut free_bytes = options
+            .get_replay_budget()
+            .saturating_sub(measure(weaves) + self.weaves.get_byte_count());
+        free_bytes = free_bytes.max(options.get_step_bytes());
+        let mut previous_run = None;
+        for MissingRun {
+            run: number,
+            weave_index,
+            mut id,
+            end_sequence,
+        } in runs
+        {
+            // Adjacent runs of one file leave few other bytes in the chunk that they keep in memory.
+            let is_dense = previous_run.replace((number.get_next(), weave_index))
+                == Some((number, weave_index));
+            while id.sequence < end_sequence {
+                let cached = &mut weaves[weave_index as usize];
+                let mut run = self.loader.load_splices(&self.index, id, end_sequence)?;
+                let (character_count, byte_count) = (
+                    cached.weave.get_character_count(),
+                    run.body.get_byte_count(),
+                );
+                options.check_history_length(
+                    cached.file,
+                    character_count,
+                    std::iter::once(&run.body),
+                )?;
+                if !is_dense || byte_count > MAX_SHARED_RUN_BYTES {
+                    run.body.detach();
+                }
+                id.sequence += run.count;
+                cached.replay_cost +=
+                    u64::from(run.count) + (byte_count / BYTES_PER_REPLAY_UNIT) as u64;
+                let previous_bytes = cached.weave.get_queued_bytes();
+                cached.weave.queue_run(&self.index.graph, run);
+                let queued_bytes = cached.weave.get_queued_bytes();
+                free_bytes = free_bytes.saturating_sub(queued_bytes.saturating_sub(previous_bytes));
+                if queued_bytes > options.get_step_bytes() {
+                    self.spill_weave(cached)?;
+                    free_bytes += queued_bytes;
+                }
+                if free_bytes == 0 {
+                    free_bytes = self.spill_largest_weaves(weaves)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Spills the weaves with the most queued runs until that frees one step. Returns the bytes freed.
+    fn spill_largest_weaves(&mut self, weaves: &mut [Box<CachedWeave>]) -> Result<usize> {
+        let mut weaves = Vec::from_iter(
+            weaves
+                .iter_mut()
+                .filter(|cached| cached.weave.get_queued_bytes() > 0),
+        );
+        weaves.sort_by_cached_key(|cached| cached.weave.get_queued_bytes());
+        let mut freed_bytes = 0;
+        while freed_bytes <= self.options.get_step_bytes()
+            && let Some(cached) = weaves.pop()
+        {
+            freed_bytes += cached.weave.get_queued_bytes();
+            self.spill_weave(cached)?;
+        }
+        Ok(freed_bytes)
+    }
+
+    /// Does a few milliseconds of the work of merging the latest runs: the part that later runs do
+    /// not affect. Call it during a large download. Returns whether there was any work.
+    pub fn prepare_merges(&mut self) -> Result<bool> {
+        let (mut files, mut cost) = (FxHashMap::<FileId, DeltaId>::default(), 0);
+        let mut end = self.index.runs.get_next_number();
+        for (number, run) in self.index.runs.list_records(self.next_unprepared_run) {
+            if cost >= STEP_COST {
+                end = number;
+                break;
+            }
+            if let Some(file) = run.file.filter(|_| run.kind == RunKind::Splices) {
+                files.insert(self.index.files[file].id, run.get_id());
+                cost += RUN_COST + u64::from(run.delta_count);
+            }
+        }
+        let max_bytes = self.options.get_replay_budget() - self.options.get_chunk_budget();
+        if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1))
+            || self.weaves.get_byte_count() > max_bytes
+        {
+            return Ok(false);
+        }
+        self.next_unprepared_run = end;
+        // The base text may not have arrived yet. The read that needs the file reports any error.
+        let weaves = files
+            .into_iter()
+            .filter_map(|(file, splice)| self.take_edited_weave(file, splice));
+        let mut weaves = Vec::from_iter(weaves);
+        let runs = weaves
+            .iter()
+            .zip(0..)
+            .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
+        let runs = runs.filter(|run| run.run < end).collect();
+        self.queue_runs(&mut weaves, runs)?;
+        for cached in weaves {
+            let byte_count = cached.get_memory_bytes();
+            self.weaves.insert(cached.file, cached, byte_count);
+        }
+        Ok(true)
+    }
+
+    /// Takes the weave of `file`, which the delta `splice` edits.
+    fn take_edited_weave(&mut self, file: FileId, splice: DeltaId) -> Option<Box<CachedWeave>> {
+        if let FileId::Created(_) = file {
+            return self.take_file_weave(file, None).ok();
+        }
+        if self.tree.compute_state(file, &self.index).is_none() {
+            self.check_out(&[splice]).ok()?;
+        }
+        self.take_weave(&self.tree.compute_state(file, &self.index)?)
+            .ok()
+    }
+}
