@@ -12,18 +12,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_protocol::host::{ConnectionId, Host, HostOutput};
-use cdg_protocol::store::WriteBatch;
+
 use cdg_protocol::wire::ClientFrame;
 use cdg_protocol::{Refusal, get_thread_shard};
 use cdg_replication::{
-    ChunkRequest, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
+    Condition, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
-use cdg_storage::{Disk, Storage, StorageEvent};
+use cdg_storage::{Damage, Disk, SpaceLevel, Storage, StorageEvent};
 
 use crate::deferred_sessions::DeferredSessions;
 use crate::load_meter::LoadMeter;
 use crate::routes::RouteTable;
 use crate::shard_store::ShardStore;
+use crate::transfer::Transfers;
 use crate::{
     Job, JobResult, LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput,
     ShardRequest, ShardResponse,
@@ -42,6 +43,9 @@ pub(crate) struct Engine {
     pub store: ShardStore,
     pub outputs: VecDeque<NodeOutput>,
     pub commit_latency: LatencyHistogram,
+    /// Isolated by the next call of [`Self::advance`].
+    pub pending_damage: Vec<Damage>,
+    transfers: Transfers,
     routes: RouteTable,
     deferred_sessions: DeferredSessions,
     load_meter: LoadMeter,
@@ -112,6 +116,8 @@ impl Engine {
             store: ShardStore::new(storage),
             outputs: VecDeque::new(),
             commit_latency: LatencyHistogram::default(),
+            pending_damage: Vec::new(),
+            transfers: Transfers::new(config.replication.shard_count),
             routes: RouteTable::new(&config.replication),
             deferred_sessions: DeferredSessions::default(),
             load_meter: LoadMeter::new(config.replication.shard_count),
@@ -150,6 +156,9 @@ impl Engine {
     pub fn handle_job_result(&mut self, result: JobResult) -> Result<(), NodeError> {
         let event = match result {
             JobResult::Storage(result) => self.store.storage.handle_job_result(result)?,
+            JobResult::Transfer(result) => {
+                return self.transfers.handle_result(&mut self.replication, *result);
+            }
             JobResult::Repack(result) => {
                 self.host.handle_repack_result(*result);
                 None
@@ -181,6 +190,8 @@ impl Engine {
     /// Returns whether the host has deferred work left.
     pub fn advance(&mut self, now: Duration) -> Result<bool, NodeError> {
         self.now = now;
+        self.replication.set_time(now);
+        self.start_repairs()?;
         let is_tick_due = poll_timer(&mut self.next_tick_time, TICK_INTERVAL, now);
         if is_tick_due {
             self.load_meter
@@ -208,9 +219,12 @@ impl Engine {
         }
         self.process_outputs()?;
 
-        self.begin_required_checkpoint();
-        self.replication
-            .set_store_stalled(self.store.storage.is_stalled());
+        self.begin_required_checkpoint()?;
+        self.report_storage_state();
+        if let Some(job) = self.transfers.poll_job() {
+            self.outputs
+                .push_back(NodeOutput::RunJob(Job::Transfer(job.into())));
+        }
         self.host.set_overload(self.get_overload_reason());
         while let Some(job) = self.store.storage.poll_job() {
             self.outputs
@@ -328,8 +342,30 @@ impl Engine {
             Output::LeadershipGained { shard } => self.host.handle_leadership_gained(shard),
             Output::LeadershipLost { shard } => self.handle_leadership_lost(shard),
             Output::ReadConfirmed { shard, read_id } => self.complete_read(shard, read_id)?,
-            Output::ReadChunk(request) => self.read_transfer_chunk(request)?,
-            Output::WriteChunk { shard, payload } => {
+            Output::ReadChunk(request) => self
+                .transfers
+                .add_request(self.store.storage.get_store(), request),
+            Output::AppendJournal(append) => self
+                .transfers
+                .append_journal(self.store.storage.get_store(), append)?,
+            Output::ClearJournal { shard } => self
+                .transfers
+                .clear_journal(self.store.storage.get_store(), shard),
+            Output::Superseded { number } => return Err(NodeError::Superseded { number }),
+            Output::WriteChunk {
+                shard,
+                replaced_keys,
+                payload,
+            } => {
+                self.routes
+                    .mark_unreadable(&self.replication, shard, &mut self.host);
+                if let Some(keys) = replaced_keys {
+                    self.store.storage.get_store().erase_range(
+                        shard,
+                        &keys.start,
+                        keys.end.as_deref(),
+                    );
+                }
                 self.store.apply_payload(shard, &payload)?;
             }
             Output::ClearShard { shard } => {
@@ -438,17 +474,32 @@ impl Engine {
         }
     }
 
-    fn read_transfer_chunk(&mut self, request: ChunkRequest) -> Result<(), NodeError> {
-        let page = self
-            .store
-            .read_page(request.shard, &request.cursor, None, request.max_bytes)?;
-        let mut batch = WriteBatch::default();
-        for (key, value) in page.entries {
-            batch.put(key, value);
+    fn start_repairs(&mut self) -> Result<(), NodeError> {
+        if self.pending_damage.is_empty() {
+            return Ok(());
         }
-        self.replication
-            .handle_chunk_read(request, batch.encode(), page.next_key);
+        // Reads that are already confirmed must fail on the damage, instead of skipping it.
+        self.process_outputs()?;
+        for damage in mem::take(&mut self.pending_damage) {
+            for shard in
+                self.transfers
+                    .start_repair(&mut self.store.storage, &mut self.replication, &damage)
+            {
+                self.routes
+                    .mark_unreadable(&self.replication, shard, &mut self.host);
+                self.handle_leadership_lost(shard);
+            }
+        }
         Ok(())
+    }
+
+    fn report_storage_state(&mut self) {
+        let (storage, replication) = (&self.store.storage, &mut self.replication);
+        let level = storage.get_space_level();
+        replication.set_store_stalled(storage.is_stalled());
+        replication.set_transfers_paused(storage.is_congested());
+        replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
+        replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
     }
 
     fn resume_sessions(&mut self) {
@@ -481,14 +532,18 @@ impl Engine {
         self.replication.set_handover_limit(shard_count as usize);
     }
 
-    fn begin_required_checkpoint(&mut self) {
+    fn begin_required_checkpoint(&mut self) -> Result<(), NodeError> {
         let storage = &mut self.store.storage;
         if !storage.is_checkpoint_running()
             && (mem::take(&mut self.is_checkpoint_requested) || storage.is_checkpoint_required())
         {
             let checkpoint = self.replication.create_checkpoint();
+            for append in checkpoint.journal_appends {
+                self.transfers.append_journal(storage.get_store(), append)?;
+            }
             storage.begin_checkpoint(checkpoint.id, checkpoint.bytes);
         }
+        Ok(())
     }
 
     fn get_overload_reason(&self) -> Option<&'static str> {

@@ -16,6 +16,8 @@ pub enum NodeError {
     InvalidBatch { shard: ShardId, source: DecodeError },
     #[error("the data directory already holds a node")]
     AlreadyExists,
+    #[error("another process with this node ID has the higher incarnation number {number}")]
+    Superseded { number: u64 },
 }
 
 impl NodeError {

@@ -2,22 +2,32 @@
 
 use cdg_protocol::host::{RepackJob, RepackResult};
 
+use crate::transfer::{ChunkJob, ChunkResult};
+
 /// At most one job of each kind is outstanding. Jobs of different kinds may run concurrently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum JobKind {
     Log,
     Flush,
     Compaction,
+    Transfer,
     Repack,
 }
 
 impl JobKind {
-    pub const ALL: [Self; 4] = [Self::Log, Self::Flush, Self::Compaction, Self::Repack];
+    pub const ALL: [Self; 5] = [
+        Self::Log,
+        Self::Flush,
+        Self::Compaction,
+        Self::Transfer,
+        Self::Repack,
+    ];
 }
 
 #[derive(Debug)]
 pub enum Job {
     Storage(cdg_storage::Job),
+    Transfer(Box<ChunkJob>),
     Repack(RepackJob),
 }
 
@@ -26,6 +36,7 @@ pub enum Job {
 #[must_use]
 pub enum JobResult {
     Storage(cdg_storage::JobResult),
+    Transfer(Box<ChunkResult>),
     Repack(Box<RepackResult>),
 }
 
@@ -37,6 +48,7 @@ impl Job {
                 cdg_storage::JobKind::Flush => JobKind::Flush,
                 cdg_storage::JobKind::Compaction => JobKind::Compaction,
             },
+            Self::Transfer(_) => JobKind::Transfer,
             Self::Repack(_) => JobKind::Repack,
         }
     }
@@ -44,6 +56,7 @@ impl Job {
     pub fn run(self) -> JobResult {
         match self {
             Self::Storage(job) => JobResult::Storage(job.run()),
+            Self::Transfer(job) => JobResult::Transfer(job.run().into()),
             Self::Repack(job) => JobResult::Repack(job.run().into()),
         }
     }

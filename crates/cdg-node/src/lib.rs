@@ -22,6 +22,7 @@ mod metrics;
 mod node;
 mod routes;
 mod shard_store;
+mod transfer;
 
 pub use builder::{NodeBuilder, create_node};
 pub use cdg_replication::{ClusterStatus, Lane, MembershipChange, NodeId, ShardId};

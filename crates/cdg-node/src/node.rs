@@ -1,8 +1,9 @@
 //! The public state machine, and its reaction to storage failures.
 //!
 //! After a failure the node ignores its inputs, so nothing that depends on damaged or unsynced data
-//! leaves it. A failed sync stops it. Corruption is repaired: the node waits for its outstanding
-//! jobs, quarantines the data directory, and rejoins the cluster as an empty node.
+//! leaves it. A failed sync stops it. After corruption of the log or the manifest, the node waits for
+//! its outstanding jobs, quarantines the data directory, and rejoins the cluster as an empty node.
+//! A superseded process likewise starts again, with its data. A damaged block is repaired in place.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -14,9 +15,7 @@ use cdg_protocol::Identity;
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::store::ShardReader;
 use cdg_protocol::wire::ClientFrame;
-use cdg_replication::{
-    ClusterStatus, MembershipChange, MembershipError, NodeId, PacketError, ShardId,
-};
+use cdg_replication::{ClusterStatus, NodeId, PacketError, Replication, ShardId};
 use cdg_storage::{Disk, StorageError, quarantine_files};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -28,6 +27,8 @@ use crate::{JobResult, NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequ
 pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
 /// The delay before a repair that failed on a full disk is repeated.
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Limits the rate at which two running processes with one node ID supersede each other.
+const SUPERSEDED_DELAY: Duration = Duration::from_secs(1);
 
 /// One server node.
 ///
@@ -41,11 +42,15 @@ pub struct Node {
     connections: BTreeSet<ConnectionId>,
     outstanding_job_count: usize,
     is_shutting_down: bool,
+    now: Duration,
 }
 
 enum State {
     Running,
-    Corrupt { repair_time: Duration },
+    Reopening {
+        open_time: Duration,
+        is_corrupt: bool,
+    },
     Stopped,
 }
 
@@ -58,13 +63,24 @@ struct DataDirectory {
 }
 
 impl DataDirectory {
+    fn open_or_quarantine(&mut self) -> Result<Engine, NodeError> {
+        self.open_engine().or_else(|error| {
+            self.check_repairable(error)?;
+            self.open_empty_engine()
+        })
+    }
+
+    fn has_peers(&self) -> bool {
+        self.config.replication.seeds.len() > 1
+    }
+
     fn open_engine(&mut self) -> Result<Engine, NodeError> {
         Engine::open(&self.config, self.disk.clone(), self.nonces.random())
     }
 
     /// Returns `error` again unless it is corruption and the node has peers to repair it.
     fn check_repairable(&self, error: NodeError) -> Result<(), NodeError> {
-        if !error.is_corruption() || self.config.replication.seeds.len() == 1 {
+        if !error.is_corruption() || !self.has_peers() {
             return Err(error);
         }
         tracing::error!(%error, "quarantining the data directory; peers will repair it");
@@ -91,10 +107,7 @@ impl Node {
             nonces: StdRng::seed_from_u64(start_nonce),
             repair_count: 0,
         };
-        let engine = directory.open_engine().or_else(|error| {
-            directory.check_repairable(error)?;
-            directory.open_empty_engine()
-        })?;
+        let engine = directory.open_or_quarantine()?;
         Ok(Self {
             directory,
             engine,
@@ -102,6 +115,7 @@ impl Node {
             connections: BTreeSet::new(),
             outstanding_job_count: 0,
             is_shutting_down: false,
+            now: Duration::ZERO,
         })
     }
 
@@ -170,17 +184,21 @@ impl Node {
     /// Processes the inputs so far, and the timers that are due at the monotonic time `now`.
     /// Returns whether work is left, in which case the driver must not wait for input.
     pub fn advance(&mut self, now: Duration) -> bool {
-        match self.state {
-            State::Running => match self.engine.advance(now) {
+        self.now = now;
+        if let State::Reopening {
+            open_time,
+            is_corrupt,
+        } = self.state
+            && self.outstanding_job_count == 0
+            && now >= open_time
+        {
+            self.reopen_directory(is_corrupt);
+        }
+        while self.is_running() {
+            match self.engine.advance(now) {
                 Ok(has_deferred_work) => return has_deferred_work,
                 Err(error) => self.handle_failure(error),
-            },
-            State::Corrupt { repair_time }
-                if self.outstanding_job_count == 0 && now >= repair_time =>
-            {
-                self.repair_directory(now);
             }
-            State::Corrupt { .. } | State::Stopped => {}
         }
         false
     }
@@ -237,14 +255,9 @@ impl Node {
         &mut self.engine.store
     }
 
-    /// See [`cdg_replication::Replication::change_membership`].
-    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
-        self.engine.replication.change_membership(change)
-    }
-
-    /// See [`cdg_replication::Replication::force_recover`].
-    pub fn force_recover(&mut self) {
-        self.engine.replication.force_recover();
+    /// For administration: membership, forced recovery and conditions.
+    pub fn get_replication(&mut self) -> &mut Replication {
+        &mut self.engine.replication
     }
 
     /// Hands over all leaderships. Keep the node running until [`Self::is_handover_complete`].
@@ -262,24 +275,43 @@ impl Node {
         matches!(self.state, State::Running)
     }
 
-    fn handle_failure(&mut self, error: NodeError) {
+    fn handle_failure(&mut self, mut error: NodeError) {
+        if let NodeError::Storage(StorageError::Corrupt { damage, .. }) = &mut error
+            && let Some(damage) = damage.take_if(|_| self.directory.has_peers())
+        {
+            tracing::error!(%error, "peers will repair the damaged keys");
+            return self.engine.pending_damage.push(*damage);
+        }
         self.engine.cancel_requests();
         for connection in mem::take(&mut self.connections) {
             self.engine
                 .outputs
                 .push_back(NodeOutput::Close { connection });
         }
+        if let NodeError::Superseded { number } = error {
+            tracing::warn!(%error, "starting again; stop one of the processes if both are running");
+            self.directory.config.replication.superseding_incarnation = number;
+            return self.schedule_reopening(SUPERSEDED_DELAY, false);
+        }
         match self.directory.check_repairable(error) {
-            Ok(()) => {
-                let repair_time = Duration::ZERO;
-                self.state = State::Corrupt { repair_time };
-            }
+            Ok(()) => self.schedule_reopening(Duration::ZERO, true),
             Err(error) => self.stop_with_error(error),
         }
     }
 
-    fn repair_directory(&mut self, now: Duration) {
-        match self.directory.open_empty_engine() {
+    fn schedule_reopening(&mut self, delay: Duration, is_corrupt: bool) {
+        self.state = State::Reopening {
+            open_time: self.now + delay,
+            is_corrupt,
+        };
+    }
+
+    fn reopen_directory(&mut self, is_corrupt: bool) {
+        let result = match is_corrupt {
+            true => self.directory.open_empty_engine(),
+            false => self.directory.open_or_quarantine(),
+        };
+        match result {
             Ok(engine) => {
                 self.engine.outputs = mem::replace(&mut self.engine, engine).outputs;
                 self.state = State::Running;
@@ -289,8 +321,7 @@ impl Node {
             }
             Err(NodeError::Storage(error @ StorageError::Write { .. })) => {
                 tracing::warn!(%error, "the repair failed and will be retried");
-                let repair_time = now + REPAIR_RETRY_DELAY;
-                self.state = State::Corrupt { repair_time };
+                self.schedule_reopening(REPAIR_RETRY_DELAY, is_corrupt);
             }
             Err(error) => self.stop_with_error(error),
         }

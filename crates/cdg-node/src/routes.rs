@@ -13,7 +13,7 @@ pub(crate) struct RouteTable {
 #[derive(Clone, Default, PartialEq)]
 struct Route {
     leader: Option<NodeId>,
-    reachable_voters: Vec<NodeId>,
+    usable_voters: Vec<NodeId>,
     successor: Option<NodeId>,
     is_readable: bool,
 }
@@ -45,13 +45,13 @@ impl RouteTable {
         status: ShardStatus,
         host: &mut Host,
     ) {
-        let mut reachable_voters = status.voters;
-        reachable_voters.retain(|&node| replication.is_reachable(node));
+        let mut usable_voters = status.voters;
+        usable_voters.retain(|&node| !replication.is_degraded(node));
         let mut target = replication.get_target(status.shard).iter().copied();
         let route = Route {
             leader: status.leader,
-            successor: target.find(|node| *node != self.node_id && reachable_voters.contains(node)),
-            reachable_voters,
+            successor: target.find(|node| *node != self.node_id && usable_voters.contains(node)),
+            usable_voters,
             is_readable: replication.is_readable(status.shard),
         };
         if self.routes[status.shard as usize] != route {
@@ -79,11 +79,7 @@ impl RouteTable {
         let get_address = |node: &NodeId| self.get_peer_address(replication, *node);
         let route = ShardRoute {
             leader: route.leader.as_ref().and_then(get_address),
-            followers: route
-                .reachable_voters
-                .iter()
-                .filter_map(get_address)
-                .collect(),
+            followers: route.usable_voters.iter().filter_map(get_address).collect(),
             successor: route.successor.as_ref().and_then(get_address),
             is_readable: route.is_readable,
         };

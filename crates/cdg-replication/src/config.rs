@@ -15,7 +15,12 @@ pub const MAX_PACKET_BYTES: usize = 200 << 20;
 pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
 pub(crate) const MAX_MEMBER_COUNT: usize = 128;
 pub(crate) const MAX_ADDRESS_BYTES: usize = 300;
+pub(crate) const MAX_ZONE_BYTES: usize = 64;
+/// Limit for members, former members and nodes that are known only from their packets.
+pub(crate) const MAX_PEER_COUNT: usize = 64 * MAX_MEMBER_COUNT;
 pub(crate) const REPLICATION_FACTOR: usize = 3;
+/// A group has one extra voter while a replica moves. This also limits its learners.
+pub(crate) const MAX_VOTER_COUNT: usize = REPLICATION_FACTOR + 1;
 /// Size limit of an append message with more than one entry.
 pub(crate) const MAX_APPEND_BYTES: usize = 512 << 10;
 /// The Raft library counts at least 4 bytes for each entry.
@@ -26,6 +31,8 @@ pub(crate) const HEARTBEAT_TICKS: u64 = 2;
 pub(crate) const SUSPICION_TICKS: u64 = 3 * HEARTBEAT_TICKS;
 /// Silence after which a follower campaigns and a peer counts as unreachable.
 pub(crate) const ELECTION_TICKS: u64 = 18;
+/// Silence after which a voter becomes a learner, so that a restart does not wait for it.
+pub(crate) const DEMOTION_TICKS: u64 = 100;
 /// Interval at which a leader repeats its announcement to every node.
 pub(crate) const ANNOUNCEMENT_TICKS: u64 = 10;
 /// A node whose disk makes no progress for this long accepts no new leadership.
@@ -41,10 +48,14 @@ pub struct Config {
     pub node_id: NodeId,
     /// Addresses of this node and of the founding members, or of any current members.
     pub seeds: BTreeMap<NodeId, String>,
+    /// The zones of the founding members that have one. Only the creation of a cluster reads them.
+    pub zones: BTreeMap<NodeId, String>,
+    /// The process takes an incarnation number above this; see [`crate::Output::Superseded`].
+    pub superseding_incarnation: u64,
     /// Equal on all nodes, and fixed for the lifetime of the cluster.
     pub shard_count: u32,
     /// Budget for applied entries kept in memory for lagging replicas. A replica that falls
-    /// further behind receives a shard transfer.
+    /// further behind receives the keys that have changed.
     pub max_retained_bytes: usize,
     /// Unsynced or unapplied bytes above which the node reports overload.
     pub max_pending_bytes: usize,
@@ -62,22 +73,15 @@ impl Config {
             restore_id: 0,
             node_id,
             seeds,
+            zones: BTreeMap::new(),
+            superseding_incarnation: 0,
             shard_count: DEFAULT_SHARD_COUNT,
-            max_retained_bytes: 256 << 20,
+            max_retained_bytes: 48 << 20,
             max_pending_bytes: 128 << 20,
             transfer_chunk_bytes: 1 << 20,
-            transfer_bytes_per_tick: 8 << 20,
+            transfer_bytes_per_tick: 48 << 20,
             lost_node_ticks: 5 * 60 * 1000 / TICK_INTERVAL_MS,
         }
-    }
-
-    /// The values that a checkpoint or an incoming packet must match.
-    pub(crate) fn list_identity_fields(&self) -> [(&'static str, u64); 3] {
-        [
-            ("cluster_id", self.cluster_id as u64 ^ self.restore_id),
-            ("node_id", self.node_id),
-            ("shard_count", self.shard_count.into()),
-        ]
     }
 
     pub(crate) fn validate(&self) -> Result<(), OpenError> {
@@ -89,6 +93,8 @@ impl Config {
             "seeds must have at most 128 entries"
         } else if !self.seeds.values().all(|address| is_valid_address(address)) {
             "addresses must have 1 to 300 bytes"
+        } else if !self.zones.values().all(|zone| is_valid_zone(zone)) {
+            "zones must have 1 to 64 bytes"
         } else if !(1..=MAX_SHARD_COUNT).contains(&self.shard_count) {
             "shard_count must be between 1 and 4096"
         } else if self.transfer_chunk_bytes == 0 || self.transfer_bytes_per_tick == 0 {
@@ -102,4 +108,8 @@ impl Config {
 
 pub(crate) fn is_valid_address(address: &str) -> bool {
     (1..=MAX_ADDRESS_BYTES).contains(&address.len())
+}
+
+pub fn is_valid_zone(zone: &str) -> bool {
+    (1..=MAX_ZONE_BYTES).contains(&zone.len())
 }

@@ -3,21 +3,38 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::format::packet::Message;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::format::packet::Envelope;
 use crate::format::record::{Change, write_change};
 use crate::membership::Membership;
 use crate::output::take_bytes;
-use crate::peers::Peers;
-use crate::{Config, GroupId, Metrics, NodeId, Output};
+use crate::peers::{Incarnation, IncarnationTable, Peers};
+use crate::replica_set::ReplicaSet;
+use crate::{Conditions, Config, GroupId, Metrics, NodeId, Output};
 
 const TARGET_RECORD_BYTES: usize = 4 << 20;
+/// Peers repeat their requests while the disk is stalled. Further replies are dropped.
+const MAX_DEFERRED_MESSAGE_COUNT: usize = 1 << 17;
 
 /// A message that may be sent only once the record `sequence` is fsynced.
 struct DeferredMessage {
     sequence: u64,
     peer: NodeId,
-    group: GroupId,
-    message: Message,
+    envelope: Envelope,
+}
+
+/// One run of the operator's command.
+#[derive(Clone, Copy)]
+pub(crate) struct ForcedRecovery {
+    pub command_id: u64,
+    pub end_tick: u64,
+}
+
+struct UnsyncedRecord {
+    byte_count: usize,
+    start_ms: u64,
 }
 
 pub(crate) struct Context {
@@ -26,56 +43,116 @@ pub(crate) struct Context {
     pub outputs: VecDeque<Output>,
     /// The newest committed membership; empty until a node without data has learned it.
     pub membership: Arc<Membership>,
+    /// The log index of `membership`.
+    pub membership_index: u64,
+    /// The ID of the last read of the membership that a quorum has confirmed.
+    pub confirmed_membership_read: u64,
+    pub random: StdRng,
+    /// Monotonic, and used only to measure latency.
+    pub time_ms: u64,
     /// Ticks since the node opened.
     pub tick: u64,
-    /// Until this tick, recovery does not wait for unreachable nodes.
-    pub forced_recovery_end_tick: u64,
+    /// While this is set, recovery does not wait for unreachable nodes.
+    pub forced_recovery: Option<ForcedRecovery>,
     /// Bytes that this node has proposed as a serving leader and not yet applied.
     pub unapplied_bytes: usize,
     pub is_store_stalled: bool,
     /// Ticks since the disk was last idle or made progress.
     pub stalled_ticks: u64,
-    pub is_shutting_down: bool,
+
     /// Planned handovers that may still start before the next tick.
     pub handover_budget: usize,
     /// Only the counters are maintained here.
     pub metrics: Metrics,
     record: Vec<u8>,
     persisted_sequence: u64,
-    /// Sizes of the emitted records after `persisted_sequence`.
-    unsynced_sizes: VecDeque<usize>,
+    /// The record with the latest change to the table of incarnations.
+    incarnation_sequence: u64,
+    /// The latency of the last record that was synced during this tick.
+    last_sync_ms: Option<u64>,
+    /// The emitted records after `persisted_sequence`.
+    unsynced_records: VecDeque<UnsyncedRecord>,
     unsynced_bytes: usize,
     deferred_messages: VecDeque<DeferredMessage>,
 }
 
 impl Context {
-    pub fn new(config: Config, start_nonce: u64) -> Self {
-        Self {
-            peers: Peers::new(&config, start_nonce),
+    pub fn new(config: Config, start_nonce: u64, incarnations: IncarnationTable) -> Self {
+        let mut context = Self {
+            peers: Peers::new(&config, incarnations),
             config,
             outputs: VecDeque::new(),
             membership: Arc::default(),
+            membership_index: 0,
+            confirmed_membership_read: 0,
+            random: StdRng::seed_from_u64(start_nonce),
+            time_ms: 0,
             tick: 0,
-            forced_recovery_end_tick: 0,
+            forced_recovery: None,
             unapplied_bytes: 0,
             is_store_stalled: false,
             stalled_ticks: 0,
-            is_shutting_down: false,
             handover_budget: usize::MAX,
             metrics: Metrics::default(),
             record: Vec::new(),
             persisted_sequence: 0,
-            unsynced_sizes: VecDeque::new(),
+            incarnation_sequence: 0,
+            last_sync_ms: None,
+            unsynced_records: VecDeque::new(),
             unsynced_bytes: 0,
             deferred_messages: VecDeque::new(),
+        };
+        let node = context.config.node_id;
+        let stored_number = context.peers.get_incarnation(node).number;
+        let incarnation = Incarnation {
+            number: stored_number.max(context.config.superseding_incarnation) + 1,
+            nonce: start_nonce,
+        };
+        context.raise_incarnation(node, incarnation);
+        for (&node, address) in &context.config.seeds {
+            context.peers.add_peer(node, address);
+        }
+        context
+    }
+
+    /// Stores `incarnation` if it is the highest one of `node`, and returns whether it is.
+    pub fn raise_incarnation(&mut self, node: NodeId, incarnation: Incarnation) -> bool {
+        let is_raised = self.peers.raise_incarnation(node, incarnation);
+        if is_raised {
+            self.deferred_messages
+                .retain(|deferred| deferred.peer != node);
+            self.incarnation_sequence =
+                self.record_change(0, Change::Incarnation(node, incarnation));
+        }
+        is_raised
+    }
+
+    pub fn get_incarnation_sequence(&self) -> u64 {
+        self.incarnation_sequence
+    }
+
+    /// Whether this node has one of `conditions`.
+    pub fn has_any_condition(&self, conditions: impl Into<Conditions>) -> bool {
+        self.peers
+            .has_any_condition(self.config.node_id, conditions)
+    }
+
+    /// Adopts the membership in the committed set `replicas`, if it has one.
+    pub fn update_membership(&mut self, replicas: &ReplicaSet) {
+        if let Some(membership) = &replicas.membership {
+            for (node, member) in membership.list_peers() {
+                self.peers.add_peer(node, &member.address);
+            }
+            self.membership = membership.clone();
+            self.membership_index = replicas.position.index;
         }
     }
 
-    pub fn set_membership(&mut self, membership: &Arc<Membership>) {
-        for (&node, member) in &membership.members {
-            self.peers.add_peer(node, &member.address);
-        }
-        self.membership = membership.clone();
+    /// The latency of the log since the previous call; `None` if it was idle.
+    pub fn take_sync_latency_ms(&mut self) -> Option<u64> {
+        let oldest = self.unsynced_records.front();
+        let age_ms = oldest.map(|record| self.time_ms.saturating_sub(record.start_ms));
+        self.last_sync_ms.take().max(age_ms)
     }
 
     /// Queues an output about `group`, unless that is the membership group, which has no applied
@@ -104,43 +181,32 @@ impl Context {
         self.unsynced_bytes
     }
 
-    /// Sends `message` once the record `sequence` is fsynced.
-    pub fn send_after_sync(
-        &mut self,
-        sequence: u64,
-        peer: NodeId,
-        group: GroupId,
-        message: Message,
-    ) {
+    /// Sends `envelope` once the record `sequence` is fsynced.
+    pub fn send_after_sync(&mut self, sequence: u64, peer: NodeId, envelope: Envelope) {
         if sequence <= self.persisted_sequence {
-            self.peers.send(peer, group, &message);
-        } else {
+            self.peers.send(peer, &envelope);
+        } else if self.deferred_messages.len() < MAX_DEFERRED_MESSAGE_COUNT {
             self.deferred_messages.push_back(DeferredMessage {
                 sequence,
                 peer,
-                group,
-                message,
+                envelope,
             });
         }
     }
 
-    pub fn drop_deferred_messages(&mut self, peer: NodeId) {
-        self.deferred_messages
-            .retain(|deferred| deferred.peer != peer);
-    }
-
     pub fn handle_persisted(&mut self, sequence: u64) {
         while self.persisted_sequence < sequence {
-            let size = self.unsynced_sizes.pop_front();
-            self.unsynced_bytes -= size.expect("sequence exceeds that of the last emitted record");
+            let record = self.unsynced_records.pop_front();
+            let record = record.expect("sequence exceeds that of the last emitted record");
+            self.unsynced_bytes -= record.byte_count;
+            self.last_sync_ms = Some(self.time_ms.saturating_sub(record.start_ms));
             self.persisted_sequence += 1;
         }
         while let Some(deferred) = self
             .deferred_messages
             .pop_front_if(|next| next.sequence <= sequence)
         {
-            self.peers
-                .send(deferred.peer, deferred.group, &deferred.message);
+            self.peers.send(deferred.peer, &deferred.envelope);
         }
     }
 
@@ -151,7 +217,7 @@ impl Context {
     }
 
     fn get_next_sequence(&self) -> u64 {
-        self.persisted_sequence + self.unsynced_sizes.len() as u64 + 1
+        self.persisted_sequence + self.unsynced_records.len() as u64 + 1
     }
 
     fn flush_record(&mut self) {
@@ -159,7 +225,10 @@ impl Context {
             return;
         }
         let (sequence, record) = (self.get_next_sequence(), take_bytes(&mut self.record));
-        self.unsynced_sizes.push_back(record.len());
+        self.unsynced_records.push_back(UnsyncedRecord {
+            byte_count: record.len(),
+            start_ms: self.time_ms,
+        });
         self.unsynced_bytes += record.len();
         self.outputs.push_back(Output::Persist { sequence, record });
     }

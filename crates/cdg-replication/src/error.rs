@@ -4,7 +4,9 @@ use cdg_delta::DecodeError;
 use thiserror::Error;
 
 use crate::NodeId;
-use crate::config::{MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, REPLICATION_FACTOR};
+use crate::config::{
+    MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, MAX_ZONE_BYTES, REPLICATION_FACTOR,
+};
 
 #[derive(Debug, Error)]
 pub enum OpenError {
@@ -12,12 +14,8 @@ pub enum OpenError {
     #[error("replication state is corrupt: {0}")]
     Corrupt(#[from] DecodeError),
     /// The data directory belongs to another node or cluster, and must not be discarded.
-    #[error("data directory has {name} {stored}, but the configured {name} is {configured}")]
-    Mismatch {
-        name: &'static str,
-        stored: u64,
-        configured: u64,
-    },
+    #[error("data directory has {0}")]
+    Mismatch(Mismatch),
     #[error("invalid replication configuration: {0}")]
     InvalidConfig(&'static str),
 }
@@ -27,12 +25,25 @@ pub enum OpenError {
 pub enum PacketError {
     #[error("malformed peer packet: {0}")]
     Malformed(#[from] DecodeError),
-    #[error("peer packet has {name} {received}, but the configured {name} is {configured}")]
-    Mismatch {
-        name: &'static str,
-        received: u64,
-        configured: u64,
-    },
+    #[error("peer packet has {0}")]
+    Mismatch(Mismatch),
+}
+
+/// A field that identifies another node or cluster.
+#[derive(Debug, Error)]
+#[error("{name} {actual}, but the configured {name} is {configured}")]
+pub struct Mismatch {
+    pub name: &'static str,
+    pub actual: String,
+    pub configured: String,
+}
+
+#[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]
+pub enum ProposalError {
+    #[error(transparent)]
+    NotLeader(#[from] NotLeader),
+    #[error("the payload has {0} bytes; expected 1 to {MAX_PAYLOAD_BYTES}")]
+    InvalidLength(usize),
 }
 
 #[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]
@@ -44,15 +55,18 @@ pub struct NotLeader {
 
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
 pub enum MembershipError {
-    /// The only variant for which a retry can succeed.
-    #[error("the membership group has no reachable leader")]
-    Unavailable,
+    #[error("this node is not the leader of the membership group")]
+    NotLeader,
     #[error("node {0} is not a member of the cluster")]
     UnknownNode(NodeId),
-    #[error("a node needs a nonzero ID and an address of 1 to {MAX_ADDRESS_BYTES} bytes")]
+    #[error(
+        "a node needs a nonzero ID, an address of 1 to {MAX_ADDRESS_BYTES} bytes, and no zone or one of 1 to {MAX_ZONE_BYTES} bytes"
+    )]
     InvalidNode,
     #[error("node {node} is already a member with address {address}")]
     Conflict { node: NodeId, address: String },
+    #[error("node {0} cannot change between a node with and one without replicas; remove it first")]
+    RoleChange(NodeId),
     #[error("at least {REPLICATION_FACTOR} active nodes must remain; add a node first")]
     TooFewNodes,
     #[error("a cluster has at most {MAX_MEMBER_COUNT} nodes")]

@@ -79,12 +79,13 @@ pub(crate) fn balance_leader_load(placement: &mut [Vec<NodeId>], shard_loads: &[
 mod tests {
     use super::*;
     use crate::placement::balance_placement;
+    use crate::placement::tests::list_nodes;
 
     /// Returns the number of changed leaders, and the highest write rate of a node afterwards.
     /// The first `hot_shard_count` shards start on one node.
     fn balance_hot_shards(hot_shard_count: usize, hot_rate: u32, cold_rate: u32) -> (usize, u32) {
         let mut placement = vec![Vec::new(); 255];
-        balance_placement(&mut placement, &[1, 2, 3]);
+        balance_placement(&mut placement, &list_nodes(3));
         placement.sort();
         let loads = Vec::from_iter((0..placement.len()).map(|shard| ShardLoad {
             connection_count: 200,

@@ -8,13 +8,17 @@
 //! - A payload is applied only after a majority of its shard's voters has fsynced it.
 //! - After every start, a replica takes no part in its group until it has queried the other
 //!   replicas, because it cannot tell from its own disk that the disk is old.
+//! - No process, history or cluster is taken for another one.
 //! - Safety never depends on the rate of ticks.
 
+mod condition;
 mod config;
 mod context;
 mod error;
 mod format;
 mod group;
+mod history;
+mod latency;
 mod leader_balancer;
 mod membership;
 mod output;
@@ -24,14 +28,18 @@ mod replica_set;
 mod replication;
 mod status;
 
+pub use condition::{Condition, Conditions};
 pub use config::{
     Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, TICK_INTERVAL_MS,
+    is_valid_zone,
 };
-pub use error::{MembershipError, NotLeader, OpenError, PacketError};
+pub use error::{MembershipError, Mismatch, NotLeader, OpenError, PacketError, ProposalError};
 pub use format::checkpoint::{create_initial_checkpoint, list_initial_shards};
 pub use leader_balancer::ShardLoad;
 pub use membership::{MemberState, MembershipChange};
-pub use output::{Checkpoint, ChunkRequest, Lane, Output};
+pub use output::{
+    Checkpoint, ChunkRequest, JournalAppend, JournalCursor, KeyRange, Lane, Output, TransferRange,
+};
 pub use replication::Replication;
 pub use status::{ClusterStatus, Metrics, NodeStatus, ShardStatus};
 

@@ -4,15 +4,21 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{MAX_MEMBER_COUNT, REPLICATION_FACTOR, is_valid_address};
-use crate::placement::balance_placement;
+use crate::config::{MAX_MEMBER_COUNT, REPLICATION_FACTOR, is_valid_address, is_valid_zone};
+use crate::placement::{PlacedNode, balance_placement, count_zones};
 use crate::{Config, GroupId, MembershipError, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MembershipChange {
-    /// Adds a node, or makes a draining node active again.
-    Add { node: NodeId, address: String },
+    /// Adds a node, or makes a draining node active again. Without `zone`, a member keeps its zone.
+    Add {
+        node: NodeId,
+        address: String,
+        zone: Option<String>,
+    },
+    /// Adds a node in the state [`MemberState::NoReplicas`].
+    AddWithoutReplicas { node: NodeId, address: String },
     /// Moves all replicas off a node, which stays a member.
     Drain { node: NodeId },
     /// Drains a node, then deletes it from the member list.
@@ -28,17 +34,22 @@ pub enum MemberState {
     Leaving,
     /// Silent for [`Config::lost_node_ticks`]. It becomes active again when it returns.
     Lost,
+    /// Only forwards and caches. It lacks the cluster secret, so it is no peer of the other nodes.
+    NoReplicas,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Member {
     pub address: String,
+    pub zone: Option<String>,
     pub state: MemberState,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Membership {
     pub members: BTreeMap<NodeId, Member>,
+    /// The highest ID that a member has ever had.
+    pub last_node_id: NodeId,
     /// For each group, the nodes that should be its voters, with the preferred leader first.
     pub placement: Vec<Vec<NodeId>>,
 }
@@ -51,12 +62,14 @@ impl Membership {
                 node,
                 Member {
                     address: address.clone(),
+                    zone: config.zones.get(&node).cloned(),
                     state: MemberState::Active,
                 },
             )
         });
         let mut membership = Self {
             members: members.collect(),
+            last_node_id: config.seeds.keys().copied().fold(0, NodeId::max),
             placement: vec![Vec::new(); config.shard_count as usize + 1],
         };
         membership.rebalance();
@@ -69,68 +82,126 @@ impl Membership {
             .map_or(&[], Vec::as_slice)
     }
 
+    /// The members that take part in replication.
+    pub fn list_peers(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.members.iter().map(|(&node, member)| (node, member));
+        members.filter(|(_, member)| member.state != MemberState::NoReplicas)
+    }
+
     /// Applies `change`, idempotently. A refused change modifies nothing.
-    pub fn apply_change(&mut self, change: &MembershipChange) -> Result<(), MembershipError> {
-        match *change {
-            MembershipChange::Add { node, ref address } => self.add_member(node, address),
+    pub fn apply_change(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
+        match change {
+            MembershipChange::Add {
+                node,
+                address,
+                zone,
+            } => {
+                let state = MemberState::Active;
+                self.add_member(
+                    node,
+                    Member {
+                        address,
+                        zone,
+                        state,
+                    },
+                )
+            }
+            MembershipChange::AddWithoutReplicas { node, address } => {
+                let (zone, state) = (None, MemberState::NoReplicas);
+                self.add_member(
+                    node,
+                    Member {
+                        address,
+                        zone,
+                        state,
+                    },
+                )
+            }
             MembershipChange::Drain { node } => self.set_state(node, MemberState::Draining),
-            MembershipChange::Remove { node } if !self.members.contains_key(&node) => Ok(()),
-            MembershipChange::Remove { node } => self.set_state(node, MemberState::Leaving),
+            MembershipChange::Remove { node }
+                if self.list_peers().any(|(peer, _)| peer == node) =>
+            {
+                self.set_state(node, MemberState::Leaving)
+            }
+            MembershipChange::Remove { node } => {
+                self.members.remove(&node);
+                Ok(())
+            }
         }
     }
 
     pub fn set_state(&mut self, node: NodeId, state: MemberState) -> Result<(), MembershipError> {
-        let other_count = self.list_active().filter(|&other| other != node).count();
+        let other_count = self.list_active().filter(|other| other.id != node).count();
         let member = self
             .members
             .get_mut(&node)
             .ok_or(MembershipError::UnknownNode(node))?;
+        if member.state == MemberState::NoReplicas {
+            return Err(MembershipError::RoleChange(node));
+        }
         if state != MemberState::Active && other_count < REPLICATION_FACTOR {
             return Err(MembershipError::TooFewNodes);
         }
-        member.state = state;
-        self.rebalance();
+        if std::mem::replace(&mut member.state, state) != state {
+            self.rebalance();
+        }
         Ok(())
     }
 
-    fn add_member(&mut self, node: NodeId, address: &str) -> Result<(), MembershipError> {
-        if node == 0 || !is_valid_address(address) {
+    /// Whether the replicas of `node` fit on other active nodes without spanning fewer zones.
+    pub fn is_replaceable(&self, node: NodeId) -> bool {
+        let remaining_count = count_zones(self.list_active().filter(|other| other.id != node));
+        remaining_count >= count_zones(self.list_active()).min(REPLICATION_FACTOR)
+    }
+
+    fn add_member(&mut self, node: NodeId, mut member: Member) -> Result<(), MembershipError> {
+        if node == 0
+            || !is_valid_address(&member.address)
+            || !member.zone.as_deref().is_none_or(is_valid_zone)
+        {
             return Err(MembershipError::InvalidNode);
         }
-        for (&other, member) in &self.members {
-            if (other == node) != (member.address == address) {
-                let address = member.address.clone();
-                return Err(MembershipError::Conflict {
-                    node: other,
-                    address,
-                });
+        for (&id, other) in &self.members {
+            if (id == node) != (other.address == member.address) {
+                let address = other.address.clone();
+                return Err(MembershipError::Conflict { node: id, address });
             }
         }
-        if !self.members.contains_key(&node) {
-            match self.members.len() {
-                ..REPLICATION_FACTOR => return Err(MembershipError::FixedSizeCluster),
-                MAX_MEMBER_COUNT.. => return Err(MembershipError::TooManyNodes),
-                _ => {}
+        let is_peer = |member: &Member| member.state != MemberState::NoReplicas;
+        match self.members.get(&node) {
+            Some(old) if is_peer(old) != is_peer(&member) => {
+                return Err(MembershipError::RoleChange(node));
             }
+            Some(old) => member.zone = member.zone.or_else(|| old.zone.clone()),
+            None if is_peer(&member) && self.list_peers().count() < REPLICATION_FACTOR => {
+                return Err(MembershipError::FixedSizeCluster);
+            }
+            None if self.members.len() >= MAX_MEMBER_COUNT => {
+                return Err(MembershipError::TooManyNodes);
+            }
+            None => {}
         }
-        let member = Member {
-            address: address.to_owned(),
-            state: MemberState::Active,
-        };
-        self.members.insert(node, member);
-        self.rebalance();
+        if self.members.get(&node) != Some(&member) {
+            self.members.insert(node, member);
+            self.last_node_id = self.last_node_id.max(node);
+            self.rebalance();
+        }
         Ok(())
     }
 
-    fn list_active(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let members = self.members.iter();
-        members
-            .filter(|(_, member)| member.state == MemberState::Active)
-            .map(|(&node, _)| node)
+    fn list_active(&self) -> impl Iterator<Item = PlacedNode<'_>> {
+        let members = self
+            .list_peers()
+            .filter(|(_, member)| member.state == MemberState::Active);
+        members.map(|(id, member)| PlacedNode {
+            id,
+            zone: member.zone.as_deref(),
+        })
     }
 
     fn rebalance(&mut self) {
-        let nodes: Vec<NodeId> = self.list_active().collect();
-        balance_placement(&mut self.placement, &nodes);
+        let mut placement = std::mem::take(&mut self.placement);
+        balance_placement(&mut placement, &Vec::from_iter(self.list_active()));
+        self.placement = placement;
     }
 }

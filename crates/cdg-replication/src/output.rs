@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::peers::Incarnation;
 use crate::{NodeId, ShardId};
 
 const MAX_REUSED_BUFFER_BYTES: usize = 256 << 10;
@@ -11,7 +12,10 @@ const MAX_REUSED_BUFFER_BYTES: usize = 256 << 10;
 pub enum Output {
     /// Append `record` to the node log, fsync it, then call `handle_persisted`. `sequence` counts
     /// from 1 at each open. A record may be delayed, but never dropped.
-    Persist { sequence: u64, record: Bytes },
+    Persist {
+        sequence: u64,
+        record: Bytes,
+    },
     /// Deliver `packet` to `peer`. Loss, duplication and reordering are safe.
     Send {
         peer: NodeId,
@@ -26,18 +30,41 @@ pub enum Output {
         payload: Bytes,
     },
     /// This node leads `shard` and has applied every earlier entry.
-    LeadershipGained { shard: ShardId },
+    LeadershipGained {
+        shard: ShardId,
+    },
     /// Pending reads are dropped. Pending proposals may or may not be applied later.
-    LeadershipLost { shard: ShardId },
+    LeadershipLost {
+        shard: ShardId,
+    },
     /// The applied state includes everything that was committed before `request_read`.
-    ReadConfirmed { shard: ShardId, read_id: u64 },
-    /// Scan the shard's current state and call `handle_chunk_read`, now, later or never.
+    ReadConfirmed {
+        shard: ShardId,
+        read_id: u64,
+    },
+    /// Read the shard's current state and call `handle_chunk_read`, now, later or never.
     ReadChunk(ChunkRequest),
-    /// Apply a payload that another node passed to `handle_chunk_read`.
-    WriteChunk { shard: ShardId, payload: Bytes },
+    /// Erase `replaced_keys`, then apply a payload that another node passed to `handle_chunk_read`.
+    WriteChunk {
+        shard: ShardId,
+        replaced_keys: Option<KeyRange>,
+        payload: Bytes,
+    },
     /// Erase all keys of `shard`.
-    ClearShard { shard: ShardId },
-    /// Create a checkpoint soon: a shard transfer is waiting to become durable.
+    ClearShard {
+        shard: ShardId,
+    },
+    AppendJournal(JournalAppend),
+    /// Erase the journal of `shard`.
+    ClearJournal {
+        shard: ShardId,
+    },
+    /// Another process with this node ID has a higher incarnation. This instance handles no further
+    /// packet: open the node again, with `number` as [`crate::Config::superseding_incarnation`].
+    Superseded {
+        number: u64,
+    },
+    /// Create a checkpoint soon: a shard transfer or a migration is waiting to become durable.
     CheckpointRequired,
 }
 
@@ -53,19 +80,60 @@ impl Lane {
     pub const ALL: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Transfer];
 }
 
-/// A request for about `max_bytes` of `shard`, starting at the key `cursor`.
+/// Store which keys these applied entries wrote, together with the applied state.
+#[derive(Clone, Debug)]
+pub struct JournalAppend {
+    pub shard: ShardId,
+    /// Indexes and payloads, in ascending order.
+    pub entries: Vec<(u64, Bytes)>,
+}
+
+/// The default value is a whole shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyRange {
+    pub start: Bytes,
+    /// Exclusive. `None` is the end of the shard.
+    pub end: Option<Bytes>,
+}
+
+/// One write of one log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JournalCursor {
+    pub index: u64,
+    pub operation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransferRange {
+    Keys(KeyRange),
+    /// The current values of the keys that were written from `start` through entry `last_index`.
+    Journal {
+        start: JournalCursor,
+        last_index: u64,
+    },
+}
+
+/// A request for about the first `max_bytes` of `range`.
 #[derive(Clone, Debug)]
 pub struct ChunkRequest {
     pub shard: ShardId,
-    /// Empty for the start of the shard.
-    pub cursor: Bytes,
+    pub range: TransferRange,
     pub max_bytes: usize,
     pub(crate) peer: NodeId,
     /// Invalidates the request when `peer` restarts before the driver answers.
-    pub(crate) peer_nonce: Option<u64>,
+    pub(crate) peer_incarnation: Incarnation,
     pub(crate) request_id: u64,
-    /// Invalidates the request when the shard is cleared before the driver answers.
-    pub(crate) discard_count: u64,
+    /// Invalidates the request when the shard is cleared or damaged before the driver answers.
+    pub(crate) state_version: u64,
+}
+
+impl ChunkRequest {
+    /// Whether the peer no longer waits for the `earlier` request.
+    pub fn replaces(&self, earlier: &Self) -> bool {
+        (self.peer, self.shard) == (earlier.peer, earlier.shard)
+            && (self.peer_incarnation, self.request_id)
+                >= (earlier.peer_incarnation, earlier.request_id)
+    }
 }
 
 /// Replaces all earlier log records. It must be stored atomically with the applied state.
@@ -73,6 +141,8 @@ pub struct ChunkRequest {
 pub struct Checkpoint {
     pub id: u64,
     pub bytes: Bytes,
+    /// To be added to the applied state first.
+    pub journal_appends: Vec<JournalAppend>,
 }
 
 /// Empties `buffer` and returns its content. A small buffer is copied and kept, because growing a

@@ -1,73 +1,91 @@
 //! Sessions with other nodes, their liveness, and the batching of messages into packets.
 //!
-//! A node may restart with an old disk, so a message is valid only between the two processes that
-//! exchanged it: a delayed acknowledgement from a previous process may cover entries that the disk
-//! no longer has. Processes cannot be ordered by a counter on disk or by a clock, so a handshake
-//! orders them. Every packet carries the sender's token (start nonce, challenge) and echoes the
-//! receiver's. A new nonce is accepted only with an echo of the current challenge, which then
-//! changes. An earlier process ended before that change, so it can never be accepted again.
+//! A node may restart with an old disk, or be replaced while its old process still runs, so a
+//! message is valid only between the two processes that exchanged it. Each process has an
+//! [`Incarnation`], and every node stores the highest one that it knows of each node. A packet
+//! names the sender's and the receiver's, and is accepted only if both are the highest.
+//!
+//! A packet also carries the sender's whole table of incarnations, until the receiver has
+//! acknowledged that version of it. So no node learns anything from a peer without also learning
+//! which processes that peer knows to be superseded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_MEMBER_COUNT};
-use crate::format::packet::{Header, Message, SessionToken, write_header, write_message};
+use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT};
+use crate::format::packet::{Envelope, Header, Message, Ping, write_envelope, write_header};
+use crate::latency::{LatencyWindow, NodeLatency};
 use crate::membership::Membership;
 use crate::output::take_bytes;
-use crate::{Config, GroupId, Lane, NodeId, Output};
+use crate::{Condition, Conditions, Config, Lane, NodeId, Output};
 
 const TARGET_PACKET_BYTES: usize = 1 << 20;
-const INITIAL_PACKET_CAPACITY: usize = 512;
-/// Limit for nodes that are known only from their packets; more are ignored.
-const MAX_PEER_COUNT: usize = 8 * MAX_MEMBER_COUNT;
 
+/// Orders the processes of one node. `number` is at least 1, and `nonce` makes the value unique.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Incarnation {
+    pub number: u64,
+    pub nonce: u64,
+}
+
+pub(crate) type IncarnationTable = BTreeMap<NodeId, Incarnation>;
+
+#[derive(Default)]
 struct Peer {
     address: String,
-    /// Starts at 1, so the default token never matches.
-    challenge: u64,
-    /// The token of the peer's current process.
-    session: Option<SessionToken>,
     last_received_tick: u64,
     is_connected: bool,
-    accepts_leadership: bool,
+    /// Set by the first accepted packet of the peer's current process.
+    session: Option<Session>,
     /// The packet under construction for each lane; empty when there is none.
     packets: [Vec<u8>; Lane::ALL.len()],
+}
+
+#[derive(Default)]
+struct Session {
+    /// The version of the peer's incarnation table that this process has adopted.
+    adopted_version: u64,
+    /// The version of this node's table that the peer has adopted.
+    acknowledged_version: u64,
+    conditions: Conditions,
+    last_ping: Ping,
+    round_trips: LatencyWindow,
 }
 
 pub(crate) enum Admission {
     /// The packet is not from the peer's current process, or not for this process.
     Rejected,
     Accepted,
-    /// Accepted, and the first packet from a new process of the peer.
+    /// Accepted, and the first packet from this process of the peer.
     NewSession,
 }
 
 pub(crate) struct Peers {
     config: Config,
-    start_nonce: u64,
+    /// Includes this process.
+    incarnations: IncarnationTable,
+    table_version: u64,
+    has_accepted_packet: bool,
     tick: u64,
     peers: BTreeMap<NodeId, Peer>,
     finished_packets: Vec<Output>,
     has_open_packets: bool,
-    /// Advertised in every packet.
-    pub accepts_leadership: bool,
+    conditions: Conditions,
 }
 
 impl Peers {
-    pub fn new(config: &Config, start_nonce: u64) -> Self {
-        let mut peers = Self {
+    pub fn new(config: &Config, incarnations: IncarnationTable) -> Self {
+        Self {
             config: config.clone(),
-            start_nonce,
+            incarnations,
+            table_version: 0,
+            has_accepted_packet: false,
             tick: 0,
             peers: BTreeMap::new(),
             finished_packets: Vec::new(),
             has_open_packets: false,
-            accepts_leadership: true,
-        };
-        for (&node, address) in &config.seeds {
-            peers.add_peer(node, address);
+            conditions: Conditions::empty(),
         }
-        peers
     }
 
     /// Starts the handshake with `node`, unless it is already known.
@@ -77,12 +95,8 @@ impl Peers {
         }
         let peer = Peer {
             address: address.to_owned(),
-            challenge: 1,
-            session: None,
             last_received_tick: self.tick,
-            is_connected: false,
-            accepts_leadership: false,
-            packets: Default::default(),
+            ..Peer::default()
         };
         self.peers.insert(node, peer);
         self.open_packet(node, Lane::Control);
@@ -93,9 +107,34 @@ impl Peers {
         address.or(self.config.seeds.get(&node)).map(String::as_str)
     }
 
-    /// The start nonce of the current process of `node`.
-    pub fn get_nonce(&self, node: NodeId) -> Option<u64> {
-        Some(self.peers.get(&node)?.session?.nonce)
+    pub fn get_incarnations(&self) -> &IncarnationTable {
+        &self.incarnations
+    }
+
+    /// The highest known incarnation of `node`; zero if there is none.
+    pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
+        self.incarnations.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Returns whether `incarnation` is the new highest one of `node`, which ends its session.
+    pub fn raise_incarnation(&mut self, node: NodeId, incarnation: Incarnation) -> bool {
+        let has_capacity =
+            self.incarnations.len() < MAX_PEER_COUNT || self.incarnations.contains_key(&node);
+        if incarnation <= self.get_incarnation(node) || !has_capacity {
+            return false;
+        }
+        // Later messages need headers with the new table.
+        self.finish_packets();
+        self.incarnations.insert(node, incarnation);
+        self.table_version += 1;
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.session, peer.is_connected) = (None, false);
+        }
+        true
+    }
+
+    pub fn has_accepted_packet(&self) -> bool {
+        self.has_accepted_packet
     }
 
     /// Ticks since the last packet from `node`, or since it became known; 0 for this node.
@@ -106,17 +145,66 @@ impl Peers {
     }
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
-        let is_connected = self.peers.get(&node).is_some_and(|peer| peer.is_connected);
-        node == self.config.node_id
-            || (is_connected && self.get_silent_ticks(node) < ELECTION_TICKS)
+        node == self.config.node_id || self.get_live_session(node).is_some()
+    }
+
+    /// The conditions of this node or of a reachable peer; otherwise none.
+    pub fn get_conditions(&self, node: NodeId) -> Conditions {
+        match self.get_live_session(node) {
+            Some(session) => session.conditions,
+            None if node == self.config.node_id => self.conditions,
+            None => Conditions::empty(),
+        }
+    }
+
+    pub fn has_any_condition(&self, node: NodeId, conditions: impl Into<Conditions>) -> bool {
+        !self.get_conditions(node).is_disjoint(conditions.into())
+    }
+
+    pub fn set_condition(&mut self, condition: Condition, is_present: bool) {
+        let name = condition.get_name();
+        if is_present && self.conditions.insert(condition) {
+            tracing::warn!(condition = name, "a node condition began");
+        } else if !is_present && self.conditions.remove(condition) {
+            tracing::info!(condition = name, "a node condition ended");
+        }
     }
 
     pub fn can_lead(&self, node: NodeId) -> bool {
-        self.is_reachable(node)
-            && self
-                .peers
-                .get(&node)
-                .is_some_and(|peer| peer.accepts_leadership)
+        self.is_reachable(node) && !self.has_any_condition(node, Condition::REFUSES_LEADERSHIP)
+    }
+
+    /// The members from which `node` receives nothing; empty if `node` is itself unreachable.
+    pub fn list_unreachable_from(&self, node: NodeId, membership: &Membership) -> Vec<NodeId> {
+        if node == self.config.node_id {
+            let members = membership.list_peers().map(|(member, _)| member);
+            return members
+                .filter(|&member| !self.is_reachable(member))
+                .collect();
+        }
+        let session = self.get_live_session(node);
+        session.map_or_else(Vec::new, |session| {
+            session.last_ping.unreachable_nodes.clone()
+        })
+    }
+
+    /// What the reachable peers report about themselves.
+    pub fn list_latencies(&self) -> Vec<(NodeLatency, Conditions)> {
+        let sessions = self.list_live_sessions();
+        sessions
+            .map(|session| (session.last_ping.latency, session.conditions))
+            .collect()
+    }
+
+    /// The round trip to the nearest peer. Only the peer's measurement includes this node's pauses.
+    pub fn get_min_round_trip_ms(&self) -> Option<u64> {
+        let get_round_trip = |session: &Session| {
+            session
+                .round_trips
+                .get_median()
+                .max(session.last_ping.round_trip_ms)
+        };
+        self.list_live_sessions().filter_map(get_round_trip).min()
     }
 
     pub fn mark_disconnected(&mut self, node: NodeId) {
@@ -125,78 +213,96 @@ impl Peers {
         }
     }
 
-    /// Sends a keepalive to the members and to any other node that is in contact.
-    pub fn handle_tick(&mut self, membership: &Membership) {
+    /// Pings the members and any other node that is in contact.
+    pub fn handle_tick(&mut self, membership: &Membership, time_ms: u64, latency: NodeLatency) {
         self.tick += 1;
         if !self.tick.is_multiple_of(HEARTBEAT_TICKS) {
             return;
         }
+        let unreachable_nodes = self.list_unreachable_from(self.config.node_id, membership);
         for node in self.list_nodes() {
-            if membership.members.is_empty()
-                || membership.members.contains_key(&node)
-                || self.get_silent_ticks(node) < ELECTION_TICKS
+            let is_silent = self.get_silent_ticks(node) >= ELECTION_TICKS;
+            if is_silent && self.tick.is_multiple_of(ELECTION_TICKS) {
+                self.rotate_address(node, membership);
+            }
+            if membership.members.is_empty() || membership.members.contains_key(&node) || !is_silent
             {
-                self.open_packet(node, Lane::Control);
+                let session = self.get_live_session(node);
+                let ping = Ping {
+                    time_ms,
+                    round_trip_ms: session.and_then(|session| session.round_trips.get_median()),
+                    latency,
+                    unreachable_nodes: unreachable_nodes.clone(),
+                };
+                self.send(node, &Message::Ping(ping).into());
             }
         }
     }
 
+    pub fn handle_ping(&mut self, node: NodeId, ping: Ping) {
+        self.send(
+            node,
+            &Message::Pong {
+                time_ms: ping.time_ms,
+            }
+            .into(),
+        );
+        if let Some(session) = self.get_session_mut(node) {
+            session.last_ping = ping;
+        }
+    }
+
+    pub fn record_round_trip(&mut self, node: NodeId, round_trip_ms: u64) {
+        if let Some(session) = self.get_session_mut(node) {
+            session.round_trips.add_sample(round_trip_ms);
+        }
+    }
+
+    /// The incarnations in `header` must have been adopted.
     pub fn admit_packet(&mut self, header: &Header) -> Admission {
         let node = header.sender;
         if self.peers.len() < MAX_PEER_COUNT {
             self.add_peer(node, header.address);
         }
+        let is_accepted = header.incarnation == self.get_incarnation(node)
+            && header.receiver_incarnation == self.get_incarnation(self.config.node_id);
+        let is_reachable = self.is_reachable(node);
         let Some(peer) = self.peers.get_mut(&node) else {
             return Admission::Rejected;
         };
-        let is_for_this_process = header.echo.nonce == self.start_nonce;
-        let admission = match &mut peer.session {
-            Some(session) if is_for_this_process && session.nonce == header.session.nonce => {
-                session.challenge = session.challenge.max(header.session.challenge);
-                Admission::Accepted
-            }
-            _ if is_for_this_process && header.echo.challenge == peer.challenge => {
-                peer.session = Some(header.session);
-                peer.challenge += 1;
-                peer.packets = Default::default();
-                header.address.clone_into(&mut peer.address);
-                Admission::NewSession
-            }
-            _ => {
-                let challenge = peer.challenge;
-                let packet = self.create_packet(node, challenge, header.session).into();
-                self.finished_packets.push(Output::Send {
-                    peer: node,
-                    lane: Lane::Control,
-                    packet,
-                });
-                return Admission::Rejected;
-            }
-        };
-        peer.last_received_tick = self.tick;
-        peer.is_connected = true;
-        peer.accepts_leadership = header.accepts_leadership;
-        if matches!(admission, Admission::NewSession) {
-            self.open_packet(node, Lane::Control);
+        // A process with a new address and an empty disk needs a reply to choose its number.
+        if is_accepted || !is_reachable {
+            header.address.clone_into(&mut peer.address);
         }
-        admission
+        if !is_accepted {
+            self.open_packet(node, Lane::Control);
+            return Admission::Rejected;
+        }
+        self.has_accepted_packet = true;
+        (peer.last_received_tick, peer.is_connected) = (self.tick, true);
+        let is_new = peer.session.is_none();
+        let session = peer.session.get_or_insert_default();
+        session.adopted_version = session.adopted_version.max(header.table_version);
+        session.acknowledged_version = session.acknowledged_version.max(header.adopted_version);
+        session.conditions = header.conditions;
+        if !is_new {
+            return Admission::Accepted;
+        }
+        self.open_packet(node, Lane::Control);
+        Admission::NewSession
     }
 
-    /// Queues `message`. Without a session it is dropped, and a handshake is sent instead.
-    pub fn send(&mut self, node: NodeId, group: GroupId, message: &Message) {
-        if self
-            .peers
-            .get(&node)
-            .is_none_or(|peer| peer.session.is_none())
-        {
+    /// Queues `envelope`. Without a session it is dropped, and a handshake is sent instead.
+    pub fn send(&mut self, node: NodeId, envelope: &Envelope) {
+        if self.get_session_mut(node).is_none() {
             self.open_packet(node, Lane::Control);
             return;
         }
-        let lane = message.get_lane();
+        let lane = envelope.message.get_lane();
         let Some(packet) = self.open_packet(node, lane) else {
             return;
         };
-        write_message(packet, group, message);
+        write_envelope(packet, envelope);
         if packet.len() >= TARGET_PACKET_BYTES {
             let packet = take_bytes(packet);
             self.finished_packets.push(Output::Send {
@@ -207,17 +313,21 @@ impl Peers {
         }
     }
 
-    /// Queues `message` for every reachable node.
-    pub fn broadcast(&mut self, group: GroupId, message: &Message) {
+    /// Queues `envelope` for every reachable node.
+    pub fn broadcast(&mut self, envelope: &Envelope) {
         for node in self.list_nodes() {
             if self.is_reachable(node) {
-                self.send(node, group, message);
+                self.send(node, envelope);
             }
         }
     }
 
     pub fn flush_packets(&mut self, outputs: &mut VecDeque<Output>) {
+        self.finish_packets();
         outputs.extend(self.finished_packets.drain(..));
+    }
+
+    fn finish_packets(&mut self) {
         if !mem::take(&mut self.has_open_packets) {
             return;
         }
@@ -225,7 +335,7 @@ impl Peers {
             for (lane, packet) in Lane::ALL.into_iter().zip(&mut peer.packets) {
                 if !packet.is_empty() {
                     let packet = take_bytes(packet);
-                    outputs.push_back(Output::Send {
+                    self.finished_packets.push(Output::Send {
                         peer: node,
                         lane,
                         packet,
@@ -239,33 +349,59 @@ impl Peers {
         self.peers.keys().copied().collect()
     }
 
-    /// Returns the packet under construction. One that stays without messages is a keepalive.
-    fn open_packet(&mut self, node: NodeId, lane: Lane) -> Option<&mut Vec<u8>> {
+    fn get_session_mut(&mut self, node: NodeId) -> Option<&mut Session> {
+        self.peers.get_mut(&node)?.session.as_mut()
+    }
+
+    fn get_live_session(&self, node: NodeId) -> Option<&Session> {
         let peer = self.peers.get(&node)?;
-        let new_packet = peer.packets[lane as usize]
-            .is_empty()
-            .then(|| self.create_packet(node, peer.challenge, peer.session.unwrap_or_default()));
-        let packet = &mut self.peers.get_mut(&node)?.packets[lane as usize];
-        if let Some(new_packet) = new_packet {
-            packet.extend(new_packet);
+        let is_live = peer.is_connected && self.tick - peer.last_received_tick < ELECTION_TICKS;
+        peer.session.as_ref().filter(|_| is_live)
+    }
+
+    fn list_live_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.peers
+            .keys()
+            .filter_map(|&node| self.get_live_session(node))
+    }
+
+    /// Alternates between the configured and the replicated address: either may be outdated.
+    fn rotate_address(&mut self, node: NodeId, membership: &Membership) {
+        let replicated = membership.members.get(&node).map(|member| &member.address);
+        let mut addresses = replicated.into_iter().chain(self.config.seeds.get(&node));
+        if let Some(peer) = self.peers.get_mut(&node)
+            && let Some(address) = addresses.find(|address| **address != peer.address)
+        {
+            peer.address.clone_from(address);
+        }
+    }
+
+    /// Returns the packet under construction. One that stays without messages is a handshake.
+    fn open_packet(&mut self, node: NodeId, lane: Lane) -> Option<&mut Vec<u8>> {
+        let peer = self.peers.get_mut(&node)?;
+        let packet = &mut peer.packets[lane as usize];
+        if packet.is_empty() {
+            let (sender, session) = (self.config.node_id, peer.session.as_ref());
+            let get_incarnation = |node| self.incarnations.get(&node).copied().unwrap_or_default();
+            let has_table =
+                session.is_some_and(|session| session.acknowledged_version == self.table_version);
+            let header = Header {
+                sender,
+                address: &self.config.seeds[&sender],
+                incarnation: get_incarnation(sender),
+                receiver_incarnation: get_incarnation(node),
+                conditions: self.conditions,
+                adopted_version: session.map_or(0, |session| session.adopted_version),
+                table_version: self.table_version,
+                incarnations: if has_table {
+                    IncarnationTable::new()
+                } else {
+                    self.incarnations.clone()
+                },
+            };
+            write_header(packet, &self.config, node, &header);
             self.has_open_packets = true;
         }
         Some(packet)
-    }
-
-    fn create_packet(&self, node: NodeId, challenge: u64, echo: SessionToken) -> Vec<u8> {
-        let header = Header {
-            sender: self.config.node_id,
-            address: &self.config.seeds[&self.config.node_id],
-            session: SessionToken {
-                nonce: self.start_nonce,
-                challenge,
-            },
-            echo,
-            accepts_leadership: self.accepts_leadership,
-        };
-        let mut packet = Vec::with_capacity(INITIAL_PACKET_CAPACITY);
-        write_header(&mut packet, &self.config, node, &header);
-        packet
     }
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use raft::eraftpb::Message as RaftMessage;
+use raft::eraftpb::{Entry, Message as RaftMessage};
 
 use crate::NodeId;
+use crate::history::History;
 use crate::membership::Membership;
 
 /// Position of a log entry. The derived order is Raft's "at least as up to date".
@@ -18,6 +19,15 @@ impl LogPosition {
     /// Where the log of a new cluster starts. It is above zero so that an empty replica always
     /// receives a shard transfer, which also copies data that was restored from a backup.
     pub const INITIAL: Self = Self { term: 1, index: 1 };
+}
+
+impl From<&Entry> for LogPosition {
+    fn from(entry: &Entry) -> Self {
+        Self {
+            term: entry.term,
+            index: entry.index,
+        }
+    }
 }
 
 /// The previous entry of an append, or the last entry of a candidate.
@@ -38,6 +48,8 @@ impl From<&RaftMessage> for LogPosition {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ReplicaSet {
     pub position: LogPosition,
+    /// The history of the log at `position`.
+    pub history: History,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// The whole state of the membership group; `None` for a shard.

@@ -2,13 +2,24 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::config::REPLICATION_FACTOR;
 use crate::context::Context;
 use crate::group::Group;
-use crate::{MemberState, NodeId, ShardId};
+use crate::placement::{PlacedNode, count_zones};
+use crate::{Condition, Conditions, MemberState, NodeId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Every replica has recovered and caught up, and no replica has to move.
+    pub cluster_id: [u8; 16],
+    pub restore_id: u64,
+    /// See [`crate::Replication::get_timeline`].
+    pub timeline: Option<u64>,
+    /// The highest ID that a member has ever had.
+    pub last_node_id: NodeId,
+    /// The number of shards with two voters in one zone.
+    pub zone_conflict_count: u32,
+    /// Every replica has recovered and caught up, no replica has to move, and no node with replicas
+    /// lacks disk space or a valid certificate.
     pub is_healthy: bool,
     /// Every shard has a serving leader.
     pub is_writable: bool,
@@ -22,8 +33,15 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub id: NodeId,
     pub address: String,
+    pub zone: Option<String>,
     pub state: MemberState,
     pub is_reachable: bool,
+    /// Empty for an unreachable node.
+    pub conditions: Conditions,
+    /// The members from which the node receives nothing.
+    pub unreachable_peers: Vec<NodeId>,
+    /// The node is not active, and every group's leader has confirmed that it has no replica.
+    pub is_drained: bool,
     pub replica_count: u32,
     pub leader_count: u32,
 }
@@ -40,6 +58,7 @@ pub struct ShardStatus {
 /// Counters since the node opened, and gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metrics {
+    pub conditions: Conditions,
     /// Counter: times that this node became the serving leader of a group.
     pub leader_change_count: u64,
     pub led_shard_count: u64,
@@ -54,6 +73,27 @@ pub struct Metrics {
     pub transfer_count: u64,
     /// Counter: bytes received by shard transfers.
     pub transfer_bytes: u64,
+    /// Counter: replicas that finished recovery by the operator's command.
+    pub forced_recovery_count: u64,
+    /// Counter: groups whose divergent history this node has discarded.
+    pub discarded_history_count: u64,
+}
+
+pub(crate) fn compute_timeline(context: &Context, groups: &[Group]) -> Option<u64> {
+    groups.iter().map(Group::get_replicas).try_fold(
+        context.config.restore_id,
+        |timeline, replicas| {
+            (!replicas.voters.is_empty()).then(|| timeline ^ replicas.history.get_fingerprint())
+        },
+    )
+}
+
+/// Whether no replica set contains `node`, and none will under the current membership.
+pub(crate) fn is_drained(context: &Context, groups: &[Group], node: NodeId) -> bool {
+    groups.iter().all(|group| {
+        !group.get_replicas().contains(node)
+            && group.get_membership_index(context) >= context.membership_index
+    })
 }
 
 pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStatus {
@@ -74,13 +114,18 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
         .iter()
         .map(|(&id, member)| NodeStatus {
             id,
+            zone: member.zone.clone(),
             address: context
                 .peers
                 .get_address(id)
+                .filter(|_| context.peers.is_reachable(id))
                 .unwrap_or(&member.address)
                 .to_owned(),
             state: member.state,
             is_reachable: context.peers.is_reachable(id),
+            conditions: context.peers.get_conditions(id),
+            unreachable_peers: context.peers.list_unreachable_from(id, &context.membership),
+            is_drained: member.state != MemberState::Active && is_drained(context, groups, id),
             replica_count: shard_groups
                 .iter()
                 .filter(|group| group.get_replicas().contains(id))
@@ -96,13 +141,30 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
     let has_preferred_leader = |shard: &ShardStatus| {
         shard.leader.as_ref() == context.membership.get_target(shard.shard).first()
     };
+    let has_zone_conflict = |shard: &&ShardStatus| {
+        let get_zone = |id| context.membership.members.get(&id)?.zone.as_deref();
+        count_zones(shard.voters.iter().map(|&id| PlacedNode {
+            id,
+            zone: get_zone(id),
+        })) < shard.voters.len()
+    };
+    let nodes = Vec::from_iter(nodes);
+    let is_usable = |node: &NodeStatus| {
+        node.replica_count == 0 || node.conditions.is_disjoint(Condition::UNHEALTHY)
+    };
     ClusterStatus {
-        is_healthy: groups
-            .iter()
-            .all(|group| group.get_health(context).is_healthy),
+        cluster_id: context.config.cluster_id.to_le_bytes(),
+        restore_id: context.config.restore_id,
+        timeline: compute_timeline(context, groups),
+        last_node_id: context.membership.last_node_id,
+        zone_conflict_count: shards.iter().filter(has_zone_conflict).count() as u32,
+        is_healthy: nodes.iter().all(is_usable)
+            && groups
+                .iter()
+                .all(|group| group.get_health(context).is_healthy),
         is_writable,
         is_balanced: is_writable && shards.iter().all(has_preferred_leader),
-        nodes: nodes.collect(),
+        nodes,
         shards,
     }
 }
@@ -110,9 +172,13 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
 pub(crate) fn compute_metrics(context: &Context, groups: &[Group]) -> Metrics {
     let shard_groups = &groups[..context.config.shard_count as usize];
     let is_recovering = |group: &&Group| {
-        group.get_replicas().voters.is_empty() || (group.is_replica() && !group.is_readable())
+        let replicas = group.get_replicas();
+        let is_demoted = replicas.voters.len() < REPLICATION_FACTOR
+            && replicas.learners.contains(&context.config.node_id);
+        replicas.voters.is_empty() || is_demoted || (group.is_replica() && !group.is_readable())
     };
     Metrics {
+        conditions: context.peers.get_conditions(context.config.node_id),
         led_shard_count: shard_groups
             .iter()
             .filter(|group| group.is_serving())

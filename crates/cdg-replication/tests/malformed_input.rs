@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use cdg_replication::{
-    Config, MembershipChange, NodeId, OpenError, Output, PacketError, Replication,
-    create_initial_checkpoint,
+    Config, MAX_PAYLOAD_BYTES, MembershipChange, NodeId, OpenError, Output, PacketError,
+    ProposalError, Replication, create_initial_checkpoint,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -39,6 +39,7 @@ fn mutate_bytes(random: &mut StdRng, input: &[u8]) -> Bytes {
 }
 
 struct TestNode {
+    id: NodeId,
     replication: Replication,
     /// The last checkpoint, then the later records.
     stored: Vec<Bytes>,
@@ -50,6 +51,7 @@ impl TestNode {
         let replication =
             Replication::open(create_config(node), node, Some(checkpoint.clone()), []);
         Self {
+            id: node,
             replication: replication.unwrap(),
             stored: vec![checkpoint],
         }
@@ -69,6 +71,17 @@ impl TestNode {
                         .handle_chunk_read(request, "chunk".into(), None)
                 }
                 Output::CheckpointRequired => needs_checkpoint = true,
+                // A damaged incarnation number must not end the run of this node.
+                Output::Superseded { number } => {
+                    let config = Config {
+                        superseding_incarnation: number,
+                        ..create_config(self.id)
+                    };
+                    self.stored = vec![create_initial_checkpoint(&config)];
+                    self.replication =
+                        Replication::open(config, number, self.stored.first().cloned(), [])
+                            .unwrap();
+                }
                 _ => {}
             }
         }
@@ -138,6 +151,7 @@ fn damaged_checkpoints_and_records_cause_no_panic() {
             {
                 replication.handle_tick();
                 TestNode {
+                    id,
                     replication,
                     stored: Vec::new(),
                 }
@@ -155,6 +169,13 @@ fn data_of_another_node_or_cluster_is_refused() {
         (create_config(3), "node_id"),
         (
             Config {
+                restore_id: 1,
+                ..create_config(1)
+            },
+            "restore_id",
+        ),
+        (
+            Config {
                 cluster_id: 8,
                 ..create_config(1)
             },
@@ -169,10 +190,39 @@ fn data_of_another_node_or_cluster_is_refused() {
         ),
     ] {
         let result = Replication::open(config.clone(), 9, Some(checkpoint.clone()), []);
-        assert!(matches!(result, Err(OpenError::Mismatch { name, .. }) if name == expected_name));
+        assert!(matches!(result, Err(OpenError::Mismatch(field)) if field.name == expected_name));
         let result = Replication::open(config, 9, None, [])
             .unwrap()
             .handle_packet(packet.clone());
-        assert!(matches!(result, Err(PacketError::Mismatch { name, .. }) if name == expected_name));
+        assert!(matches!(result, Err(PacketError::Mismatch(field)) if field.name == expected_name));
     }
+}
+
+#[test]
+fn payload_of_an_invalid_length_is_refused_and_the_shard_keeps_serving() {
+    let mut nodes = run_cluster(&mut StdRng::seed_from_u64(0), 0.0);
+    let leader = nodes[0].replication.get_leader(0).unwrap();
+    let replication = &mut nodes[leader as usize - 1].replication;
+    for length in [0, MAX_PAYLOAD_BYTES + 1] {
+        assert_eq!(
+            replication.propose(0, vec![0; length].into()),
+            Err(ProposalError::InvalidLength(length))
+        );
+        assert!(replication.propose(0, "dependent".into()).is_err());
+        let mut outputs = Vec::from_iter(std::iter::from_fn(|| replication.poll_output()));
+        outputs.retain(|output| {
+            matches!(
+                output,
+                Output::LeadershipLost { .. } | Output::LeadershipGained { .. }
+            )
+        });
+        assert!(matches!(
+            outputs[..],
+            [
+                Output::LeadershipLost { shard: 0 },
+                Output::LeadershipGained { shard: 0 }
+            ]
+        ));
+    }
+    assert!(replication.propose(0, "payload".into()).is_ok());
 }

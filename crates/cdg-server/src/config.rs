@@ -50,6 +50,8 @@ pub struct Config {
 pub struct Member {
     pub id: NodeId,
     pub address: NodeAddress,
+    /// Read only when the cluster is created.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -182,6 +184,11 @@ impl Config {
         let mut replication =
             cdg_replication::Config::new(cluster_id, self.node_id, seeds.collect());
         replication.shard_count = self.shard_count;
+        let zones = self
+            .nodes
+            .iter()
+            .filter_map(|member| Some((member.id, member.zone.clone()?)));
+        replication.zones = zones.collect();
         replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
         config.host.receipt_key = self.cluster_secret.derive_receipt_key();

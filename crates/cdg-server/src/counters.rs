@@ -1,6 +1,7 @@
 //! Event counts and durations that the server measures around the node, exported as metrics.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use cdg_node::LatencyHistogram;
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ impl Counter {
 
 #[derive(Default)]
 pub(crate) struct Counters {
+    pub certificate_expiry_time: Mutex<Option<SystemTime>>,
     pub turn_durations: Mutex<LatencyHistogram>,
     pub log_sync_durations: Mutex<LatencyHistogram>,
     pub refused_connections: Counter,

@@ -1,7 +1,7 @@
 //! The operator's cluster directory, from which nodes are created.
 //!
 //! ```text
-//! cluster.toml       secret, settings and members; written last, so it marks a complete directory
+//! cluster.toml       secret, settings and a cache of the members; written last
 //! admin.token        the administrator token
 //! ca.pem, ca.key     the generated authority, if any
 //! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
@@ -9,9 +9,10 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
-use cdg_node::{NodeBuilder, NodeId};
-use cdg_protocol::client::SyncError;
+use cdg_node::{ClusterStatus, NodeBuilder, NodeId};
+use cdg_replication::{MemberState, is_valid_zone};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Backup;
@@ -23,7 +24,9 @@ use crate::files::{create_private_directory, read_text_file, write_private_file}
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
 use crate::tls::read_certificate_pin;
-use crate::{ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash};
+use crate::{
+    AddressError, ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash,
+};
 
 pub use cdg_replication::DEFAULT_SHARD_COUNT;
 
@@ -43,8 +46,33 @@ pub enum TlsMode {
     Supplied,
 }
 
+/// `[ZONE=]HOST:PORT`.
+#[derive(Clone)]
+pub struct NodeLocation {
+    pub zone: Option<String>,
+    pub address: NodeAddress,
+}
+
+impl FromStr for NodeLocation {
+    type Err = Box<dyn std::error::Error + Send + Sync>;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (zone, address) = match text.split_once('=') {
+            Some((zone, address)) if is_valid_zone(zone) => (Some(zone.to_owned()), address),
+            Some((zone, _)) => {
+                return Err(format!("invalid zone {zone:?}: expected 1 to 64 bytes").into());
+            }
+            None => (None, text),
+        };
+        Ok(Self {
+            zone,
+            address: address.parse()?,
+        })
+    }
+}
+
 pub struct ClusterSpec {
-    pub addresses: Vec<NodeAddress>,
+    pub nodes: Vec<NodeLocation>,
     pub tls_mode: TlsMode,
     pub content: InitialContent,
 }
@@ -101,8 +129,8 @@ impl ClusterDirectory {
             } => (backup.get_shard_count(), Some(backup), previous_directory),
         };
         let nodes: Vec<_> = (1..)
-            .zip(spec.addresses)
-            .map(|(id, address)| Member { id, address })
+            .zip(spec.nodes)
+            .map(|(id, NodeLocation { zone, address })| Member { id, address, zone })
             .collect();
         check_addresses(&nodes)?;
         let previous_id = previous_directory.as_ref().map(Self::get_cluster_id);
@@ -181,44 +209,59 @@ impl ClusterDirectory {
             .to_owned())
     }
 
-    /// Calls `request_membership` with the ID for `address`, then writes the node's directory unless
-    /// an earlier call did. Its data directory is empty: peers fill it.
-    pub fn add_member(
-        &mut self,
-        address: &NodeAddress,
-        mut members: Vec<Member>,
-        request_membership: impl FnOnce(NodeId) -> Result<(), SyncError>,
-    ) -> Result<NodeId, ServerError> {
-        let last_id = members
-            .iter()
-            .map(|member| member.id)
-            .fold(self.record.last_node_id, NodeId::max);
-        let known_member = members
-            .iter()
-            .chain(&self.record.nodes)
-            .find(|member| member.address == *address);
-        let member = known_member.cloned().unwrap_or(Member {
-            id: last_id + 1,
-            address: address.clone(),
-        });
-        if !members.contains(&member) {
-            members.push(member.clone());
-        }
-        check_addresses(&members)?;
-        request_membership(member.id)?;
-        if !self.record.nodes.contains(&member) {
-            self.record.last_node_id = last_id.max(member.id);
-            self.record.nodes = members;
-            self.write_node_files(&member)?;
-            self.save_record()?;
-        }
-        Ok(member.id)
+    /// Fails unless `status` is from the cluster, and the restore of it, that this directory created.
+    pub fn check_cluster(&self, status: &ClusterStatus) -> Result<(), ServerError> {
+        let (expected, actual) = (self.get_cluster_id(), ClusterId(status.cluster_id));
+        let problem = if expected != actual {
+            format!("belongs to cluster {expected}, but the server is in cluster {actual}")
+        } else if self.record.restore_id.0 != status.restore_id.to_le_bytes() {
+            "is not the directory of the server's restore; use the --output-dir of that restore"
+                .to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(ServerError::InvalidConfig(format!(
+            "{} {problem}",
+            self.path.display()
+        )))
     }
 
-    /// Forgets a node that has left the cluster. Its files are kept.
-    pub fn remove_member(&mut self, id: NodeId) -> Result<(), ServerError> {
-        self.record.nodes.retain(|member| member.id != id);
+    /// Returns the ID of the member with `address`, or else an ID that no member has ever had.
+    pub fn choose_node_id(
+        &self,
+        status: &ClusterStatus,
+        address: &NodeAddress,
+    ) -> Result<NodeId, ServerError> {
+        if let Some(node) = status
+            .nodes
+            .iter()
+            .find(|node| node.address == address.to_string())
+        {
+            return Ok(node.id);
+        }
+        let id = status.last_node_id.max(self.record.last_node_id) + 1;
+        let mut members = list_peers(status)?;
+        members.push(Member {
+            id,
+            address: address.clone(),
+            zone: None,
+        });
+        check_addresses(&members).map(|()| id)
+    }
+
+    /// Replaces the cached members by those of `status`, which a quorum has confirmed.
+    pub fn update_members(&mut self, status: &ClusterStatus) -> Result<(), ServerError> {
+        self.record.nodes = list_peers(status)?;
+        self.record.last_node_id = self.record.last_node_id.max(status.last_node_id);
         self.save_record()
+    }
+
+    /// Writes the directory of the member `id`, unless it exists. Peers fill its data directory.
+    pub fn create_node_directory(&self, id: NodeId) -> Result<(), ServerError> {
+        match self.record.nodes.iter().find(|member| member.id == id) {
+            Some(member) if !self.get_config_path(id).exists() => self.write_node_files(member),
+            _ => Ok(()),
+        }
     }
 
     /// Gives the members, in order, new addresses on the same hosts. All nodes must be stopped.
@@ -330,6 +373,23 @@ impl ClusterDirectory {
     fn save_record(&self) -> Result<(), ServerError> {
         write_toml_file(&self.path.join(RECORD_FILE), &self.record)
     }
+}
+
+fn list_peers(status: &ClusterStatus) -> Result<Vec<Member>, ServerError> {
+    let peers = status
+        .nodes
+        .iter()
+        .filter(|node| node.state != MemberState::NoReplicas);
+    let members = peers.map(|node| {
+        Ok(Member {
+            id: node.id,
+            address: node.address.parse()?,
+            zone: node.zone.clone(),
+        })
+    });
+    members
+        .collect::<Result<_, AddressError>>()
+        .map_err(|error| ServerError::InvalidConfig(error.to_string()))
 }
 
 fn check_addresses(members: &[Member]) -> Result<(), ServerError> {

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use cdg_node::Node;
+use cdg_replication::Condition;
 use cdg_storage::RealDisk;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -31,6 +32,7 @@ use crate::{ServerError, Service};
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
 const PEER_WORKER_COUNT: usize = 2;
 const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(10);
+const CERTIFICATE_WARNING_TIME: Duration = Duration::from_secs(14 * 24 * 60 * 60);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -123,7 +125,9 @@ pub fn run_server(
         client_context,
     ));
     if let Some((tls, files)) = tls.zip(config.tls.clone()) {
-        client_runtime.spawn(tls.monitor_certificate(files, address.clone(), |_| {}));
+        let (monitored, context) = (tls.clone(), http_context.clone());
+        let report = move |is_valid| report_certificate(&context, &monitored, is_valid);
+        client_runtime.spawn(tls.monitor_certificate(files, address.clone(), report));
     }
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
@@ -151,6 +155,18 @@ pub(crate) fn open_disk(config: &Config) -> Result<Arc<RealDisk>, ServerError> {
     RealDisk::open(path)
         .map(Arc::new)
         .map_err(ServerError::wrap_file("open", path))
+}
+
+fn report_certificate(context: &HttpContext, tls: &Tls, is_valid: bool) {
+    let expiry_time = tls.get_expiry_time();
+    *context.counters.certificate_expiry_time.lock() = expiry_time;
+    let is_expiring =
+        expiry_time.is_some_and(|time| time < SystemTime::now() + CERTIFICATE_WARNING_TIME);
+    context.inbox.push_event(Event::Call(Box::new(move |node| {
+        let replication = node.get_replication();
+        replication.set_condition(Condition::InvalidCertificate, !is_valid);
+        replication.set_condition(Condition::ExpiringCertificate, is_valid && is_expiring);
+    })));
 }
 
 async fn hand_over_leadership(inbox: &Inbox) {

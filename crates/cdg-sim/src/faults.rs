@@ -400,23 +400,21 @@ impl FaultInjector {
             cluster.add_machine(node);
             cluster.start_node(node);
         }
-        let Some(contact) = cluster.get_node(contact) else {
-            return false;
-        };
+
         let change = match fault {
             Fault::AddNode => MembershipChange::Add {
                 node,
                 address: format_address(node),
+                zone: ["a", "b", "c"]
+                    .get(cluster.get_random().random_range(0..6))
+                    .map(|&zone| zone.to_owned()),
             },
             Fault::DrainNode => MembershipChange::Drain { node },
             Fault::RemoveNode => MembershipChange::Remove { node },
-            Fault::ForceRecover => {
-                contact.force_recover();
-                return true;
-            }
+            Fault::ForceRecover => return cluster.force_recovery(contact),
             _ => return false,
         };
-        contact.change_membership(change).is_ok()
+        cluster.change_membership(&change).is_ok()
     }
 
     fn inject_client_fault(

@@ -16,9 +16,13 @@ pub struct StorageConfig {
     pub block_bytes: usize,
     /// The size at which a compaction starts its next segment file.
     pub segment_bytes: usize,
+    /// A compaction moves values of at least this size to sealed files, which it never rewrites.
+    pub sealed_value_bytes: usize,
+    /// The free space that is kept for erasures, compactions and administrative writes.
+    pub reserve_bytes: usize,
     /// The memory budget for decoded blocks.
     pub block_cache_bytes: usize,
-    /// The rate at which segment checksums are verified in the background.
+    /// The most bytes that the background verification reads in one of its active ticks.
     pub scrub_bytes_per_tick: usize,
     /// The interval between two verifications of all segments. The first starts at open.
     pub scrub_interval_ticks: u64,
@@ -32,14 +36,29 @@ impl Default for StorageConfig {
             log_extension_bytes: 512 * KIB,
             block_bytes: 8 * KIB,
             segment_bytes: 128 * MIB,
+            sealed_value_bytes: 16 * KIB,
+            reserve_bytes: 1024 * MIB,
             block_cache_bytes: 64 * MIB,
-            scrub_bytes_per_tick: 2 * MIB,
+            scrub_bytes_per_tick: 64 * MIB,
             scrub_interval_ticks: 24 * 60 * 60 * 10,
         }
     }
 }
 
 impl StorageConfig {
+    /// Lowers the sizes on a small disk, so that a checkpoint or a rewrite fits in the reserve.
+    pub(crate) fn fit_disk(mut self, total_bytes: u64) -> Self {
+        for (size_bytes, divisor) in [
+            (&mut self.reserve_bytes, 5),
+            (&mut self.memtable_bytes, 32),
+            (&mut self.max_log_bytes, 32),
+            (&mut self.segment_bytes, 64),
+        ] {
+            *size_bytes = (total_bytes / divisor).clamp(1, *size_bytes as u64) as usize;
+        }
+        self
+    }
+
     /// Returns sizes that make tests cross every boundary after a few writes.
     pub fn new_tiny() -> Self {
         Self {
@@ -48,6 +67,8 @@ impl StorageConfig {
             log_extension_bytes: 256,
             block_bytes: 128,
             segment_bytes: 2 * KIB,
+            sealed_value_bytes: 72,
+            reserve_bytes: 64 * KIB,
             block_cache_bytes: 8 * KIB,
             scrub_bytes_per_tick: 16 * KIB,
             scrub_interval_ticks: 50,

@@ -4,11 +4,27 @@ use std::io;
 
 use cdg_delta::DecodeError;
 
+use crate::key::Key;
+
+/// An unreadable block or value of a segment, and the keys that it may have held.
+#[derive(Debug)]
+pub struct Damage {
+    pub(crate) segment_number: u64,
+    pub(crate) offset: u64,
+    pub(crate) first_key: Key,
+    pub(crate) last_key: Key,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     /// Data that was synced is damaged or missing. Only another replica can repair it.
     #[error("{file} is corrupt: {reason}")]
-    Corrupt { file: String, reason: String },
+    Corrupt {
+        file: String,
+        reason: String,
+        /// Set if the rest of the directory is usable; see [`crate::Storage::isolate_damage`].
+        damage: Option<Box<Damage>>,
+    },
     /// The file is intact, but another release wrote it. It must not be repaired.
     #[error("{file} has format version {version}, which this release cannot read")]
     UnsupportedVersion { file: String, version: u8 },
@@ -30,7 +46,15 @@ impl StorageError {
         Self::Corrupt {
             file: file.to_string(),
             reason: reason.to_string(),
+            damage: None,
         }
+    }
+
+    pub(crate) fn with_damage(mut self, extent: Damage) -> Self {
+        if let Self::Corrupt { damage, .. } = &mut self {
+            *damage = Some(extent.into());
+        }
+        self
     }
 
     pub(crate) fn from_decode(file: impl ToString, error: DecodeError) -> Self {

@@ -5,7 +5,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 
-use crate::disk::{Disk, DiskFile};
+use crate::disk::{Disk, DiskFile, DiskSpace};
 use crate::error::{Result, StorageError};
 
 const DIRECTORY_DESCRIPTION: &str = "the data directory";
@@ -107,6 +107,11 @@ impl Directory {
             }
             _ => Ok(()),
         }
+    }
+
+    /// If the query fails, only failed writes reveal a full disk.
+    pub fn get_space(&self) -> DiskSpace {
+        self.0.get_space().unwrap_or(DiskSpace::UNLIMITED)
     }
 
     pub fn sync_names(&self) -> Result<()> {

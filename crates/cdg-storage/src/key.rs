@@ -24,6 +24,31 @@ pub(crate) struct KeyRange<'a> {
     pub end: KeyRef<'a>,
 }
 
+/// Keys of one shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShardRange {
+    pub shard: ShardId,
+    pub start: Bytes,
+    /// Exclusive. `None` is the end of the shard.
+    pub end: Option<Bytes>,
+}
+
+impl ShardRange {
+    /// Splits the keys from `first` through `last` by shard.
+    pub(crate) fn split_keys(first: &Key, last: &Key) -> Vec<Self> {
+        let create_range = |shard| Self {
+            shard,
+            start: if shard == first.shard {
+                first.bytes.clone()
+            } else {
+                Bytes::new()
+            },
+            end: (shard == last.shard).then(|| get_successor(&last.bytes).into()),
+        };
+        (first.shard..=last.shard).map(create_range).collect()
+    }
+}
+
 impl<'a> KeyRef<'a> {
     pub const fn new(shard: ShardId, bytes: &'a [u8]) -> Self {
         Self { shard, bytes }

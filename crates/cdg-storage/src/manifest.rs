@@ -3,8 +3,9 @@
 //! ```text
 //! manifest  = "cdg-node" version:u8 log_salt:u64 first_log_number:varint checkpoint:bytes
 //!             generation:varint next_segment_number:varint list(list(segment)) list(tombstone)
-//!             crc:u32
-//! segment   = number:varint generation:varint first:key last:key root:location
+//!             list(sealed) scrub_number:varint crc:u32
+//! segment   = number:varint generation:varint first:key last:key root:location start:key
+//! sealed    = id:varint segment garbage_bytes:varint
 //! tombstone = start:key end:key generation:varint
 //! key       = shard:varint bytes
 //! bytes     = length:varint byte*
@@ -13,6 +14,9 @@
 //!
 //! `version` also covers the log and segment formats. Every version must end with the checksum,
 //! which distinguishes a newer format from a damaged version byte.
+//!
+//! Version 1 lacks `start`, the sealed files and `scrub_number`. Its log and segments are valid in
+//! version 2, so its migration replaces only the manifest.
 
 use std::sync::Arc;
 
@@ -24,10 +28,10 @@ use crate::error::{self, StorageError};
 use crate::file::{Directory, FileName};
 use crate::key::{Key, KeyRef};
 use crate::segment::{Location, Segment, SegmentMetadata};
-use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone};
+use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone, SealedFile};
 
 const MAGIC: [u8; 8] = *b"cdg-node";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const MAX_LIST_LENGTH: usize = 1 << 24;
 
 pub(crate) struct Manifest {
@@ -75,9 +79,15 @@ impl ManifestJob {
 }
 
 impl Manifest {
+    /// Replaces a manifest of version 1 at once, so that its release no longer opens the directory.
     pub fn read_from(directory: &Directory) -> error::Result<Self> {
         let bytes = directory.open_file(FileName::Manifest)?.read_all()?;
-        Self::decode(&bytes).map_err(|error| StorageError::from_decode(FileName::Manifest, error))
+        let manifest = Self::decode(&bytes)
+            .map_err(|error| StorageError::from_decode(FileName::Manifest, error))?;
+        if bytes[MAGIC.len()] != FORMAT_VERSION {
+            manifest.write_to(directory)?;
+        }
+        Ok(manifest)
     }
 
     pub fn write_to(&self, directory: &Directory) -> error::Result<()> {
@@ -100,13 +110,9 @@ impl Manifest {
         write_varint(output, self.layout.layers.len() as u64);
         for layer in &self.layout.layers {
             write_varint(output, layer.len() as u64);
-            for segment in layer {
-                write_varint(output, segment.number);
-                write_varint(output, segment.generation);
-                write_key(output, &segment.first_key);
-                write_key(output, &segment.last_key);
-                segment.root.encode(output);
-            }
+            layer
+                .iter()
+                .for_each(|segment| write_segment(output, segment));
         }
         write_varint(output, self.layout.tombstones.len() as u64);
         for tombstone in &self.layout.tombstones {
@@ -114,6 +120,13 @@ impl Manifest {
             write_key(output, &tombstone.end);
             write_varint(output, tombstone.generation);
         }
+        write_varint(output, self.layout.sealed_files.len() as u64);
+        for (id, file) in &self.layout.sealed_files {
+            write_varint(output, *id);
+            write_segment(output, &file.segment);
+            write_varint(output, file.garbage_bytes);
+        }
+        write_varint(output, self.layout.scrub_number);
         append_checksum(output, 0);
         bytes
     }
@@ -123,20 +136,48 @@ impl Manifest {
         if reader.read_array()? != MAGIC {
             return Err(DecodeError::Invalid("manifest magic number"));
         }
-        reader.expect_version(FORMAT_VERSION)?;
+        let is_format1 = match reader.read_u8()? {
+            1 => true,
+            FORMAT_VERSION => false,
+            version => return Err(DecodeError::UnsupportedVersion(version)),
+        };
+        let read_segment = if is_format1 {
+            read_format1_segment
+        } else {
+            read_segment
+        };
         let log_salt = u64::from_le_bytes(reader.read_array()?);
         let checkpoint = Checkpoint {
             first_log_number: read_counter(&mut reader)?,
             bytes: Bytes::copy_from_slice(reader.read_bytes()?),
         };
-        let layout = LayoutMetadata {
+        let mut layout = LayoutMetadata {
             generation: read_counter(&mut reader)?,
             next_segment_number: read_counter(&mut reader)?,
             layers: reader.read_list("layer count", MAX_LIST_LENGTH, |reader| {
                 reader.read_list("segment count", MAX_LIST_LENGTH, read_segment)
             })?,
             tombstones: reader.read_list("tombstone count", MAX_LIST_LENGTH, read_tombstone)?,
+            ..LayoutMetadata::default()
         };
+        if !is_format1 {
+            layout.sealed_files =
+                reader.read_list("sealed file count", MAX_LIST_LENGTH, |reader| {
+                    let (id, segment, garbage_bytes) = (
+                        reader.read_varint()?,
+                        read_segment(reader)?,
+                        read_counter(reader)?,
+                    );
+                    Ok((
+                        id,
+                        SealedFile {
+                            segment,
+                            garbage_bytes,
+                        },
+                    ))
+                })?;
+            layout.scrub_number = reader.read_varint()?;
+        }
         reader.expect_end()?;
         Ok(Self {
             log_salt,
@@ -163,12 +204,30 @@ fn read_key(reader: &mut Reader<'_>) -> Result<Key, DecodeError> {
     Ok(KeyRef::new(reader.read_u32()?, reader.read_bytes()?).to_key())
 }
 
+fn write_segment(output: &mut Vec<u8>, segment: &SegmentMetadata) {
+    write_varint(output, segment.number);
+    write_varint(output, segment.generation);
+    write_key(output, &segment.first_key);
+    write_key(output, &segment.last_key);
+    segment.root.encode(output);
+    write_key(output, &segment.start_key);
+}
+
 fn read_segment(reader: &mut Reader<'_>) -> Result<SegmentMetadata, DecodeError> {
+    let segment = read_format1_segment(reader)?;
+    Ok(SegmentMetadata {
+        start_key: read_key(reader)?,
+        ..segment
+    })
+}
+
+fn read_format1_segment(reader: &mut Reader<'_>) -> Result<SegmentMetadata, DecodeError> {
     Ok(SegmentMetadata {
         number: reader.read_varint()?,
         generation: reader.read_varint()?,
         first_key: read_key(reader)?,
         last_key: read_key(reader)?,
+        start_key: Key::default(),
         root: Location::decode(reader)?,
     })
 }

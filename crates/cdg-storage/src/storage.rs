@@ -15,16 +15,19 @@ use bytes::Bytes;
 
 use crate::config::StorageConfig;
 use crate::disk::Disk;
-use crate::error::{Result, StorageError};
+use crate::error::{Damage, Result, StorageError};
 use crate::file::{Directory, FileName};
 use crate::job::{Job, JobKind, JobResult, Task};
+use crate::key::ShardRange;
 use crate::log::{NextFile, NodeLog};
 use crate::manifest::{Checkpoint, Manifest, ManifestJob};
 use crate::segment::Segment;
+use crate::space::SpaceLevel;
 use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore};
 
 /// Writes stall at this layer count, because the cost of a read is proportional to it.
 const MAX_LAYER_COUNT: usize = 64;
+const CONGESTED_LAYER_COUNT: usize = 40;
 
 /// The durable state of one node. After any input, call [`Self::poll_job`] until it returns `None`.
 pub struct Storage {
@@ -46,6 +49,7 @@ pub struct Storage {
     /// The number of files that the outstanding manifest job removes.
     removing_file_count: usize,
     quarantined_files: Vec<FileName>,
+    space_level: SpaceLevel,
     metrics: StorageMetrics,
 }
 
@@ -77,6 +81,12 @@ pub struct StorageMetrics {
     pub memtable_bytes: u64,
     pub segment_count: u64,
     pub segment_bytes: u64,
+    pub disk_total_bytes: u64,
+    pub disk_available_bytes: u64,
+    /// The size of the segments whose background verification has completed.
+    pub scrubbed_bytes: u64,
+    /// The number of damaged blocks and values that were isolated.
+    pub damaged_block_count: u64,
     pub checkpoint_count: u64,
     /// The number of compaction and erasure jobs that have completed.
     pub compaction_count: u64,
@@ -114,6 +124,7 @@ impl Storage {
         nonce: u64,
     ) -> Result<(Self, RecoveredState)> {
         let directory = Directory::new(disk);
+        let config = config.fit_disk(directory.get_space().total_bytes);
         // The previous process may have stopped between replacing the manifest and syncing its name.
         directory.sync_names()?;
         let (quarantined_files, names): (Vec<_>, Vec<_>) = (directory.list_files()?.into_iter())
@@ -138,7 +149,7 @@ impl Storage {
             checkpoint: Some(checkpoint.bytes.clone()).filter(|bytes| !bytes.is_empty()),
             records,
         };
-        let storage = Self {
+        let mut storage = Self {
             config,
             directory,
             log,
@@ -152,8 +163,10 @@ impl Storage {
             obsolete_files: Vec::new(),
             removing_file_count: 0,
             quarantined_files,
+            space_level: SpaceLevel::Sufficient,
             metrics: StorageMetrics::default(),
         };
+        storage.measure_space();
         Ok((storage, recovered))
     }
 
@@ -166,11 +179,13 @@ impl Storage {
         self.log.append_record(sequence, record);
     }
 
-    /// Returns whether the memtable or the log is full, or the log holds data that must be erased.
+    /// Returns whether the memtable or the log is full, the log holds data that must be erased, or
+    /// damage was isolated.
     pub fn is_checkpoint_required(&self) -> bool {
         self.store.get_memtable_bytes() >= self.config.memtable_bytes
             || self.log.get_bytes_since_rotation() >= self.config.max_log_bytes
             || self.store.has_new_tombstones()
+            || self.store.layout.get_damage_generation() == self.store.get_memtable_generation()
     }
 
     pub fn is_checkpoint_running(&self) -> bool {
@@ -203,6 +218,32 @@ impl Storage {
     pub fn is_disk_full(&self) -> bool {
         self.workers[JobKind::Log as usize].has_write_error
             || self.workers[JobKind::Flush as usize].has_write_error
+    }
+
+    pub fn get_space_level(&self) -> SpaceLevel {
+        if self.is_disk_full() {
+            SpaceLevel::Full
+        } else {
+            self.space_level
+        }
+    }
+
+    /// Returns whether background writes should pause, because [`Self::is_stalled`] is near.
+    pub fn is_congested(&self) -> bool {
+        self.store.get_memtable_bytes() >= self.config.memtable_bytes
+            || self.store.layout.get_layer_count() >= CONGESTED_LAYER_COUNT
+    }
+
+    /// Makes the store usable again without the entries in `damage`. Returns the keys that may now
+    /// be missing or outdated, or none if that is known already. The caller must not use those keys
+    /// until it has replaced them, and must record that in its next checkpoint.
+    pub fn isolate_damage(&mut self, damage: &Damage) -> Vec<ShardRange> {
+        let generation = self.store.get_memtable_generation();
+        if !self.store.layout.mark_damage(damage, generation) {
+            return Vec::new();
+        }
+        self.metrics.damaged_block_count += 1;
+        ShardRange::split_keys(&damage.first_key, &damage.last_key)
     }
 
     /// Returns whether the caller must stop accepting data, to keep memory bounded.
@@ -242,6 +283,7 @@ impl Storage {
             worker.delay_ticks = worker.delay_ticks.saturating_sub(1);
         }
         self.scrubber.handle_tick(&self.store.layout);
+        self.measure_space();
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -264,9 +306,11 @@ impl Storage {
         })
     }
 
-    /// Failed writes are retried internally. After an error, the storage must not be used again.
+    /// Failed writes are retried internally. After an error, the storage must not be used again,
+    /// unless its damage is isolated.
     pub fn handle_job_result(&mut self, result: JobResult) -> Result<Option<StorageEvent>> {
         let JobResult { job, result } = result;
+        self.measure_space();
         let worker = &mut self.workers[job.kind as usize];
         worker.is_running = false;
         let had_write_error = mem::replace(&mut worker.has_write_error, result.is_err());
@@ -279,18 +323,32 @@ impl Storage {
                 self.schedule_retry(job);
                 Ok(None)
             }
-            Err(error) => Err(error),
+            Err(error) => {
+                self.scrubber.cancel_job();
+                Err(error)
+            }
         }
     }
 
     /// Runs jobs on the calling thread until none is left. It returns write errors without a retry.
     pub fn run_jobs(&mut self) -> Result<()> {
         while let Some(job) = self.poll_job() {
-            let mut result = job.run();
-            mem::replace(&mut result.result, Ok(()))?;
+            let result = job.run();
+            if matches!(result.result, Err(StorageError::Write { .. })) {
+                return result.result;
+            }
             self.handle_job_result(result)?;
         }
         Ok(())
+    }
+
+    fn measure_space(&mut self) {
+        let space = self.directory.get_space();
+        self.metrics.disk_total_bytes = space.total_bytes;
+        self.metrics.disk_available_bytes = space.available_bytes;
+        self.space_level = self
+            .space_level
+            .compute_next(space.available_bytes, self.config.reserve_bytes as u64);
     }
 
     fn schedule_retry(&mut self, job: Job) {
@@ -339,12 +397,18 @@ impl Storage {
 
     fn poll_compaction_task(&mut self) -> Option<Task> {
         let layout = &mut self.store.layout;
+        if layout.get_generation() < layout.get_damage_generation() {
+            return None;
+        }
+        // A merge needs more temporary space than an erasure, and frees little.
+        let may_merge = self.space_level == SpaceLevel::Sufficient
+            || layout.get_layer_count() >= CONGESTED_LAYER_COUNT;
         self.prefers_merge = !self.prefers_merge;
         let task = [self.prefers_merge, !self.prefers_merge]
             .into_iter()
             .find_map(|is_merge| match is_merge {
-                true => layout.poll_compaction().map(Task::Compaction),
-                false => layout.poll_erasure().map(Task::Erasure),
+                true if may_merge => layout.poll_compaction().map(Task::Compaction),
+                _ => layout.poll_erasure().map(Task::Erasure),
             })
             .or_else(|| self.scrubber.poll_job(layout).map(Task::Scrub));
         if task.is_none() {
@@ -378,7 +442,10 @@ impl Storage {
                 self.metrics.compaction_count += 1;
                 self.store.layout.complete_erasure(job);
             }
-            Task::Scrub(_) => {}
+            Task::Scrub(job) => {
+                self.metrics.scrubbed_bytes +=
+                    self.scrubber.complete_job(&mut self.store.layout, job)
+            }
         }
         None
     }

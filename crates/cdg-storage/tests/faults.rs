@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_delta::binary::append_checksum;
 use cdg_storage::{
-    Disk, RealDisk, RecoveredState, SimulatedDisk, Storage, StorageConfig, StorageError,
-    StorageEvent, quarantine_files,
+    Disk, RealDisk, RecoveredState, SimulatedDisk, SpaceLevel, Storage, StorageConfig,
+    StorageError, StorageEvent, quarantine_files,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -123,12 +123,12 @@ fn a_missing_or_truncated_file_is_corruption() {
 #[test]
 fn a_newer_format_is_not_corruption() {
     let disk = create_populated_disk();
-    let mut content = b"cdg-node\x02".to_vec();
+    let mut content = b"cdg-node\x03".to_vec();
     append_checksum(&mut content, 0);
     let result = open_and_scrub(&copy_with_file(&disk, "manifest", &content));
     assert!(matches!(
         result,
-        Err(StorageError::UnsupportedVersion { version: 2, .. })
+        Err(StorageError::UnsupportedVersion { version: 3, .. })
     ));
 }
 
@@ -223,7 +223,11 @@ fn erased_values_leave_the_log_and_all_segments() {
         .clone()
         .filter(|name| !files_after.contains(name))
         .count();
-    assert!(rewritten_count <= 3 && segments.count() > 15);
+    // Three files with values, and the two with the references to those.
+    assert!(
+        rewritten_count <= 5 && segments.count() > 25,
+        "{rewritten_count}"
+    );
 }
 
 #[test]
@@ -262,4 +266,150 @@ fn snapshot_is_unchanged_by_writes_erasures_and_compactions() {
     };
     snapshot.scan(&[], None, visit).unwrap();
     assert_eq!(actual, Vec::from_iter((0..100).map(create_value)));
+}
+
+/// Writes `entry_count` entries in an order that makes all layers overlap, and calls `inspect`
+/// after each job.
+fn write_scattered_entries(
+    storage: &mut Storage,
+    entry_count: u64,
+    value_bytes: usize,
+    mut inspect: impl FnMut(&Storage),
+) {
+    let random = &mut StdRng::seed_from_u64(0);
+    for index in 0..entry_count {
+        let value = Bytes::from_iter(random.random_iter::<u8>().take(value_bytes));
+        storage
+            .get_store()
+            .put(0, create_key(index * 7919 % entry_count), value);
+        if storage.is_checkpoint_required() {
+            storage.begin_checkpoint(1, Bytes::new());
+        }
+        while let Some(job) = storage.poll_job() {
+            storage.handle_job_result(job.run()).unwrap();
+            inspect(storage);
+        }
+    }
+}
+
+#[test]
+fn compactions_write_a_large_value_once() {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    let mut file_sizes = std::collections::BTreeMap::new();
+    write_scattered_entries(&mut storage, 500, 2000, |_| {
+        for name in disk.list_files().unwrap() {
+            let get_length = |name: &String| disk.open_file(name).unwrap().get_length().unwrap();
+            file_sizes.entry(name).or_insert_with_key(get_length);
+        }
+    });
+    // Once by the flush and once by a compaction, although there are several tiers.
+    let written_bytes: u64 = file_sizes.values().sum();
+    assert!(written_bytes < 2_500_000, "{written_bytes} bytes");
+}
+
+#[test]
+fn compaction_of_all_layers_needs_little_free_space() {
+    let disk = SimulatedDisk::default();
+    disk.set_capacity(1 << 30);
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    let mut peak_bytes = 0;
+    write_scattered_entries(&mut storage, 8000, 60, |storage| {
+        let used_bytes = (1 << 30) - storage.get_metrics().disk_available_bytes;
+        peak_bytes = peak_bytes.max(used_bytes);
+        assert!(
+            peak_bytes - used_bytes < 32 << 10,
+            "{peak_bytes}, then {used_bytes} bytes"
+        );
+    });
+    assert!(peak_bytes > 480_000);
+}
+
+#[test]
+fn erasure_fits_in_the_reserve_and_restores_the_space_level() {
+    let disk = SimulatedDisk::default();
+    disk.set_capacity(256 << 10);
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    write_scattered_entries(&mut storage, 400, 500, |_| {});
+    assert_eq!(storage.get_space_level(), SpaceLevel::Low);
+    storage
+        .get_store()
+        .erase_range(0, &[], Some(&create_key(200)));
+    run_checkpoint(&mut storage);
+    assert_eq!(storage.get_space_level(), SpaceLevel::Sufficient);
+}
+
+#[test]
+fn scrub_is_active_in_one_tick_of_ten_and_resumes_after_a_restart() {
+    let disk = SimulatedDisk::default();
+    write_entries(&mut open_storage(&disk).unwrap().0, 2000);
+    let run_ticks = |tick_count| {
+        let (mut storage, _) = open_storage(&disk).unwrap();
+        let totals = (0..tick_count).map(|_| {
+            storage.run_jobs().unwrap();
+            storage.handle_tick();
+            storage.get_metrics().scrubbed_bytes
+        });
+        (
+            std::collections::BTreeSet::from_iter(totals),
+            storage.get_metrics(),
+        )
+    };
+    let (totals, metrics) = run_ticks(40);
+    assert_eq!(totals.len(), 4);
+    assert!(
+        run_ticks(200)
+            .0
+            .contains(&(metrics.segment_bytes - metrics.scrubbed_bytes))
+    );
+}
+
+#[test]
+fn every_flipped_segment_byte_affects_only_the_reported_keys() {
+    const ENTRY_COUNT: u64 = 100;
+    let original = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&original).unwrap();
+    write_entries(&mut storage, ENTRY_COUNT);
+    run_checkpoint(&mut storage);
+    let names = original.list_files().unwrap();
+    for name in names.iter().filter(|name| name.ends_with(".segment")) {
+        for offset in (0..read_file(&original, name).len()).step_by(7) {
+            let mut content = read_file(&original, name);
+            content[offset] ^= 1;
+            let disk = copy_with_file(&original, name, &content);
+            let (mut storage, _) = open_storage(&disk).unwrap();
+            let Err(StorageError::Corrupt {
+                damage: Some(damage),
+                ..
+            }) = storage.run_jobs()
+            else {
+                panic!("no damage in {name} at offset {offset}");
+            };
+            let [range] = &storage.isolate_damage(&damage)[..] else {
+                panic!("expected one range")
+            };
+            // Until a checkpoint records the repair, a restart must find the damage again.
+            storage.run_jobs().unwrap();
+            assert!(disk.open_file(name).is_ok());
+
+            let store = storage.get_store();
+            store.erase_range(0, &range.start, range.end.as_deref());
+            let keys = range.start.clone()..range.end.clone().unwrap();
+            let indexes =
+                Vec::from_iter((0..ENTRY_COUNT).filter(|&index| keys.contains(&create_key(index))));
+            assert!(indexes.len() <= 30, "{range:?}");
+            indexes
+                .into_iter()
+                .for_each(|index| store.put(0, create_key(index), create_value(index)));
+            run_checkpoint(&mut storage);
+            assert!(disk.open_file(name).is_err());
+            let (mut storage, _) = open_storage(&disk).unwrap();
+            for index in 0..ENTRY_COUNT {
+                assert_eq!(
+                    storage.get_store().get(0, &create_key(index)).unwrap(),
+                    Some(create_value(index))
+                );
+            }
+        }
+    }
 }

@@ -1,26 +1,46 @@
 //! Checkpoints: what a node needs, beside its applied state, to drop all earlier log records.
 //!
 //! ```text
-//! checkpoint = version:u8 cluster_id node_id shard_count base{shard_count + 1} record
-//! base       = applied:position consistent_index flag [transfer:position cursor:bytes]
+//! checkpoint  = version:u8 identity base{shard_count + 1} record
+//! base        = applied:position history consistency flag [journal] flag [transfer]
+//! consistency = position source_term
+//! journal     = start:position last_index
+//! transfer    = flag [key range] is_repair:flag flag [position history index operation]
 //! ```
 //!
-//! The trailing record holds each group's vote, replica set and unapplied entries.
+//! The trailing record holds the incarnations, and each group's vote, replica set and unapplied
+//! entries.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
-use cdg_delta::binary::{Reader, write_bytes};
+use cdg_delta::binary::{Reader, write_bytes, write_varint};
 
-use super::fields::{read_flag, read_position, read_shared, write_position, write_varints};
-use super::record::{Change, StoredGroup, replay_record, write_change};
-use crate::group::{ReplicaLog, TransferProgress};
+use super::fields::{
+    DecodeResult, read_counter, read_flag, read_history, read_identity, read_journal_cursor,
+    read_key_range, read_option, read_position, write_identity, write_key_range, write_option,
+    write_position, write_varints,
+};
+use super::record::{Change, StoredNode, replay_record, write_change};
+use super::{VERSION, format1};
+use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress, TransferTarget};
+use crate::history::History;
 use crate::membership::Membership;
+use crate::peers::IncarnationTable;
 use crate::replica_set::{LogPosition, ReplicaSet};
 use crate::{Config, GroupId, OpenError, ShardId};
 
-const VERSION: u8 = 1;
+/// Describes the applied state of one group.
+#[derive(Default)]
+pub(crate) struct GroupBase {
+    pub applied: LogPosition,
+    /// The history of the log at `applied`.
+    pub history: History,
+    pub consistency: ConsistencyBound,
+    pub journal: Option<JournalRange>,
+    pub transfer: Option<TransferProgress>,
+}
 
 pub(crate) struct CheckpointWriter {
     output: Vec<u8>,
@@ -29,15 +49,15 @@ pub(crate) struct CheckpointWriter {
 }
 
 impl CheckpointWriter {
-    pub fn new(config: &Config) -> Self {
-        let mut output = vec![VERSION];
-        write_varints(
-            &mut output,
-            config.list_identity_fields().map(|(_, value)| value),
-        );
+    pub fn new(config: &Config, incarnations: &IncarnationTable) -> Self {
+        let (mut output, mut record) = (vec![VERSION], Vec::new());
+        write_identity(&mut output, config, config.node_id);
+        for (&node, &incarnation) in incarnations {
+            write_change(&mut record, 0, Change::Incarnation(node, incarnation));
+        }
         Self {
             output,
-            record: Vec::new(),
+            record,
             next_group: 0,
         }
     }
@@ -45,20 +65,19 @@ impl CheckpointWriter {
     /// Must be called once for each group, in order.
     pub fn add_group<'a>(
         &mut self,
-        applied: LogPosition,
-        consistent_index: u64,
-        transfer: Option<&TransferProgress>,
+        base: &GroupBase,
         changes: impl IntoIterator<Item = Change<'a>>,
     ) {
-        write_position(&mut self.output, applied);
-        write_varints(
-            &mut self.output,
-            [consistent_index, transfer.is_some().into()],
-        );
-        if let Some(transfer) = transfer {
-            write_position(&mut self.output, transfer.position);
-            write_bytes(&mut self.output, &transfer.cursor);
-        }
+        let output = &mut self.output;
+        write_position(output, base.applied);
+        write_bytes(output, base.history.as_bytes());
+        write_position(output, base.consistency.position);
+        write_varint(output, base.consistency.source_term);
+        write_option(output, base.journal, |output, journal| {
+            write_position(output, journal.start);
+            write_varint(output, journal.last_index);
+        });
+        write_option(output, base.transfer.as_ref(), write_transfer);
         for change in changes {
             write_change(&mut self.record, self.next_group, change);
         }
@@ -78,10 +97,11 @@ impl CheckpointWriter {
 pub fn create_initial_checkpoint(config: &Config) -> Bytes {
     let membership = Arc::new(Membership::create_initial(config));
     let position = LogPosition::INITIAL;
-    let mut writer = CheckpointWriter::new(config);
+    let mut writer = CheckpointWriter::new(config, &IncarnationTable::new());
     for group in 0..=config.shard_count {
         let replicas = ReplicaSet {
             position,
+            history: History::default(),
             voters: membership.get_target(group).to_vec(),
             learners: Vec::new(),
             membership: (group == config.shard_count).then(|| membership.clone()),
@@ -96,7 +116,11 @@ pub fn create_initial_checkpoint(config: &Config) -> Bytes {
             term: position.term,
             vote: 0,
         };
-        writer.add_group(applied, 0, None, [vote, Change::Replicas(&replicas)]);
+        let base = GroupBase {
+            applied,
+            ..GroupBase::default()
+        };
+        writer.add_group(&base, [vote, Change::Replicas(&replicas)]);
     }
     writer.finish()
 }
@@ -110,39 +134,93 @@ pub fn list_initial_shards(config: &Config) -> Vec<ShardId> {
         .collect()
 }
 
-/// Loads `checkpoint` into `groups`, which must have default values.
+/// Loads `checkpoint` into `node`, which must have default values.
 pub(crate) fn read_checkpoint(
     config: &Config,
-    groups: &mut [StoredGroup],
+    node: &mut StoredNode,
     checkpoint: &Bytes,
 ) -> Result<(), OpenError> {
     let reader = &mut Reader::new(checkpoint);
-    reader.expect_version(VERSION)?;
-    for (name, configured) in config.list_identity_fields() {
-        let stored = reader.read_varint()?;
-        if stored != configured {
-            return Err(OpenError::Mismatch {
-                name,
-                stored,
-                configured,
-            });
-        }
+    let is_format1 = node.read_version(reader)? == format1::VERSION;
+    let read_identity = if is_format1 {
+        format1::read_identity
+    } else {
+        read_identity
+    };
+    let read_base = if is_format1 {
+        format1::read_base
+    } else {
+        read_base
+    };
+    if let Some(mismatch) = read_identity(reader, config)? {
+        return Err(OpenError::Mismatch(mismatch));
     }
-    for group in groups.iter_mut() {
-        let applied = read_position(reader)?;
-        (group.log, group.commit_index) = (ReplicaLog::new(applied), applied.index);
-        group.consistent_index = reader.read_varint()?;
-        if read_flag(reader)? {
-            let position = read_position(reader)?;
-            if applied.index != 0 || position.index == 0 {
-                return Err(DecodeError::Invalid("transfer position").into());
-            }
-            let cursor = read_shared(reader, checkpoint)?;
-            group.transfer = Some(TransferProgress { position, cursor });
+    for group in &mut node.groups {
+        let base = read_base(reader)?;
+        let target = base
+            .transfer
+            .as_ref()
+            .and_then(|transfer| transfer.target.as_ref());
+        if target.is_some_and(|target| target.position.index <= base.applied.index) {
+            return Err(DecodeError::Invalid("transfer position").into());
         }
+        if base
+            .journal
+            .is_some_and(|journal| journal.last_index != base.applied.index)
+        {
+            return Err(DecodeError::Invalid("journal range").into());
+        }
+        (group.log, group.commit_index) = (
+            ReplicaLog::new(base.applied, base.history),
+            base.applied.index,
+        );
+        (group.consistency, group.journal, group.transfer) =
+            (base.consistency, base.journal, base.transfer);
     }
     Ok(replay_record(
-        groups,
+        node,
         &checkpoint.slice_ref(reader.get_remaining()),
     )?)
+}
+
+fn read_base(reader: &mut Reader) -> DecodeResult<GroupBase> {
+    Ok(GroupBase {
+        applied: read_position(reader)?,
+        history: read_history(reader)?,
+        consistency: ConsistencyBound {
+            position: read_position(reader)?,
+            source_term: read_counter(reader)?,
+        },
+        journal: read_option(reader, |reader| {
+            Ok(JournalRange {
+                start: read_position(reader)?,
+                last_index: read_counter(reader)?,
+            })
+        })?,
+        transfer: read_option(reader, read_transfer)?,
+    })
+}
+
+fn write_transfer(output: &mut Vec<u8>, transfer: &TransferProgress) {
+    write_option(output, transfer.keys.as_ref(), write_key_range);
+    output.push(transfer.is_repair.into());
+    write_option(output, transfer.target.as_ref(), |output, target| {
+        write_position(output, target.position);
+        write_bytes(output, target.history.as_bytes());
+        write_varints(output, [target.cursor.index, target.cursor.operation]);
+    });
+}
+
+fn read_transfer(reader: &mut Reader) -> DecodeResult<TransferProgress> {
+    Ok(TransferProgress {
+        keys: read_option(reader, read_key_range)?,
+        is_repair: read_flag(reader)?,
+        target: read_option(reader, |reader| {
+            Ok(TransferTarget {
+                position: read_position(reader)?,
+                history: read_history(reader)?,
+                cursor: read_journal_cursor(reader)?,
+            })
+        })?,
+    })
 }

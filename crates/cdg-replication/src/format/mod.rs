@@ -5,5 +5,12 @@
 
 pub(crate) mod checkpoint;
 mod fields;
+mod format1;
 pub(crate) mod packet;
+mod raft_message;
 pub(crate) mod record;
+
+pub(crate) use fields::ControlEntry;
+
+/// The first byte of every packet, record and checkpoint.
+const VERSION: u8 = 2;

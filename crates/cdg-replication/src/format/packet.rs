@@ -1,14 +1,12 @@
 //! Packets between nodes. One packet batches the messages of all groups for one peer and lane.
 //!
 //! ```text
-//! packet  = version:u8 cluster_id receiver shard_count sender address
-//!           session:token echo:token accepts_leadership:flag (group tag body)*
-//! token   = nonce challenge
-//! raft    = type term log_term index commit commit_term reject:flag reject_hint context
-//!           count entry*
+//! packet   = version:u8 identity header envelope*
+//! envelope = group (2 * tag + has_history) [history] body
 //! ```
 //!
-//! The other bodies list the fields of their [`Message`] variant in declaration order.
+//! `identity` names the receiver. The header and the bodies list the fields of their types in
+//! declaration order. An optional value follows a flag, and a list follows its count.
 
 use std::sync::Arc;
 
@@ -17,77 +15,110 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
+use super::VERSION;
 use super::fields::{
-    DecodeResult, read_address, read_bounded, read_counter, read_entry, read_flag, read_node,
-    read_nodes, read_position, read_replica_set, read_shared, write_entry, write_nodes,
-    write_position, write_replica_set, write_varints,
+    DecodeResult, read_address, read_bounded, read_counter, read_flag, read_history, read_identity,
+    read_incarnation, read_journal_cursor, read_key_range, read_node, read_nodes, read_option,
+    read_payload, read_position, read_replica_set, write_identity, write_incarnation,
+    write_key_range, write_nodes, write_option, write_position, write_replica_set, write_varints,
 };
-use crate::config::MAX_APPEND_ENTRY_COUNT;
+use super::raft_message::{read_raft_message, validate_entry_position, write_raft_message};
+use crate::config::{MAX_MEMBER_COUNT, MAX_PEER_COUNT};
+use crate::history::History;
+use crate::latency::NodeLatency;
+use crate::peers::{Incarnation, IncarnationTable};
 use crate::replica_set::{LogPosition, ReplicaSet};
-use crate::{Config, GroupId, Lane, MembershipChange, NodeId, PacketError, ShardLoad};
+use crate::{Conditions, Config, GroupId, Lane, NodeId, PacketError, ShardLoad, TransferRange};
 
-const VERSION: u8 = 1;
+const RAFT: u8 = 0;
+const QUERY: u8 = 1;
+const REPORT: u8 = 2;
+const ANNOUNCEMENT: u8 = 3;
+const TRANSFER_OFFER: u8 = 4;
+const CHUNK_REQUEST: u8 = 5;
+const CHUNK: u8 = 6;
+const CHUNK_POLL: u8 = 7;
+const NO_CHUNK: u8 = 8;
+const FORCE_RECOVER: u8 = 9;
+const PING: u8 = 10;
+const PONG: u8 = 11;
 
-const RAFT: u64 = 0;
-const QUERY: u64 = 1;
-const REPORT: u64 = 2;
-const ANNOUNCEMENT: u64 = 3;
-const CHUNK_REQUEST: u64 = 4;
-const CHUNK: u64 = 5;
-const ADD_NODE: u64 = 6;
-const DRAIN_NODE: u64 = 7;
-const REMOVE_NODE: u64 = 8;
-const FORCE_RECOVER: u64 = 9;
-const TRANSFER_OFFER: u64 = 10;
-
-/// The Raft messages that cross the network; the wire code is the index.
-const RAFT_TYPES: [MessageType; 9] = [
-    MessageType::MsgAppend,
-    MessageType::MsgAppendResponse,
-    MessageType::MsgHeartbeat,
-    MessageType::MsgHeartbeatResponse,
-    MessageType::MsgRequestPreVote,
-    MessageType::MsgRequestPreVoteResponse,
-    MessageType::MsgRequestVote,
-    MessageType::MsgRequestVoteResponse,
-    MessageType::MsgTimeoutNow,
-];
-
-/// One side of a session; see [`crate::peers`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct SessionToken {
-    pub nonce: u64,
-    pub challenge: u64,
-}
-
+/// See [`crate::peers`].
 pub(crate) struct Header<'a> {
     pub sender: NodeId,
     pub address: &'a str,
-    pub session: SessionToken,
-    /// The receiver's token, as the sender last saw it.
-    pub echo: SessionToken,
-    pub accepts_leadership: bool,
+    pub incarnation: Incarnation,
+    /// The highest one that the sender knows.
+    pub receiver_incarnation: Incarnation,
+    pub conditions: Conditions,
+    /// The version of the receiver's table that the sender has adopted.
+    pub adopted_version: u64,
+    pub table_version: u64,
+    /// Empty if the receiver has adopted `table_version`.
+    pub incarnations: IncarnationTable,
+}
+
+pub(crate) struct Envelope {
+    pub group: GroupId,
+    /// The sender's history of `group`.
+    pub history: History,
+    pub message: Message,
+}
+
+/// For a message that concerns the whole node.
+impl From<Message> for Envelope {
+    fn from(message: Message) -> Self {
+        Self {
+            group: 0,
+            history: History::default(),
+            message,
+        }
+    }
 }
 
 pub(crate) enum Message {
-    Raft(RaftMessage),
-    /// Asks for a [`Report`], and tells the receiver the sender's newest replica set.
-    Query(Arc<ReplicaSet>),
+    Raft {
+        message: RaftMessage,
+        /// The sender is a voter of the newest committed set that it knows.
+        is_from_voter: bool,
+    },
+    Query(Query),
     Report(Report),
     Announcement(Announcement),
     TransferOffer(TransferOffer),
     ChunkRequest {
         request_id: u64,
+        /// The source must have applied this entry.
         position: LogPosition,
-        cursor: Bytes,
+        range: TransferRange,
     },
     Chunk(Chunk),
-    ChangeMembership(MembershipChange),
-    ForceRecover,
+    /// Asks for a [`Message::NoChunk`].
+    ChunkPoll {
+        request_id: u64,
+    },
+    /// Follows any chunk for the request on the same lane, so if it arrives first, none is in transit.
+    NoChunk {
+        request_id: u64,
+    },
+    ForceRecover {
+        command_id: u64,
+    },
+    Ping(Ping),
+    Pong {
+        time_ms: u64,
+    },
+}
+
+/// Asks for a [`Report`], and tells the receiver the sender's newest replica set.
+pub(crate) struct Query {
+    pub id: u64,
+    pub replicas: Arc<ReplicaSet>,
 }
 
 /// A node's state for one group. Nodes without a replica of the group report too.
 pub(crate) struct Report {
+    pub query_id: u64,
     pub replicas: Arc<ReplicaSet>,
     pub term: u64,
     /// End of the fsynced or committed part of the log.
@@ -102,6 +133,8 @@ pub(crate) struct Announcement {
     pub term: u64,
     /// Every replica has fsynced the log up to this index.
     pub replicated_index: u64,
+    /// Every later change of `replicas` follows the membership of this log index, or a newer one.
+    pub membership_index: u64,
     pub is_serving: bool,
     pub is_healthy: bool,
     pub load: ShardLoad,
@@ -114,22 +147,55 @@ pub(crate) struct TransferOffer {
     pub term: u64,
     /// The leader has every entry after this one.
     pub position: LogPosition,
+    /// The leader's journal covers the entries after this one, through `position`.
+    pub journal_start: LogPosition,
+    /// The history of the log at `position`.
+    pub history: History,
 }
 
 pub(crate) struct Chunk {
     pub request_id: u64,
     /// The last entry whose effect `payload` can contain.
-    pub source_index: u64,
+    pub source_position: LogPosition,
     pub payload: Bytes,
-    pub next_cursor: Option<Bytes>,
+    /// The part of the requested range that `payload` does not cover.
+    pub remainder: Option<TransferRange>,
+}
+
+/// The keepalive.
+#[derive(Default)]
+pub(crate) struct Ping {
+    /// The sender's clock, which [`Message::Pong`] echoes.
+    pub time_ms: u64,
+    /// From the sender to the receiver.
+    pub round_trip_ms: Option<u64>,
+    pub latency: NodeLatency,
+    pub unreachable_nodes: Vec<NodeId>,
 }
 
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Self::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
-            Self::Chunk(_) => Lane::Transfer,
+            Self::Raft { message, .. } if message.msg_type == MessageType::MsgAppend => Lane::Log,
+            Self::Chunk(_) | Self::NoChunk { .. } => Lane::Transfer,
             _ => Lane::Control,
+        }
+    }
+
+    fn get_tag(&self) -> u8 {
+        match self {
+            Self::Raft { .. } => RAFT,
+            Self::Query(_) => QUERY,
+            Self::Report(_) => REPORT,
+            Self::Announcement(_) => ANNOUNCEMENT,
+            Self::TransferOffer(_) => TRANSFER_OFFER,
+            Self::ChunkRequest { .. } => CHUNK_REQUEST,
+            Self::Chunk(_) => CHUNK,
+            Self::ChunkPoll { .. } => CHUNK_POLL,
+            Self::NoChunk { .. } => NO_CHUNK,
+            Self::ForceRecover { .. } => FORCE_RECOVER,
+            Self::Ping(_) => PING,
+            Self::Pong { .. } => PONG,
         }
     }
 }
@@ -141,119 +207,87 @@ pub(crate) fn write_header(
     header: &Header,
 ) {
     output.push(VERSION);
+    write_identity(output, config, receiver);
+    write_varint(output, header.sender);
+    write_bytes(output, header.address.as_bytes());
+    write_incarnation(output, header.incarnation);
+    write_incarnation(output, header.receiver_incarnation);
+    write_varints(output, [header.conditions.as_u64(), header.adopted_version]);
     write_varints(
         output,
-        [
-            config.cluster_id as u64 ^ config.restore_id,
-            receiver,
-            config.shard_count.into(),
-            header.sender,
-        ],
+        [header.table_version, header.incarnations.len() as u64],
     );
-    write_bytes(output, header.address.as_bytes());
-    for token in [header.session, header.echo] {
-        write_varints(output, [token.nonce, token.challenge]);
+    for (&node, &incarnation) in &header.incarnations {
+        write_varint(output, node);
+        write_incarnation(output, incarnation);
     }
-    output.push(header.accepts_leadership.into());
 }
 
-pub(crate) fn write_message(output: &mut Vec<u8>, group: GroupId, message: &Message) {
-    write_varint(output, group.into());
-    match message {
-        Message::Raft(message) => write_raft_message(output, message),
-        Message::Query(replicas) => {
-            write_varint(output, QUERY);
-            write_replica_set(output, replicas);
+pub(crate) fn write_envelope(output: &mut Vec<u8>, envelope: &Envelope) {
+    let history = envelope.history.as_bytes();
+    write_varint(output, envelope.group.into());
+    output.push(2 * envelope.message.get_tag() + u8::from(!history.is_empty()));
+    if !history.is_empty() {
+        write_bytes(output, history);
+    }
+    match &envelope.message {
+        Message::Raft {
+            message,
+            is_from_voter,
+        } => write_raft_message(output, message, *is_from_voter),
+        Message::Query(query) => {
+            write_varint(output, query.id);
+            write_replica_set(output, &query.replicas);
         }
         Message::Report(report) => {
-            write_varint(output, REPORT);
+            write_varint(output, report.query_id);
             write_replica_set(output, &report.replicas);
             write_varint(output, report.term);
             write_position(output, report.position);
             write_nodes(output, &report.proposed_voters);
         }
-        Message::Announcement(announcement) => {
-            write_varint(output, ANNOUNCEMENT);
-            write_replica_set(output, &announcement.replicas);
-            write_varints(output, [announcement.term, announcement.replicated_index]);
-            write_varints(
-                output,
-                [
-                    announcement.is_serving.into(),
-                    announcement.is_healthy.into(),
-                    announcement.load.connection_count.into(),
-                    announcement.load.writes_per_second.into(),
-                ],
-            );
-        }
+        Message::Announcement(announcement) => write_announcement(output, announcement),
         Message::TransferOffer(offer) => {
-            write_varint(output, TRANSFER_OFFER);
             write_replica_set(output, &offer.replicas);
             write_varint(output, offer.term);
             write_position(output, offer.position);
+            write_position(output, offer.journal_start);
+            write_bytes(output, offer.history.as_bytes());
         }
         Message::ChunkRequest {
             request_id,
             position,
-            cursor,
+            range,
         } => {
-            write_varints(output, [CHUNK_REQUEST, *request_id]);
+            write_varint(output, *request_id);
             write_position(output, *position);
-            write_bytes(output, cursor);
+            write_transfer_range(output, range);
         }
-        Message::Chunk(Chunk {
-            request_id,
-            source_index,
-            payload,
-            next_cursor,
-        }) => {
-            write_varints(output, [CHUNK, *request_id, *source_index]);
-            write_bytes(output, payload);
-            output.push(next_cursor.is_some().into());
-            if let Some(cursor) = next_cursor {
-                write_bytes(output, cursor);
+        Message::Chunk(chunk) => {
+            write_varint(output, chunk.request_id);
+            write_position(output, chunk.source_position);
+            write_bytes(output, &chunk.payload);
+            write_option(output, chunk.remainder.as_ref(), write_transfer_range);
+        }
+        Message::ChunkPoll { request_id: value }
+        | Message::NoChunk { request_id: value }
+        | Message::ForceRecover { command_id: value }
+        | Message::Pong { time_ms: value } => write_varint(output, *value),
+        Message::Ping(ping) => {
+            write_varint(output, ping.time_ms);
+            for latency_ms in [
+                ping.round_trip_ms,
+                ping.latency.sync_ms,
+                ping.latency.round_trip_ms,
+            ] {
+                write_option(
+                    output,
+                    latency_ms.map(|value| value.min(u32::MAX.into())),
+                    write_varint,
+                );
             }
+            write_nodes(output, &ping.unreachable_nodes);
         }
-        Message::ChangeMembership(MembershipChange::Add { node, address }) => {
-            write_varints(output, [ADD_NODE, *node]);
-            write_bytes(output, address.as_bytes());
-        }
-        Message::ChangeMembership(MembershipChange::Drain { node }) => {
-            write_varints(output, [DRAIN_NODE, *node]);
-        }
-        Message::ChangeMembership(MembershipChange::Remove { node }) => {
-            write_varints(output, [REMOVE_NODE, *node]);
-        }
-        Message::ForceRecover => write_varint(output, FORCE_RECOVER),
-    }
-}
-
-fn write_raft_message(output: &mut Vec<u8>, message: &RaftMessage) {
-    let code = RAFT_TYPES.iter().position(|&kind| kind == message.msg_type);
-    let code = code.expect("proposals and reads are never forwarded") as u64;
-    write_varints(
-        output,
-        [
-            RAFT,
-            code,
-            message.term,
-            message.log_term,
-            message.index,
-            message.commit,
-        ],
-    );
-    write_varints(
-        output,
-        [
-            message.commit_term,
-            message.reject.into(),
-            message.reject_hint,
-        ],
-    );
-    write_bytes(output, &message.context);
-    write_varint(output, message.entries.len() as u64);
-    for entry in &message.entries {
-        write_entry(output, entry);
     }
 }
 
@@ -268,153 +302,174 @@ impl<'a> PacketReader<'a> {
     pub fn open(config: &Config, packet: &'a Bytes) -> Result<(Header<'a>, Self), PacketError> {
         let mut reader = Reader::new(packet);
         reader.expect_version(VERSION)?;
-        for (name, configured) in config.list_identity_fields() {
-            let received = reader.read_varint()?;
-            if received != configured {
-                return Err(PacketError::Mismatch {
-                    name,
-                    received,
-                    configured,
-                });
-            }
+        if let Some(mismatch) = read_identity(&mut reader, config)? {
+            return Err(PacketError::Mismatch(mismatch));
         }
-        let header = Header {
-            sender: read_node(&mut reader)?,
-            address: read_address(&mut reader)?,
-            session: read_token(&mut reader)?,
-            echo: read_token(&mut reader)?,
-            accepts_leadership: read_flag(&mut reader)?,
-        };
+        let header = read_header(&mut reader)?;
         if header.sender == config.node_id {
             return Err(DecodeError::Invalid("sender has the node ID of the receiver").into());
         }
+        let max_group = config.shard_count;
         Ok((
             header,
             Self {
                 packet,
                 reader,
-                max_group: config.shard_count,
+                max_group,
             },
         ))
     }
 
-    pub fn read_message(&mut self) -> DecodeResult<Option<(GroupId, Message)>> {
-        let (packet, reader) = (self.packet, &mut self.reader);
+    pub fn read_envelope(&mut self) -> DecodeResult<Option<Envelope>> {
+        let reader = &mut self.reader;
         if reader.is_empty() {
             return Ok(None);
         }
         let group = read_bounded(reader, "group ID", self.max_group.into())? as GroupId;
-        let message = match reader.read_varint()? {
-            RAFT => Message::Raft(read_raft_message(reader, packet)?),
-            QUERY => Message::Query(read_replica_set(reader)?.into()),
-            REPORT => Message::Report(Report {
-                replicas: read_replica_set(reader)?.into(),
-                term: read_counter(reader)?,
-                position: read_position(reader)?,
-                proposed_voters: read_nodes(reader)?,
-            }),
-            ANNOUNCEMENT => Message::Announcement(Announcement {
-                replicas: read_replica_set(reader)?.into(),
-                term: read_counter(reader)?,
-                replicated_index: read_counter(reader)?,
-                is_serving: read_flag(reader)?,
-                is_healthy: read_flag(reader)?,
-                load: ShardLoad {
-                    connection_count: reader.read_u32()?,
-                    writes_per_second: reader.read_u32()?,
-                },
-            }),
-            TRANSFER_OFFER => {
-                let replicas = read_replica_set(reader)?.into();
-                let (term, position) = (read_counter(reader)?, read_position(reader)?);
-                validate_entry_position(position, term)?;
-                Message::TransferOffer(TransferOffer {
-                    replicas,
-                    term,
-                    position,
-                })
-            }
-            CHUNK_REQUEST => {
-                let (request_id, position) = (reader.read_varint()?, read_position(reader)?);
-                validate_entry_position(position, position.term)?;
-                Message::ChunkRequest {
-                    request_id,
-                    position,
-                    cursor: read_shared(reader, packet)?,
-                }
-            }
-            CHUNK => Message::Chunk(Chunk {
-                request_id: reader.read_varint()?,
-                source_index: read_counter(reader)?,
-                payload: read_shared(reader, packet)?,
-                // A copy, because the cursor outlives the large packet.
-                next_cursor: match read_flag(reader)? {
-                    true => Some(Bytes::copy_from_slice(reader.read_bytes()?)),
-                    false => None,
-                },
-            }),
-            ADD_NODE => Message::ChangeMembership(MembershipChange::Add {
-                node: read_node(reader)?,
-                address: read_address(reader)?.to_owned(),
-            }),
-            DRAIN_NODE => Message::ChangeMembership(MembershipChange::Drain {
-                node: read_node(reader)?,
-            }),
-            REMOVE_NODE => Message::ChangeMembership(MembershipChange::Remove {
-                node: read_node(reader)?,
-            }),
-            FORCE_RECOVER => Message::ForceRecover,
-            _ => return Err(DecodeError::Invalid("message tag")),
+        let code = reader.read_u8()?;
+        let history = if code % 2 == 1 {
+            read_history(reader)?
+        } else {
+            History::default()
         };
-        Ok(Some((group, message)))
+        let message = read_message(reader, self.packet, code / 2)?;
+        Ok(Some(Envelope {
+            group,
+            history,
+            message,
+        }))
     }
 }
 
-/// Checks a position in the log of the leader of `term`. Term 0 would match any missing entry.
-fn validate_entry_position(position: LogPosition, term: u64) -> DecodeResult<()> {
-    let is_valid = position.index > 0 && (1..=term).contains(&position.term);
-    is_valid
-        .then_some(())
-        .ok_or(DecodeError::Invalid("entry position"))
-}
-
-fn read_token(reader: &mut Reader) -> DecodeResult<SessionToken> {
-    Ok(SessionToken {
-        nonce: reader.read_varint()?,
-        challenge: reader.read_varint()?,
+fn read_header<'a>(reader: &mut Reader<'a>) -> DecodeResult<Header<'a>> {
+    Ok(Header {
+        sender: read_node(reader)?,
+        address: read_address(reader)?,
+        incarnation: read_incarnation(reader)?,
+        receiver_incarnation: read_incarnation(reader)?,
+        conditions: Conditions::from_u64_truncated(reader.read_varint()?),
+        adopted_version: reader.read_varint()?,
+        table_version: reader.read_varint()?,
+        incarnations: (0..read_bounded(reader, "incarnation count", MAX_PEER_COUNT as u64)?)
+            .map(|_| Ok((read_node(reader)?, read_incarnation(reader)?)))
+            .collect::<DecodeResult<_>>()?,
     })
 }
 
-fn read_raft_message(reader: &mut Reader, packet: &Bytes) -> DecodeResult<RaftMessage> {
-    let code = read_bounded(reader, "Raft message type", RAFT_TYPES.len() as u64 - 1)?;
-    let mut message = RaftMessage {
-        msg_type: RAFT_TYPES[code as usize],
-        term: read_counter(reader)?,
-        log_term: read_counter(reader)?,
-        index: read_counter(reader)?,
-        commit: read_counter(reader)?,
-        commit_term: read_counter(reader)?,
-        reject: read_flag(reader)?,
-        reject_hint: read_counter(reader)?,
-        context: read_shared(reader, packet)?,
-        ..RaftMessage::default()
-    };
-    if message.term == 0 {
-        return Err(DecodeError::Invalid(
-            "term 0 is reserved for local messages",
-        ));
-    }
-    if message.msg_type == MessageType::MsgAppend {
-        validate_entry_position(LogPosition::from(&message), message.term)?;
-    }
-    let mut previous_term = message.log_term;
-    for offset in 1..=read_bounded(reader, "entry count", MAX_APPEND_ENTRY_COUNT as u64)? {
-        let entry = read_entry(reader, packet, message.index + offset)?;
-        if !(previous_term..=message.term).contains(&entry.term) {
-            return Err(DecodeError::Invalid("entry term"));
+fn read_message(reader: &mut Reader, packet: &Bytes, tag: u8) -> DecodeResult<Message> {
+    let read_latency =
+        |reader: &mut Reader| read_option(reader, |reader| reader.read_u32().map(u64::from));
+    Ok(match tag {
+        RAFT => {
+            let (message, is_from_voter) = read_raft_message(reader, packet)?;
+            Message::Raft {
+                message,
+                is_from_voter,
+            }
         }
-        previous_term = entry.term;
-        message.entries.push(entry);
+        QUERY => Message::Query(Query {
+            id: reader.read_varint()?,
+            replicas: read_replica_set(reader)?.into(),
+        }),
+        REPORT => Message::Report(Report {
+            query_id: reader.read_varint()?,
+            replicas: read_replica_set(reader)?.into(),
+            term: read_counter(reader)?,
+            position: read_position(reader)?,
+            proposed_voters: read_nodes(reader)?,
+        }),
+        ANNOUNCEMENT => Message::Announcement(read_announcement(reader)?),
+        TRANSFER_OFFER => {
+            let (replicas, term) = (read_replica_set(reader)?.into(), read_counter(reader)?);
+            Message::TransferOffer(TransferOffer {
+                replicas,
+                term,
+                position: validate_entry_position(read_position(reader)?, term)?,
+                journal_start: validate_entry_position(read_position(reader)?, term)?,
+                history: read_history(reader)?,
+            })
+        }
+        CHUNK_REQUEST => Message::ChunkRequest {
+            request_id: reader.read_varint()?,
+            position: validate_entry_position(read_position(reader)?, u64::MAX)?,
+            range: read_transfer_range(reader)?,
+        },
+        CHUNK => Message::Chunk(Chunk {
+            request_id: reader.read_varint()?,
+            source_position: read_position(reader)?,
+            payload: read_payload(reader, packet)?,
+            remainder: read_option(reader, read_transfer_range)?,
+        }),
+        CHUNK_POLL => Message::ChunkPoll {
+            request_id: reader.read_varint()?,
+        },
+        NO_CHUNK => Message::NoChunk {
+            request_id: reader.read_varint()?,
+        },
+        FORCE_RECOVER => Message::ForceRecover {
+            command_id: reader.read_varint()?,
+        },
+        PING => Message::Ping(Ping {
+            time_ms: reader.read_varint()?,
+            round_trip_ms: read_latency(reader)?,
+            latency: NodeLatency {
+                sync_ms: read_latency(reader)?,
+                round_trip_ms: read_latency(reader)?,
+            },
+            unreachable_nodes: reader.read_list("member count", MAX_MEMBER_COUNT, read_node)?,
+        }),
+        PONG => Message::Pong {
+            time_ms: reader.read_varint()?,
+        },
+        _ => return Err(DecodeError::Invalid("message tag")),
+    })
+}
+
+fn write_announcement(output: &mut Vec<u8>, announcement: &Announcement) {
+    write_replica_set(output, &announcement.replicas);
+    let fields = [
+        announcement.term,
+        announcement.replicated_index,
+        announcement.membership_index,
+        announcement.is_serving.into(),
+        announcement.is_healthy.into(),
+        announcement.load.connection_count.into(),
+        announcement.load.writes_per_second.into(),
+    ];
+    write_varints(output, fields);
+}
+
+fn read_announcement(reader: &mut Reader) -> DecodeResult<Announcement> {
+    Ok(Announcement {
+        replicas: read_replica_set(reader)?.into(),
+        term: read_counter(reader)?,
+        replicated_index: read_counter(reader)?,
+        membership_index: read_counter(reader)?,
+        is_serving: read_flag(reader)?,
+        is_healthy: read_flag(reader)?,
+        load: ShardLoad {
+            connection_count: reader.read_u32()?,
+            writes_per_second: reader.read_u32()?,
+        },
+    })
+}
+
+fn write_transfer_range(output: &mut Vec<u8>, range: &TransferRange) {
+    output.push(matches!(range, TransferRange::Journal { .. }).into());
+    match range {
+        TransferRange::Keys(keys) => write_key_range(output, keys),
+        TransferRange::Journal { start, last_index } => {
+            write_varints(output, [start.index, start.operation, *last_index])
+        }
     }
-    Ok(message)
+}
+
+fn read_transfer_range(reader: &mut Reader) -> DecodeResult<TransferRange> {
+    Ok(match read_flag(reader)? {
+        false => TransferRange::Keys(read_key_range(reader)?),
+        true => TransferRange::Journal {
+            start: read_journal_cursor(reader)?,
+            last_index: read_counter(reader)?,
+        },
+    })
 }

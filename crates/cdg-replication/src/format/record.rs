@@ -4,6 +4,7 @@
 //! ```text
 //! record = version:u8 (group change)*
 //! change = 0 term vote | 1 commit_index | 2 replica_set | 3 index entry | 4 (discard)
+//!        | 5 node incarnation (for the whole node; `group` is 0)
 //! ```
 
 use bytes::Bytes;
@@ -12,20 +13,21 @@ use cdg_delta::binary::{Reader, write_varint};
 use raft::eraftpb::Entry;
 
 use super::fields::{
-    DecodeResult, read_counter, read_entry, read_replica_set, write_entry, write_replica_set,
-    write_varints,
+    DecodeResult, read_counter, read_entry, read_incarnation, read_node, read_replica_set,
+    write_entry, write_incarnation, write_replica_set, write_varints,
 };
-use crate::GroupId;
-use crate::group::{ReplicaLog, TransferProgress};
+use super::{VERSION, format1};
+use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress};
+use crate::peers::{Incarnation, IncarnationTable};
 use crate::replica_set::ReplicaSet;
-
-const VERSION: u8 = 1;
+use crate::{GroupId, NodeId};
 
 const VOTE: u64 = 0;
 const COMMIT: u64 = 1;
 const REPLICAS: u64 = 2;
 const ENTRY: u64 = 3;
 const DISCARD: u64 = 4;
+const INCARNATION: u64 = 5;
 
 pub(crate) enum Change<'a> {
     Vote {
@@ -38,15 +40,43 @@ pub(crate) enum Change<'a> {
     Entry(&'a Entry),
     /// Erases the log and the applied state. The term, vote and replica set remain.
     Discard,
+    Incarnation(NodeId, Incarnation),
 }
 
-/// The durable state of one group, rebuilt from a checkpoint and the records after it.
+/// The durable state of a node, rebuilt from a checkpoint and the records after it.
+pub(crate) struct StoredNode {
+    pub groups: Vec<StoredGroup>,
+    pub incarnations: IncarnationTable,
+    pub has_format1_data: bool,
+}
+
+impl StoredNode {
+    pub fn new(group_count: usize) -> Self {
+        Self {
+            groups: (0..group_count).map(|_| StoredGroup::default()).collect(),
+            incarnations: IncarnationTable::new(),
+            has_format1_data: false,
+        }
+    }
+
+    pub(super) fn read_version(&mut self, reader: &mut Reader) -> DecodeResult<u8> {
+        let version = reader.read_u8()?;
+        match version {
+            VERSION => {}
+            format1::VERSION => self.has_format1_data = true,
+            _ => return Err(DecodeError::UnsupportedVersion(version)),
+        }
+        Ok(version)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct StoredGroup {
     pub term: u64,
     pub vote: u64,
     pub commit_index: u64,
-    pub consistent_index: u64,
+    pub consistency: ConsistencyBound,
+    pub journal: Option<JournalRange>,
     pub replicas: ReplicaSet,
     pub log: ReplicaLog,
     pub transfer: Option<TransferProgress>,
@@ -72,14 +102,28 @@ pub(crate) fn write_change(record: &mut Vec<u8>, group: GroupId, change: Change)
             write_entry(record, entry);
         }
         Change::Discard => write_varint(record, DISCARD),
+        Change::Incarnation(node, incarnation) => {
+            write_varints(record, [INCARNATION, node]);
+            write_incarnation(record, incarnation);
+        }
     }
 }
 
-pub(crate) fn replay_record(groups: &mut [StoredGroup], record: &Bytes) -> DecodeResult<()> {
+pub(crate) fn replay_record(node: &mut StoredNode, record: &Bytes) -> DecodeResult<()> {
     let reader = &mut Reader::new(record);
-    reader.expect_version(VERSION)?;
+    let is_format1 = node.read_version(reader)? == format1::VERSION;
+    let read_replica_set = if is_format1 {
+        format1::read_replica_set
+    } else {
+        read_replica_set
+    };
+    let read_entry = if is_format1 {
+        format1::read_entry
+    } else {
+        read_entry
+    };
     while !reader.is_empty() {
-        let group = groups.get_mut(reader.read_u32()? as usize);
+        let group = node.groups.get_mut(reader.read_u32()? as usize);
         let group = group.ok_or(DecodeError::Invalid("group ID"))?;
         let last_index = group.log.get_last_position().index;
         match reader.read_varint()? {
@@ -105,8 +149,12 @@ pub(crate) fn replay_record(groups: &mut [StoredGroup], record: &Bytes) -> Decod
                 group.log.append_entry(entry);
             }
             DISCARD => {
-                (group.log, group.commit_index, group.consistent_index) = Default::default();
+                (group.log, group.commit_index, group.consistency) = Default::default();
                 (group.transfer, group.is_discarded) = (None, true);
+            }
+            INCARNATION => {
+                node.incarnations
+                    .insert(read_node(reader)?, read_incarnation(reader)?);
             }
             _ => return Err(DecodeError::Invalid("record tag")),
         }

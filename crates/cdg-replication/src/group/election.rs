@@ -9,10 +9,10 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::Group;
-use crate::NodeId;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPLICATION_FACTOR};
 use crate::context::Context;
 use crate::replica_set::LogPosition;
+use crate::{Condition, NodeId};
 
 /// Time for an election, which takes two fsyncs, before the next one starts.
 const VOTE_TICKS: u64 = 6;
@@ -68,8 +68,8 @@ impl Group {
             timeout_ticks,
             ..
         } = self.election_timer;
-        // A node with a stalled disk leads only if no other replica does.
-        let delay_ticks = if context.peers.accepts_leadership {
+        // A degraded node leads only if no other replica does.
+        let delay_ticks = if context.peers.can_lead(self.raft.id) {
             0
         } else {
             ELECTION_TICKS
@@ -98,7 +98,9 @@ impl Group {
         // A sole voter wins at once, and the library asserts that a new leader's log is fsynced.
         let would_lead_unsynced =
             self.replicas.voters.len() == 1 && log.persisted < log.last_index();
-        !context.is_shutting_down
+        !context.has_any_condition(Condition::ShuttingDown)
+            && !self.is_damaged()
+            && !self.is_replacing_log()
             && self.replicas.voters.contains(&self.raft.id)
             && log.persisted > 0
             && !would_lead_unsynced

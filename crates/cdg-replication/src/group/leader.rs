@@ -18,6 +18,9 @@ use crate::config::ANNOUNCEMENT_TICKS;
 use crate::context::Context;
 use crate::{NodeId, Output};
 
+/// A probe is repeated until it is answered, so it carries no entries beyond this size.
+const MAX_PROBE_BYTES: usize = 1 << 10;
+
 /// The reads that share one round of heartbeats.
 struct ReadRound {
     id: u64,
@@ -136,6 +139,39 @@ impl Group {
         }
     }
 
+    /// Empties the large appends, from `first_message` on, to followers whose log is being probed.
+    pub(super) fn shrink_probes(&mut self, first_message: usize) {
+        for index in first_message..self.raft.msgs.len() {
+            let message = &self.raft.msgs[index];
+            let is_probing = |progress: &Progress| progress.state == ProgressState::Probe;
+            if message.msg_type == MessageType::MsgAppend
+                && self.raft.prs().get(message.to).is_some_and(is_probing)
+                && message
+                    .entries
+                    .iter()
+                    .map(|entry| entry.data.len())
+                    .sum::<usize>()
+                    > MAX_PROBE_BYTES
+            {
+                self.raft.msgs[index].entries = Default::default();
+            }
+        }
+    }
+
+    pub(super) fn handle_append_response(&mut self, message: RaftMessage) {
+        // The library ends a probe only if it has advanced `matched`, which an empty one may not.
+        if self.raft.state == StateRole::Leader
+            && let Some(progress) = self.raft.mut_prs().get_mut(message.from)
+            && progress.state == ProgressState::Probe
+            && !message.reject
+            && message.index > 0
+            && message.index == progress.matched
+        {
+            progress.become_replicate();
+        }
+        self.step(message);
+    }
+
     /// The library retransmits on every heartbeat response. ReadIndex makes those frequent, so
     /// this allows one retransmission for each follower and tick.
     pub(super) fn handle_heartbeat_response(&mut self, message: RaftMessage) {
@@ -188,18 +224,23 @@ impl Group {
         }
     }
 
-    /// Ends the serving period if it is over, and makes `leadership` follow the Raft role.
-    pub(super) fn update_leadership(&mut self, context: &mut Context) {
-        let is_serving = self.is_serving();
+    /// Drops the pending reads and tells the driver. A leader starts a new period once it has
+    /// applied its whole log.
+    pub fn end_serving_period(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership
-            && leadership.is_serving
-            && !is_serving
+            && mem::take(&mut leadership.is_serving)
         {
-            leadership.is_serving = false;
             leadership.queued_read_ids.clear();
             leadership.read_rounds.clear();
             leadership.release_bytes(context, usize::MAX);
             context.emit_for_shard(self.id, Output::LeadershipLost { shard: self.id });
+        }
+    }
+
+    /// Ends the serving period if it is over, and makes `leadership` follow the Raft role.
+    pub(super) fn update_leadership(&mut self, context: &mut Context) {
+        if !self.is_serving() {
+            self.end_serving_period(context);
         }
         if self.raft.state != StateRole::Leader {
             self.leadership = None;
@@ -216,6 +257,18 @@ impl Group {
     }
 
     pub(super) fn flush_leader(&mut self, context: &mut Context) {
+        let log = &self.raft.raft_log;
+        let is_starting = self
+            .leadership
+            .as_ref()
+            .is_some_and(|leadership| !leadership.is_serving);
+        // Replica sets publish a forced recovery to every node, before its first write or read.
+        if is_starting
+            && log.applied == log.last_index()
+            && self.replicas.history != self.get_history()
+        {
+            self.propose_replicas(context, (*self.replicas).clone());
+        }
         let Some(leadership) = &mut self.leadership else {
             return;
         };
@@ -295,6 +348,9 @@ impl Group {
             |round: &mut ReadRound| round.id <= confirmed_id && round.commit_index <= applied_index;
         while let Some(round) = leadership.read_rounds.pop_front_if(is_ready) {
             for read_id in round.read_ids {
+                if self.id == context.config.shard_count {
+                    context.confirmed_membership_read = read_id;
+                }
                 context.emit_for_shard(
                     self.id,
                     Output::ReadConfirmed {

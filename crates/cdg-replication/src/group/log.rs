@@ -11,6 +11,8 @@ use raft::{GetEntriesContext, Raft, RaftState, Storage, StorageError};
 
 use crate::NodeId;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_APPEND_BYTES};
+use crate::format::ControlEntry;
+use crate::history::History;
 use crate::replica_set::{LogPosition, ReplicaSet};
 
 /// Unacknowledged append messages for each follower of one group.
@@ -24,6 +26,8 @@ pub(crate) struct ReplicaLog {
     memory_bytes: usize,
     /// Replica sets in `entries` that are not known to be committed, in log order.
     proposed_sets: Vec<ReplicaSet>,
+    /// The history at the time of construction, then that of each recovery entry, with its index.
+    histories: Vec<(u64, History)>,
     /// Read once, by `Raft::new`.
     initial_state: RaftState,
 }
@@ -33,19 +37,28 @@ fn get_memory_bytes(entry: &Entry) -> usize {
 }
 
 impl ReplicaLog {
-    pub fn new(base: LogPosition) -> Self {
+    pub fn new(base: LogPosition, history: History) -> Self {
         Self {
             base,
+            histories: vec![(0, history)],
             ..Self::default()
         }
     }
 
     pub fn get_last_position(&self) -> LogPosition {
-        let last = self.entries.back();
-        last.map_or(self.base, |entry| LogPosition {
-            term: entry.term,
-            index: entry.index,
-        })
+        self.entries.back().map_or(self.base, LogPosition::from)
+    }
+
+    pub(super) fn get_base(&self) -> LogPosition {
+        self.base
+    }
+
+    /// The history of the log up to `index`.
+    pub(super) fn get_history(&self, index: u64) -> History {
+        let found = self.histories.iter().rfind(|(start, _)| *start <= index);
+        found
+            .map(|(_, history)| history.clone())
+            .unwrap_or_default()
     }
 
     /// Appends `entry`, replacing any entries from its index on.
@@ -54,14 +67,18 @@ impl ReplicaLog {
             self.memory_bytes -= get_memory_bytes(&replaced);
             self.proposed_sets
                 .pop_if(|replicas| replicas.position.index == replaced.index);
+            self.histories.pop_if(|(index, _)| *index == replaced.index);
         }
         assert_eq!(
             entry.index,
             self.get_last_position().index + 1,
             "gap in the log"
         );
-        let replicas = ReplicaSet::from_entry(&entry).expect("entries are validated when decoded");
-        self.proposed_sets.extend(replicas);
+        match ControlEntry::decode(&entry).expect("entries are validated when decoded") {
+            Some(ControlEntry::Replicas(replicas)) => self.proposed_sets.push(replicas),
+            Some(ControlEntry::Recovery(history)) => self.histories.push((entry.index, history)),
+            None => {}
+        }
         self.memory_bytes += get_memory_bytes(&entry);
         self.entries.push_back(entry);
     }
@@ -70,10 +87,7 @@ impl ReplicaLog {
     pub(super) fn truncate_prefix(&mut self, index: u64) {
         while let Some(entry) = self.entries.pop_front_if(|first| first.index <= index) {
             self.memory_bytes -= get_memory_bytes(&entry);
-            self.base = LogPosition {
-                term: entry.term,
-                index: entry.index,
-            };
+            self.base = LogPosition::from(&entry);
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(MAX_INFLIGHT_APPENDS);

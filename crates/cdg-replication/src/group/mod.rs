@@ -8,52 +8,62 @@
 //! log records, messages and outputs.
 
 mod balance;
+mod configuration;
+mod divergence;
 mod election;
+mod journal;
 mod leader;
 mod log;
 mod persistence;
 mod recovery;
 mod route;
 mod transfer;
+mod transfer_source;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use raft::eraftpb::{
-    ConfChangeSingle, ConfChangeType, ConfChangeV2, HardState, Message as RaftMessage, MessageType,
-};
+use raft::eraftpb::{HardState, Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
 use self::election::ElectionTimer;
+use self::journal::Journal;
+pub(crate) use self::journal::JournalRange;
 use self::leader::Leadership;
 pub(crate) use self::log::ReplicaLog;
 use self::persistence::Persistence;
 use self::recovery::Recovery;
 use self::route::Route;
 use self::transfer::Transfer;
-pub(crate) use self::transfer::{TransferProgress, TransferScheduler};
+pub(crate) use self::transfer::{ConsistencyBound, TransferProgress, TransferTarget};
 use crate::context::Context;
-use crate::format::record::{Change, StoredGroup};
+use crate::format::packet::{Envelope, Message};
+use crate::format::record::StoredGroup;
 use crate::replica_set::{LogPosition, ReplicaSet};
-use crate::{GroupId, NodeId, Output, ShardLoad};
+use crate::{Condition, GroupId, NodeId, Output, ShardLoad};
 
 pub(crate) struct Group {
     id: GroupId,
     raft: Raft<ReplicaLog>,
-    /// The newest committed replica set. It is also the configuration of `raft`.
+    /// The newest committed replica set.
     replicas: Arc<ReplicaSet>,
+    /// The position of the set with which `raft` is configured.
+    quorum_position: LogPosition,
     persistence: Persistence,
     recovery: Recovery,
+    /// The peers whose last message had a divergent history.
+    diverged_peers: BTreeSet<NodeId>,
     election_timer: ElectionTimer,
     /// Follows `raft.state` at each flush.
     leadership: Option<Leadership>,
     /// The incoming shard transfer.
     transfer: Option<Transfer>,
-    /// After a transfer, the applied state matches no single index until it reaches this one.
-    consistent_index: u64,
+    consistency: ConsistencyBound,
+    journal: Journal,
     /// The last announcement from another node.
     route: Option<Route>,
-    /// Number of times that the applied state was erased since the node opened.
-    discard_count: u64,
+    /// Increases whenever a part of the applied state or of the journal is lost.
+    state_version: u64,
     /// From the driver on the leader, and from announcements elsewhere.
     pub load: ShardLoad,
 }
@@ -63,9 +73,7 @@ impl Group {
         if stored.is_discarded {
             context.emit_for_shard(id, Output::ClearShard { shard: id });
         }
-        if let Some(membership) = &stored.replicas.membership {
-            context.set_membership(membership);
-        }
+        context.update_membership(&stored.replicas);
         let hard_state = HardState {
             term: stored.term,
             vote: stored.vote,
@@ -78,16 +86,23 @@ impl Group {
             raft: stored
                 .log
                 .into_raft(context.config.node_id, hard_state, &stored.replicas),
+            quorum_position: stored.replicas.position,
             replicas: Arc::new(stored.replicas),
             recovery: Recovery::default(),
+            diverged_peers: BTreeSet::new(),
             election_timer: ElectionTimer::default(),
             leadership: None,
             transfer: stored.transfer.map(Transfer::new),
-            consistent_index: stored.consistent_index,
+            consistency: stored.consistency,
+            journal: Journal::new(stored.journal),
             route: None,
-            discard_count: 0,
+            state_version: 0,
             load: ShardLoad::default(),
         };
+        if stored.is_discarded {
+            group.clear_journal(context);
+        }
+        group.update_quorum();
         group.update_role(context);
         group
     }
@@ -103,6 +118,10 @@ impl Group {
     /// `move_budget` is the number of replica moves that this node may still start.
     pub fn handle_tick(&mut self, context: &mut Context, move_budget: &mut usize) {
         self.tick_recovery(context);
+        if !self.is_replica() {
+            return;
+        }
+        self.tick_transfer(context);
         self.resign_without_quorum(context);
         if self.raft.state == StateRole::Leader {
             self.raft.tick();
@@ -113,7 +132,12 @@ impl Group {
         }
     }
 
-    pub fn handle_raft_message(&mut self, context: &mut Context, mut message: RaftMessage) {
+    pub fn handle_raft_message(
+        &mut self,
+        context: &mut Context,
+        mut message: RaftMessage,
+        is_from_voter: bool,
+    ) {
         if !self.admit_message(context, &message) {
             return;
         }
@@ -122,28 +146,42 @@ impl Group {
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat
             );
-        if is_from_leader && message.msg_type == MessageType::MsgAppend {
-            self.discard_if_diverged(context, message.term, LogPosition::from(&message));
-        }
-        let last_index = self.raft.raft_log.last_index();
+        let is_uncounted = !is_from_voter && self.is_in_quorum(message.from);
+        let (last_index, was_leader) = (
+            self.raft.raft_log.last_index(),
+            self.raft.state == StateRole::Leader,
+        );
         let previous_vote = (self.raft.term, self.raft.vote);
         match message.msg_type {
-            MessageType::MsgAppend if must_refuse_append(context, &message) => {}
+            MessageType::MsgAppend if is_from_leader => self.handle_append(context, message),
             // The leader counts entries that this replica has discarded. The library would panic.
             MessageType::MsgHeartbeat if message.commit > last_index => {
-                if self.transfer.is_none() {
+                if self.get_transfer_target().is_none() {
                     self.send_query(context, message.from);
                 }
                 message.commit = 0;
                 self.step(message);
             }
-            MessageType::MsgHeartbeatResponse => self.handle_heartbeat_response(message),
+            MessageType::MsgHeartbeatResponse => {
+                if is_uncounted {
+                    message.context.clear();
+                }
+                self.handle_heartbeat_response(message);
+            }
             MessageType::MsgRequestPreVote => self.handle_pre_vote_request(context, message),
-            // No correct peer sends these two, and the library does not check them.
-            MessageType::MsgAppendResponse
-                if message.term == self.raft.term && message.index > last_index => {}
+            MessageType::MsgAppendResponse if message.term == self.raft.term => {
+                // No correct peer exceeds `last_index`, and the library does not check that.
+                if message.index <= last_index && (message.reject || !is_uncounted) {
+                    self.handle_append_response(message);
+                }
+            }
+            // No correct peer sends this, and the library does not check it.
             MessageType::MsgRequestVoteResponse if self.raft.raft_log.persisted < last_index => {}
             _ => self.step(message),
+        }
+        if !was_leader && self.raft.state == StateRole::Leader {
+            self.abandon_transfer_target();
+            self.add_recovery_id(context);
         }
         if is_from_leader {
             self.election_timer.handle_leader_contact();
@@ -152,12 +190,16 @@ impl Group {
         }
     }
 
-    /// Handles the first packet from a new process of `peer`, whose disk may be old.
-    pub fn handle_peer_restarted(&mut self, context: &mut Context, peer: NodeId) {
+    /// Forgets what earlier processes of `peer` have said. The new one's disk may be old.
+    pub fn handle_peer_restarted(&mut self, peer: NodeId) {
         self.raft.msgs.retain(|message| message.to != peer);
         self.handle_peer_disconnected(peer);
         self.reset_progress(peer);
-        self.query_restarted_peer(context, peer);
+        self.recovery.remove_report(peer);
+    }
+
+    pub fn handle_new_session(&mut self, context: &mut Context, peer: NodeId) {
+        self.query_new_peer(context, peer);
         self.request_announcement();
     }
 
@@ -186,82 +228,71 @@ impl Group {
         self.send_messages(context);
     }
 
-    /// Switches to the committed set `replicas`, unless the current set is at least as new.
-    fn adopt_replicas(&mut self, context: &mut Context, replicas: &Arc<ReplicaSet>) {
-        if replicas.position <= self.replicas.position {
-            return;
-        }
-        let remains_leader = self.raft.state == StateRole::Leader
-            && replicas.voters.contains(&self.raft.id)
-            && self.get_last_position() >= replicas.position;
-        if self.raft.state != StateRole::Follower && !remains_leader {
-            self.raft.become_follower(self.raft.term, INVALID_ID);
-        }
-        // The library changes one voter at a time and refuses an empty set, so additions go first.
-        let voters = replicas
-            .voters
-            .iter()
-            .map(|&node| (ConfChangeType::AddNode, node));
-        let learners = replicas
-            .learners
-            .iter()
-            .map(|&node| (ConfChangeType::AddLearnerNode, node));
-        let removed = self
-            .replicas
-            .list_nodes()
-            .filter(|&node| !replicas.contains(node));
-        let removals = removed.map(|node| (ConfChangeType::RemoveNode, node));
-        for (change_type, node_id) in voters.chain(learners).chain(removals) {
-            let single = ConfChangeSingle {
-                change_type,
-                node_id,
-                ..ConfChangeSingle::default()
-            };
-            let change = ConfChangeV2 {
-                changes: vec![single].into(),
-                ..ConfChangeV2::default()
-            };
-            self.raft
-                .apply_conf_change(&change)
-                .expect("a single change that keeps a voter is valid");
-        }
-        let ReplicaSet {
-            position,
-            voters,
-            learners,
-            ..
-        } = &**replicas;
-        tracing::debug!(
-            group = self.id,
-            ?position,
-            ?voters,
-            ?learners,
-            "adopted a replica set"
-        );
-        self.replicas = replicas.clone();
-        self.record_change(context, Change::Replicas(replicas));
-        if let Some(membership) = &replicas.membership {
-            context.set_membership(membership);
-        }
-        self.request_announcement();
-        self.update_role(context);
+    pub fn send_message(&self, context: &mut Context, peer: NodeId, message: Message) {
+        context.peers.send(peer, &self.create_envelope(message));
     }
 
-    /// Starts or restarts recovery as a replica, or erases the state of a removed replica.
-    fn update_role(&mut self, context: &mut Context) {
-        if !self.is_replica() {
-            self.recovery = Recovery::default();
-            self.discard_state(context);
-            self.raft.leader_id = INVALID_ID;
-        } else if self.get_floor().is_none() || self.recovery.is_querying() {
-            self.start_recovery(context);
+    /// Whether too few voters have disk space for a majority without a reserve being used.
+    pub fn lacks_disk_space(&self, context: &Context) -> bool {
+        let (peers, voters) = (&context.peers, &self.replicas.voters);
+        let is_low = |node: &NodeId| peers.has_any_condition(*node, Condition::LowDiskSpace);
+        let usable = voters
+            .iter()
+            .filter(|node| peers.is_reachable(**node) && !is_low(node));
+        voters.iter().any(is_low) && usable.count() < raft::majority(voters.len())
+    }
+
+    /// A replica with a full disk takes no data while the others can commit without it. It needs
+    /// the remaining space to erase shards that move away.
+    fn must_preserve_disk_space(&self, context: &Context) -> bool {
+        let (peers, voters) = (&context.peers, &self.replicas.voters);
+        let is_full = |node| peers.has_any_condition(node, Condition::FullDisk);
+        let usable = voters
+            .iter()
+            .filter(|&&node| peers.is_reachable(node) && !is_full(node));
+        is_full(self.raft.id) && usable.count() >= raft::majority(voters.len())
+    }
+
+    fn create_envelope(&self, message: Message) -> Envelope {
+        Envelope {
+            group: self.id,
+            history: self.get_history(),
+            message,
+        }
+    }
+
+    fn handle_append(&mut self, context: &mut Context, message: RaftMessage) {
+        self.discard_lost_entries(context, message.term, LogPosition::from(&message));
+        // This bounds memory when the disk is full or slow. The leader sends the entries again.
+        let is_log_stalled = context.get_unsynced_bytes() / 2 > context.config.max_pending_bytes;
+        let refuses_data =
+            context.is_store_stalled || is_log_stalled || self.must_preserve_disk_space(context);
+        let mut entries = message.entries.iter();
+        if self.is_replacing_log() || (refuses_data && entries.any(|entry| !entry.data.is_empty()))
+        {
+            return;
+        }
+        let log = &self.raft.raft_log;
+        if message.index < log.committed || log.match_term(message.index, message.log_term) {
+            self.abandon_transfer_target();
+        }
+        let has_control_entry = message
+            .entries
+            .iter()
+            .any(|entry| !entry.context.is_empty());
+        self.step(message);
+        if has_control_entry {
+            // The next message must be compared with the new history.
+            self.record_changes(context);
         }
     }
 
     fn step(&mut self, message: RaftMessage) {
+        let message_count = self.raft.msgs.len();
         self.raft
             .step(message)
             .expect("only proposals fail, and they bypass step");
+        self.shrink_probes(message_count);
     }
 
     fn get_position(&self, index: u64) -> LogPosition {
@@ -276,11 +307,4 @@ impl Group {
     fn get_last_position(&self) -> LogPosition {
         self.get_position(self.raft.raft_log.last_index())
     }
-}
-
-/// Bounds memory when the disk is full or slow. The leader sends the entries again later.
-fn must_refuse_append(context: &Context, message: &RaftMessage) -> bool {
-    let is_log_stalled = context.get_unsynced_bytes() / 2 > context.config.max_pending_bytes;
-    (context.is_store_stalled || is_log_stalled)
-        && message.entries.iter().any(|entry| !entry.data.is_empty())
 }

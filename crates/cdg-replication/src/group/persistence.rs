@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use raft::eraftpb::{HardState, MessageType, Snapshot};
+use raft::eraftpb::{HardState, MessageType};
 
-use super::{Group, ReplicaLog};
-use crate::Output;
+use super::{ConsistencyBound, Group, ReplicaLog};
 use crate::context::Context;
-use crate::format::checkpoint::CheckpointWriter;
+use crate::format::checkpoint::{CheckpointWriter, GroupBase};
 use crate::format::packet::{Message, TransferOffer};
 use crate::format::record::Change;
+use crate::history::History;
 use crate::replica_set::LogPosition;
+use crate::{JournalAppend, Output};
 
 pub(super) struct Persistence {
     /// The last recorded term and vote.
@@ -20,8 +21,7 @@ pub(super) struct Persistence {
     last_sequence: u64,
     /// For each unsynced record with entries: its sequence number and the end of the log.
     unsynced_positions: VecDeque<(u64, LogPosition)>,
-    /// The last evicted entry; 0 once every replica has it.
-    evicted_index: u64,
+
     /// The end of the fsynced log.
     pub synced_position: LogPosition,
 }
@@ -31,7 +31,7 @@ impl Persistence {
         Self {
             recorded_vote: (hard_state.term, hard_state.vote),
             last_sequence: 0,
-            evicted_index: 0,
+
             unsynced_positions: VecDeque::new(),
             synced_position,
         }
@@ -51,67 +51,49 @@ impl Group {
         }
     }
 
-    pub fn get_retained_bytes(&self) -> usize {
-        self.raft.store().get_memory_bytes()
-    }
-
-    /// Whether a lagging replica probably needs a transfer already, whatever else is retained.
-    pub fn has_evicted_entries(&self) -> bool {
-        self.persistence.evicted_index > 0
-    }
-
-    /// Drops the applied entries up to `index` from memory, although a replica may lack them.
-    pub fn evict_entries(&mut self, index: u64) {
-        let log = &mut self.raft.raft_log;
-        let index = index.min(log.applied);
-        if index >= log.first_index() {
-            log.store.truncate_prefix(index);
-            self.persistence.evicted_index = index;
-        }
-    }
-
-    /// Drops the applied entries up to `replicated_index`, which every replica has.
-    pub(super) fn truncate_log(&mut self, replicated_index: u64) {
-        let log = &mut self.raft.raft_log;
-        log.store.truncate_prefix(replicated_index.min(log.applied));
-        if replicated_index >= self.persistence.evicted_index {
-            self.persistence.evicted_index = 0;
-        }
-    }
-
     /// Adds the group to checkpoint `id`. The group must be flushed.
-    pub fn write_checkpoint(&mut self, writer: &mut CheckpointWriter, id: u64) {
+    pub fn write_checkpoint(
+        &mut self,
+        context: &Context,
+        writer: &mut CheckpointWriter,
+        id: u64,
+    ) -> Option<JournalAppend> {
+        let replaces_log = self
+            .transfer
+            .as_mut()
+            .is_some_and(|transfer| transfer.assign_checkpoint(id));
+        let append = self.journal_retained_entries(context);
         let log = &self.raft.raft_log;
-        let state = [
-            Change::Vote {
-                term: self.raft.term,
-                vote: self.raft.vote,
-            },
-            Change::Replicas(&self.replicas),
-        ];
+        let mut base = GroupBase {
+            applied: self.get_position(log.applied),
+            history: log.store.get_history(log.applied),
+            consistency: self.consistency,
+            journal: self.journal.range,
+            transfer: self
+                .transfer
+                .as_ref()
+                .map(|transfer| transfer.progress.clone()),
+        };
+        if replaces_log
+            && let Some(target) = base
+                .transfer
+                .as_mut()
+                .and_then(|progress| progress.target.take())
+        {
+            (base.applied, base.history) = (target.position, target.history);
+            base.transfer.take_if(|progress| progress.keys.is_none());
+        }
+        let (term, vote) = (self.raft.term, self.raft.vote);
         let entries = log
             .store
-            .list_entries(log.applied + 1..log.last_index() + 1);
-        let changes = state.into_iter().chain(entries.map(Change::Entry));
-        let applied = self.get_position(log.applied);
-        match &mut self.transfer {
-            Some(transfer) if transfer.is_copied() => {
-                transfer.assign_checkpoint(id);
-                writer.add_group(
-                    transfer.progress.position,
-                    self.consistent_index,
-                    None,
-                    changes,
-                );
-            }
-            Some(transfer) => writer.add_group(
-                applied,
-                self.consistent_index,
-                Some(&transfer.progress),
-                changes,
-            ),
-            None => writer.add_group(applied, self.consistent_index, None, changes),
-        }
+            .list_entries(log.applied + 1..log.last_index() + 1)
+            .filter(|_| !replaces_log);
+        let state = [
+            Change::Vote { term, vote },
+            Change::Replicas(&self.replicas),
+        ];
+        writer.add_group(&base, state.into_iter().chain(entries.map(Change::Entry)));
+        append
     }
 
     pub(super) fn record_change(&mut self, context: &mut Context, change: Change) {
@@ -139,12 +121,13 @@ impl Group {
         self.persistence
             .unsynced_positions
             .push_back((self.persistence.last_sequence, position));
+        self.update_quorum();
     }
 
     pub(super) fn apply_entries(&mut self, context: &mut Context) {
         let log = &self.raft.raft_log;
         let end_index = log.committed.min(log.persisted);
-        if end_index <= log.applied {
+        if end_index <= log.applied || self.transfer.is_some() {
             return;
         }
         let mut applied_bytes = 0;
@@ -172,7 +155,10 @@ impl Group {
     /// Appends do not, so the leader's and the followers' fsyncs overlap; nor do heartbeats, so a
     /// slow disk causes no election.
     pub(super) fn send_messages(&mut self, context: &mut Context) {
-        for message in self.raft.msgs.drain(..) {
+        self.shrink_probes(0);
+        let is_from_voter = self.replicas.voters.contains(&self.raft.id);
+        let mut messages = mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
             let sequence = match message.msg_type {
                 MessageType::MsgAppendResponse
                 | MessageType::MsgRequestVote
@@ -180,19 +166,31 @@ impl Group {
                 _ => 0,
             };
             let peer = message.to;
-            let message = match message.snapshot.as_ref().map(Snapshot::get_metadata) {
-                Some(metadata) => Message::TransferOffer(TransferOffer {
-                    replicas: self.replicas.clone(),
-                    term: message.term,
-                    position: LogPosition {
-                        term: metadata.term,
-                        index: metadata.index,
-                    },
-                }),
-                None => Message::Raft(message),
+            let message = match message.msg_type {
+                // The log may have been replaced since the library created the message.
+                MessageType::MsgSnapshot
+                    if message.term != self.raft.term || self.leadership.is_none() =>
+                {
+                    continue;
+                }
+                MessageType::MsgSnapshot => {
+                    let position = self.raft.store().get_base();
+                    Message::TransferOffer(TransferOffer {
+                        replicas: self.replicas.clone(),
+                        term: message.term,
+                        position,
+                        journal_start: self.get_journal_start(),
+                        history: self.raft.store().get_history(position.index),
+                    })
+                }
+                _ => Message::Raft {
+                    message,
+                    is_from_voter,
+                },
             };
-            context.send_after_sync(sequence, peer, self.id, message);
+            context.send_after_sync(sequence, peer, self.create_envelope(message));
         }
+        self.raft.msgs = messages;
     }
 
     /// Erases the log, the applied state and any partial transfer.
@@ -201,22 +199,24 @@ impl Group {
             return;
         }
         tracing::debug!(group = self.id, position = ?self.get_last_position(), "discarding the replica");
-        self.restart_log(LogPosition::default());
+        self.restart_log(LogPosition::default(), History::default());
         self.update_leadership(context);
-        self.discard_count += 1;
-        self.consistent_index = 0;
+        self.clear_journal(context);
+        self.state_version += 1;
+        self.consistency = ConsistencyBound::default();
         self.record_change(context, Change::Discard);
         context.emit_for_shard(self.id, Output::ClearShard { shard: self.id });
     }
 
     /// Continues as a follower with an empty log after the durable, applied position `base`.
-    pub(super) fn restart_log(&mut self, base: LogPosition) {
+    pub(super) fn restart_log(&mut self, base: LogPosition, history: History) {
         let hard_state = HardState {
             commit: base.index,
             ..self.raft.hard_state()
         };
         let (node, leader) = (self.raft.id, self.raft.leader_id);
-        self.raft = ReplicaLog::new(base).into_raft(node, hard_state, &self.replicas);
+        self.raft = ReplicaLog::new(base, history).into_raft(node, hard_state, &self.replicas);
+        self.quorum_position = self.replicas.position;
         if leader != node {
             self.raft.leader_id = leader;
         }

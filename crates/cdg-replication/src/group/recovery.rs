@@ -19,63 +19,124 @@ use super::Group;
 use crate::NodeId;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::Context;
-use crate::format::packet::{Message, Report};
+use crate::format::packet::{Message, Query, Report};
+use crate::history::{History, get_next_epoch_term};
 use crate::replica_set::{LogPosition, ReplicaSet};
-
-/// The bits of a term above this count forced recoveries.
-const EPOCH_SHIFT: u32 = 40;
 
 #[derive(Default)]
 pub(super) struct Recovery {
     /// `None` until the first round of queries completes.
     floor: Option<LogPosition>,
-    /// The reports of the running round, all for the current replica set.
-    reports: Option<BTreeMap<NodeId, Report>>,
+    /// The reports of the running round, each with its sender's history. Those that do not diverge
+    /// are all for the current replica set.
+    reports: Option<BTreeMap<NodeId, (History, Report)>>,
+    /// Changes when the replica loses its state, which invalidates earlier reports.
+    query_id: u64,
+    /// The commands that have forced this replica. Forcing it again would interrupt the election.
+    forced_command_ids: Vec<u64>,
 }
 
 impl Recovery {
     pub fn is_querying(&self) -> bool {
         self.reports.is_some()
     }
+
+    pub fn reset(&mut self) {
+        (self.floor, self.reports) = (None, None);
+    }
+
+    /// Behaves like a start with an empty disk, and returns the newest reported replica set.
+    pub fn restart_without_state(&mut self) -> Arc<ReplicaSet> {
+        let sets = self.list_reports().map(|(_, _, report)| &report.replicas);
+        let newest = sets.max_by_key(|replicas| replicas.position).cloned();
+        self.reset();
+        self.query_id += 1;
+        newest.unwrap_or_default()
+    }
+
+    pub fn raise_floor(&mut self, position: LogPosition) {
+        self.floor = self.floor.map(|floor| floor.max(position));
+    }
+
+    pub fn remove_report(&mut self, peer: NodeId) {
+        if let Some(reports) = &mut self.reports {
+            reports.remove(&peer);
+        }
+    }
+
+    pub fn list_diverged_reporters(&self, history: &History) -> Vec<NodeId> {
+        let diverged = self
+            .list_reports()
+            .filter(|(_, other, _)| other.diverges_from(history));
+        diverged.map(|(node, ..)| node).collect()
+    }
+
+    /// Whether two reports diverge from each other.
+    pub fn has_diverged_reports(&self) -> bool {
+        self.list_reports()
+            .any(|(_, history, _)| !self.list_diverged_reporters(history).is_empty())
+    }
+
+    fn has_report(&self, node: NodeId) -> bool {
+        self.reports
+            .as_ref()
+            .is_some_and(|reports| reports.contains_key(&node))
+    }
+
+    fn list_reports(&self) -> impl Iterator<Item = (NodeId, &History, &Report)> {
+        self.reports
+            .iter()
+            .flatten()
+            .map(|(&node, (history, report))| (node, history, report))
+    }
 }
 
 impl Group {
-    /// Whether this replica has recovered and its log has reached the floor.
+    /// Whether this replica has recovered, and its log has reached the floor and its applied state.
     pub fn has_reached_floor(&self) -> bool {
         self.get_floor()
-            .is_some_and(|floor| self.get_last_position() >= floor)
+            .is_some_and(|floor| self.get_last_position() >= floor.max(self.consistency.position))
     }
 
     /// Answers in any state, or a restart of all nodes would deadlock.
-    pub fn handle_query(
-        &mut self,
-        context: &mut Context,
-        peer: NodeId,
-        replicas: &Arc<ReplicaSet>,
-    ) {
-        self.adopt_replicas(context, replicas);
+    pub fn handle_query(&mut self, context: &mut Context, peer: NodeId, query: &Query) {
+        if !self.diverged_peers.contains(&peer) {
+            self.adopt_replicas(context, &query.replicas);
+        }
         self.reset_progress(peer);
         // Unsynced entries can still be lost, which would leave a floor that no log reaches.
         let commit_position = self.get_position(self.raft.raft_log.committed);
-        let proposed_set = self.raft.store().get_proposed_set();
-        let proposed_set = proposed_set.filter(|set| set.position > self.replicas.position);
         let report = Report {
+            query_id: query.id,
             replicas: self.replicas.clone(),
             term: self.raft.term,
             position: self.persistence.synced_position.max(commit_position),
-            proposed_voters: proposed_set
+            proposed_voters: self
+                .get_proposed_set()
                 .map(|set| set.voters.clone())
                 .unwrap_or_default(),
         };
-        context.peers.send(peer, self.id, &Message::Report(report));
+        // The report promises that this node ignores earlier processes of `peer`, also after a restart.
+        let envelope = self.create_envelope(Message::Report(report));
+        context.send_after_sync(context.get_incarnation_sequence(), peer, envelope);
     }
 
-    pub fn handle_report(&mut self, context: &mut Context, peer: NodeId, report: Report) {
-        self.adopt_replicas(context, &report.replicas);
+    pub fn handle_report(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        history: History,
+        report: Report,
+    ) {
+        let is_diverged = self.diverged_peers.contains(&peer);
+        if !is_diverged {
+            self.adopt_replicas(context, &report.replicas);
+        }
         if let Some(reports) = &mut self.recovery.reports
-            && report.replicas.position == self.replicas.position
+            && report.query_id == self.recovery.query_id
+            && (is_diverged || report.replicas.position == self.replicas.position)
         {
-            reports.insert(peer, report);
+            reports.insert(peer, (history, report));
             self.try_finish_recovery(context);
         }
     }
@@ -104,24 +165,6 @@ impl Group {
         }
     }
 
-    /// A forced recovery can drop entries that an absent replica has committed, and Raft never
-    /// compares committed entries. Such a replica is detected when a leader of a later epoch finds
-    /// no match at or after the replica's commit index.
-    pub(super) fn discard_if_diverged(
-        &mut self,
-        context: &mut Context,
-        leader_term: u64,
-        probe: LogPosition,
-    ) {
-        let log = &self.raft.raft_log;
-        if probe.index <= log.committed
-            && leader_term >> EPOCH_SHIFT > log.last_term() >> EPOCH_SHIFT
-            && probe != self.get_position(log.committed)
-        {
-            self.discard_state(context);
-        }
-    }
-
     pub(super) fn start_recovery(&mut self, context: &mut Context) {
         self.recovery.reports = Some(BTreeMap::new());
         self.send_queries(context);
@@ -129,13 +172,18 @@ impl Group {
     }
 
     pub(super) fn tick_recovery(&mut self, context: &mut Context) {
-        if self.recovery.floor.is_some() {
-            if self.raft.leader_id != INVALID_ID || self.has_reached_floor() {
-                self.recovery.reports = None;
-            } else if !self.recovery.is_querying() && context.tick.is_multiple_of(ELECTION_TICKS) {
-                // The only log that reached the floor may have been lost since it was reported.
-                self.start_recovery(context);
-            }
+        let had_diverged_peers = self.has_diverged_peers() || self.recovery.has_diverged_reports();
+        let is_periodic = context.tick.is_multiple_of(ELECTION_TICKS);
+        if is_periodic {
+            self.diverged_peers
+                .retain(|&peer| context.peers.is_reachable(peer));
+        }
+        if !self.needs_floor() && !self.has_diverged_peers() {
+            self.recovery.reports = None;
+        } else if is_periodic && (had_diverged_peers || !self.recovery.is_querying()) {
+            // The only log that reached the floor, or a divergent one, may have been lost since it
+            // was reported.
+            self.start_recovery(context);
         }
         if self.recovery.is_querying() && context.tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.send_queries(context);
@@ -143,50 +191,101 @@ impl Group {
         }
     }
 
-    pub(super) fn query_restarted_peer(&self, context: &mut Context, peer: NodeId) {
+    /// Discards the reports that are older than a new command to force recovery.
+    pub fn refresh_reports(&mut self, context: &mut Context) {
+        if self.needs_floor() {
+            self.start_recovery(context);
+        }
+    }
+
+    pub(super) fn query_new_peer(&self, context: &mut Context, peer: NodeId) {
         if self.list_missing_reports().contains(&peer) {
             self.send_query(context, peer);
         }
     }
 
     pub(super) fn send_query(&self, context: &mut Context, peer: NodeId) {
-        context
-            .peers
-            .send(peer, self.id, &Message::Query(self.replicas.clone()));
+        let query = Query {
+            id: self.recovery.query_id,
+            replicas: self.replicas.clone(),
+        };
+        self.send_message(context, peer, Message::Query(query));
+    }
+
+    fn needs_floor(&self) -> bool {
+        let is_stuck = self.raft.leader_id == INVALID_ID && !self.has_reached_floor();
+        self.is_replica() && (self.recovery.floor.is_none() || is_stuck)
     }
 
     fn send_queries(&self, context: &mut Context) {
-        for peer in self.list_missing_reports() {
+        let mut peers = self.list_missing_reports();
+        if self.has_diverged_peers() {
+            let others = self.replicas.learners.iter().chain(&self.diverged_peers);
+            peers.extend(others.filter(|&&node| !self.recovery.has_report(node)));
+        }
+        for peer in peers {
             self.send_query(context, peer);
         }
     }
 
+    /// The reports that do not diverge from this replica's history.
+    fn list_usable_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        let history = self.get_history();
+        let reports = self
+            .recovery
+            .list_reports()
+            .filter(move |(_, other, _)| !other.diverges_from(&history));
+        reports.map(|(node, _, report)| (node, report))
+    }
+
     /// The committed voters, and each proposed set of voters, which may be committed elsewhere.
     fn list_voter_sets(&self) -> impl Iterator<Item = &Vec<NodeId>> {
-        let reports = self.recovery.reports.iter().flat_map(BTreeMap::values);
-        reports
-            .map(|report| &report.proposed_voters)
-            .chain([&self.replicas.voters])
+        let proposed = self
+            .list_usable_reports()
+            .map(|(_, report)| &report.proposed_voters);
+        proposed.chain([&self.replicas.voters])
     }
 
     fn list_missing_reports(&self) -> BTreeSet<NodeId> {
-        let Some(reports) = &self.recovery.reports else {
+        if !self.recovery.is_querying() {
             return BTreeSet::new();
-        };
+        }
         let voters = self.list_voter_sets().flatten().copied();
         voters
-            .filter(|node| *node != self.raft.id && !reports.contains_key(node))
+            .filter(|&node| node != self.raft.id && !self.recovery.has_report(node))
             .collect()
     }
 
     fn try_finish_recovery(&mut self, context: &mut Context) {
-        let Some(reports) = &self.recovery.reports else {
+        if !self.recovery.is_querying()
+            || self.discard_overruled_history(context)
+            || !self.needs_floor()
+        {
             return;
+        }
+        let voters = &self.replicas.voters;
+        // A proposed voter cannot campaign, so its log must not be the only one at the floor. It
+        // is not needed: its acknowledgements do not count yet.
+        let voter_reports = self
+            .list_usable_reports()
+            .filter(|(node, _)| voters.contains(node));
+        let floor = voter_reports.map(|(_, report)| report.position).max();
+        let is_contradicted = !self
+            .recovery
+            .list_diverged_reporters(&self.get_history())
+            .is_empty();
+        let is_undecided = if is_contradicted {
+            floor.is_none()
+        } else {
+            self.recovery.has_diverged_reports()
         };
+        if is_undecided {
+            return;
+        }
         let count_reports = |voters: &[NodeId]| {
             voters
                 .iter()
-                .filter(|node| reports.contains_key(node))
+                .filter(|&&node| self.recovery.has_report(node))
                 .count()
         };
         let count_self = |voters: &[NodeId]| usize::from(voters.contains(&self.raft.id));
@@ -196,41 +295,40 @@ impl Group {
             let other_count = voters.len() - count_self(voters);
             count_reports(voters) >= raft::majority(voters.len()).min(other_count)
         });
-        let mut term = reports
-            .values()
-            .map(|report| report.term)
+        let floor = floor.unwrap_or_default();
+        let term = self
+            .list_usable_reports()
+            .map(|(_, report)| report.term)
             .fold(self.raft.term, u64::max);
-        if !is_complete {
-            let voters = &self.replicas.voters;
-            let is_absent = |&node: &NodeId| context.peers.get_silent_ticks(node) >= ELECTION_TICKS;
-            let is_forced = context.tick < context.forced_recovery_end_tick
-                && count_reports(voters) + count_self(voters) >= raft::majority(voters.len())
-                && self.list_missing_reports().iter().all(is_absent);
-            if !is_forced {
-                return;
-            }
+        let is_absent = |&node: &NodeId| context.peers.get_silent_ticks(node) >= ELECTION_TICKS;
+        if is_complete {
+            self.finish_recovery(context, term, floor);
+        } else if let Some(forced) = context.forced_recovery
+            && !self
+                .recovery
+                .forced_command_ids
+                .contains(&forced.command_id)
+            && !is_contradicted
+            && count_reports(voters) + count_self(voters) >= raft::majority(voters.len())
+            && self.list_missing_reports().iter().all(is_absent)
+        {
             tracing::warn!(
                 group = self.id,
                 "finishing recovery without the unreachable voters"
             );
-            term = ((term >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT;
+            self.recovery.forced_command_ids.push(forced.command_id);
+            context.metrics.forced_recovery_count += 1;
+            // The applied state has parts of entries that no remaining log holds.
+            if floor.index > 0 && self.consistency.position > floor.max(self.get_last_position()) {
+                self.discard_state(context);
+            }
+            self.finish_recovery(context, get_next_epoch_term(term), floor);
         }
-        // A proposed voter cannot campaign, so its log must not be the only one at the floor. It
-        // is not needed: three of four voters include two of the previous three.
-        let voter_reports = self
-            .replicas
-            .voters
-            .iter()
-            .filter_map(|node| reports.get(node));
-        let floor = voter_reports
-            .map(|report| report.position)
-            .max()
-            .unwrap_or_default();
+    }
+
+    fn finish_recovery(&mut self, context: &mut Context, term: u64, floor: LogPosition) {
         tracing::debug!(group = self.id, term, ?floor, position = ?self.get_last_position(), "finished recovery");
-        self.recovery = Recovery {
-            floor: Some(floor),
-            reports: None,
-        };
+        (self.recovery.floor, self.recovery.reports) = (Some(floor), None);
         if term > self.raft.term {
             self.raft.become_follower(term, INVALID_ID);
         }
@@ -252,7 +350,7 @@ mod tests {
     #[test]
     fn vote_in_the_adopted_term_is_spent() {
         let seeds = (1..=3).map(|node| (node, format!("node{node}"))).collect();
-        let context = &mut Context::new(Config::new(0, 1, seeds), 1);
+        let context = &mut Context::new(Config::new(0, 1, seeds), 1, BTreeMap::new());
         let position = LogPosition::INITIAL;
         let replicas = Arc::new(ReplicaSet {
             position,
@@ -262,12 +360,13 @@ mod tests {
         let mut group = Group::open(context, 0, StoredGroup::default());
         for (peer, term) in [(2, 7), (3, 6)] {
             let report = Report {
+                query_id: 0,
                 replicas: replicas.clone(),
                 term,
                 position,
                 proposed_voters: Vec::new(),
             };
-            group.handle_report(context, peer, report);
+            group.handle_report(context, peer, History::default(), report);
         }
         for (term, is_rejected) in [(7, true), (8, false)] {
             let request = RaftMessage {
@@ -278,7 +377,7 @@ mod tests {
                 index: position.index,
                 ..RaftMessage::default()
             };
-            group.handle_raft_message(context, request);
+            group.handle_raft_message(context, request, true);
             assert_eq!(
                 group.raft.msgs.pop().unwrap().reject,
                 is_rejected,

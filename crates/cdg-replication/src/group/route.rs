@@ -22,6 +22,7 @@ pub(super) struct Route {
     leader: NodeId,
     term: u64,
     health: Health,
+    membership_index: u64,
     received_tick: u64,
 }
 
@@ -54,6 +55,17 @@ impl Group {
         health
     }
 
+    /// The log index of the oldest membership that a future replica set can follow; 0 if unknown.
+    pub fn get_membership_index(&self, context: &Context) -> u64 {
+        match &self.leadership {
+            Some(_) if self.can_propose_replicas() => context.membership_index,
+            Some(_) => 0,
+            None => self
+                .get_route(context)
+                .map_or(0, |route| route.membership_index),
+        }
+    }
+
     pub fn handle_announcement(
         &mut self,
         context: &mut Context,
@@ -64,6 +76,7 @@ impl Group {
             replicas,
             term,
             replicated_index,
+            membership_index,
             is_serving,
             is_healthy,
             load,
@@ -81,10 +94,11 @@ impl Group {
                 leader,
                 term,
                 health,
+                membership_index,
                 received_tick: context.tick,
             });
             self.load = load;
-            self.truncate_log(replicated_index);
+            self.truncate_log(context, replicated_index);
         }
     }
 
@@ -97,18 +111,19 @@ impl Group {
     pub(super) fn announce(&mut self, context: &mut Context) {
         let health = self.compute_health(context);
         let replicated_index = self.get_replicated_index(|_| true).unwrap_or(0);
-        self.truncate_log(replicated_index);
+        self.truncate_log(context, replicated_index);
         let announcement = Announcement {
             replicas: self.replicas.clone(),
             term: self.raft.term,
             replicated_index,
+            membership_index: self.get_membership_index(context),
             is_serving: health.is_serving,
             is_healthy: health.is_healthy,
             load: self.load,
         };
         context
             .peers
-            .broadcast(self.id, &Message::Announcement(announcement));
+            .broadcast(&self.create_envelope(Message::Announcement(announcement)));
         if let Some(leadership) = &mut self.leadership {
             leadership.announced_health = Some(health);
         }

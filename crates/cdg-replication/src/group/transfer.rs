@@ -1,289 +1,464 @@
-//! Shard transfer, for a replica that needs entries which the leader has truncated.
+//! The receiver of a shard transfer, which copies state instead of entries.
 //!
-//! The leader offers its truncation point. The replica erases the shard, pulls the leader's live
-//! state in key order, and then follows the log from the offered position. Chunks are read at
-//! different times, all after that position, and payloads are blind writes, so the replay converges
-//! to the exact state. The sender therefore keeps no snapshot and no state for each transfer, and
-//! the receiver resumes from its cursor after a lost packet, a leader change or its own restart.
+//! | The replica | Copies |
+//! | --- | --- |
+//! | Is empty, or is behind the leader's journal | All keys |
+//! | Lacks entries that the leader has evicted | The keys that the journal lists |
+//! | Has a damaged block | The key range of that block |
 //!
-//! Erasing first loses no redundancy: the replica lacks the offered entry, so a majority without it
-//! has committed that entry and everything before it.
+//! The leader offers the position where its log starts. Chunks are read from live state at different
+//! times, all after that position, and payloads are blind writes, so the replay of the log converges
+//! to the exact state. If the log moves on meanwhile, the journal covers the difference. The source
+//! therefore keeps no state for a transfer, and the receiver never loses its progress.
+//!
+//! A replica that has a log keeps it, and votes, reports and acknowledges only by that log. It applies
+//! and serves nothing until one checkpoint ends the transfer.
 
 use bytes::Bytes;
-use raft::INVALID_ID;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{INVALID_ID, StateRole};
+use rand::seq::IteratorRandom;
 
 use super::Group;
 use crate::context::Context;
 use crate::format::packet::{Chunk, Message, TransferOffer};
+use crate::history::{History, get_epoch};
 use crate::replica_set::LogPosition;
-use crate::{ChunkRequest, Config, NodeId, Output};
+use crate::{JournalCursor, KeyRange, NodeId, Output, TransferRange};
 
-const MAX_OUTSTANDING_CHUNKS: usize = 4;
-const CHUNK_TIMEOUT_TICKS: u64 = 30;
+/// The interval at which a receiver asks whether a requested chunk is still in transit.
+const CHUNK_POLL_TICKS: u64 = 20;
 
-/// The part of a transfer that a checkpoint stores.
-pub(crate) struct TransferProgress {
-    /// Where the log resumes.
+/// Chunks can be ahead of the log. The applied state is exact once it has reached `position`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ConsistencyBound {
     pub position: LogPosition,
-    /// The first key that has not been copied.
-    pub cursor: Bytes,
+    /// The leader of this term has every entry that the chunks reflect.
+    pub source_term: u64,
 }
 
+/// The part of a transfer that a checkpoint stores.
+#[derive(Clone, Default)]
+pub(crate) struct TransferProgress {
+    /// The keys that remain to be copied. They come before the journal.
+    pub keys: Option<KeyRange>,
+    /// The replica may hold outdated values in `keys`.
+    pub is_repair: bool,
+    /// `None` if the replica continues with its own log.
+    pub target: Option<TransferTarget>,
+}
+
+#[derive(Clone)]
+pub(crate) struct TransferTarget {
+    /// Where the log resumes. The replica's log does not contain it.
+    pub position: LogPosition,
+    pub history: History,
+    /// The first write whose key has not been copied.
+    pub cursor: JournalCursor,
+}
+
+fn create_cursor_after(index: u64) -> JournalCursor {
+    JournalCursor {
+        index: index + 1,
+        operation: 0,
+    }
+}
+
+impl TransferProgress {
+    /// A copy of the keys from `start` on, into a replica that has none of them.
+    pub fn new_copy(position: LogPosition, history: History, start: Bytes) -> Self {
+        let cursor = create_cursor_after(position.index);
+        Self {
+            keys: Some(KeyRange { start, end: None }),
+            is_repair: false,
+            target: Some(TransferTarget {
+                position,
+                history,
+                cursor,
+            }),
+        }
+    }
+
+    fn get_next_range(&self) -> Option<TransferRange> {
+        self.keys.clone().map(TransferRange::Keys).or_else(|| {
+            let target = self.target.as_ref()?;
+            let (start, last_index) = (target.cursor, target.position.index);
+            (start.index <= last_index).then_some(TransferRange::Journal { start, last_index })
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Source {
+    node: NodeId,
+    /// The term of its offer; 0 without one.
+    term: u64,
+}
+
+#[derive(Default)]
 enum Stage {
-    AwaitingOffer,
-    Queued {
-        source: NodeId,
-    },
+    #[default]
+    AwaitingSource,
+    Queued(Source),
     Requested {
-        source: NodeId,
-        tick: u64,
+        source: Source,
+        request_id: u64,
+        range: TransferRange,
+        poll_tick: u64,
     },
-    /// All chunks are applied, but they are durable only with the next checkpoint.
+    /// All chunks for the target are applied, but they are durable only with the next checkpoint.
     Copied {
         checkpoint_id: Option<u64>,
     },
 }
 
+#[derive(Default)]
 pub(super) struct Transfer {
     pub progress: TransferProgress,
     stage: Stage,
-    /// Identifies all requests for the current cursor, so that a late reply is still usable.
-    request_id: Option<u64>,
 }
 
 impl Transfer {
     pub fn new(progress: TransferProgress) -> Self {
         Self {
             progress,
-            stage: Stage::AwaitingOffer,
-            request_id: None,
+            stage: Stage::AwaitingSource,
         }
     }
 
-    pub fn is_copied(&self) -> bool {
-        matches!(self.stage, Stage::Copied { .. })
-    }
-
-    pub fn assign_checkpoint(&mut self, id: u64) {
-        if let Stage::Copied { checkpoint_id } = &mut self.stage {
-            checkpoint_id.get_or_insert(id);
-        }
-    }
-
-    fn finish_copy(&mut self, context: &mut Context) {
-        self.stage = Stage::Copied {
-            checkpoint_id: None,
+    /// Returns whether checkpoint `id` moves the log to the target.
+    pub fn assign_checkpoint(&mut self, id: u64) -> bool {
+        let Stage::Copied { checkpoint_id } = &mut self.stage else {
+            return false;
         };
-        context.outputs.push_back(Output::CheckpointRequired);
-    }
-}
-
-/// Limits the concurrency and the rate of a node's incoming transfers.
-pub(crate) struct TransferScheduler {
-    last_request_id: u64,
-    /// Requests pause while `Metrics::transfer_bytes` is at least this.
-    byte_limit: u64,
-}
-
-impl TransferScheduler {
-    pub fn new(config: &Config) -> Self {
-        Self {
-            last_request_id: 0,
-            byte_limit: config.transfer_bytes_per_tick as u64,
-        }
-    }
-
-    /// Unused budget does not accumulate, but an overrun is repaid.
-    pub fn handle_tick(&mut self, context: &Context) {
-        let budget = context.config.transfer_bytes_per_tick as u64;
-        self.byte_limit = self
-            .byte_limit
-            .min(context.metrics.transfer_bytes)
-            .saturating_add(budget);
-    }
-
-    /// Requests chunks in shard order, so that few shards are incomplete for long.
-    pub fn request_chunks(&mut self, context: &mut Context, groups: &mut [Group]) {
-        let mut outstanding_count = 0;
-        for transfer in groups
-            .iter_mut()
-            .filter_map(|group| group.transfer.as_mut())
-        {
-            if let Stage::Requested { source, tick } = transfer.stage {
-                if context.tick - tick < CHUNK_TIMEOUT_TICKS && context.peers.is_reachable(source) {
-                    outstanding_count += 1;
-                } else {
-                    transfer.stage = Stage::AwaitingOffer;
-                }
-            }
-        }
-        if context.is_store_stalled || context.metrics.transfer_bytes >= self.byte_limit {
-            return;
-        }
-        for group in groups {
-            if outstanding_count < MAX_OUTSTANDING_CHUNKS
-                && let Some(transfer) = &mut group.transfer
-                && let Stage::Queued { source } = transfer.stage
-            {
-                outstanding_count += 1;
-                self.last_request_id += 1;
-                transfer.stage = Stage::Requested {
-                    source,
-                    tick: context.tick,
-                };
-                let request = Message::ChunkRequest {
-                    request_id: *transfer.request_id.get_or_insert(self.last_request_id),
-                    position: transfer.progress.position,
-                    cursor: transfer.progress.cursor.clone(),
-                };
-                context.peers.send(source, group.id, &request);
-            }
-        }
+        checkpoint_id.get_or_insert(id);
+        true
     }
 }
 
 impl Group {
     /// Whether the replica has recovered and its applied state is exactly a prefix of the log.
     pub fn is_readable(&self) -> bool {
-        self.has_reached_floor() && self.raft.raft_log.applied >= self.consistent_index
+        self.has_reached_floor() && self.is_consistent() && self.transfer.is_none()
     }
 
-    pub fn handle_chunk_request(
-        &mut self,
-        context: &mut Context,
-        peer: NodeId,
-        request_id: u64,
-        progress: TransferProgress,
-    ) {
-        // The position is committed. A restarted leader may have forgotten that, and may be unable
-        // to commit again until this transfer ends.
-        self.raft
-            .raft_log
-            .maybe_commit(progress.position.index, progress.position.term);
-        if self.transfer.is_none()
-            && self.get_position(self.raft.raft_log.applied) >= progress.position
-        {
-            let request = ChunkRequest {
-                shard: self.id,
-                cursor: progress.cursor,
-                max_bytes: context.config.transfer_chunk_bytes,
-                peer,
-                request_id,
-                discard_count: self.discard_count,
-                peer_nonce: context.peers.get_nonce(peer),
-            };
-            context.emit_for_shard(self.id, Output::ReadChunk(request));
+    pub fn is_damaged(&self) -> bool {
+        self.transfer
+            .as_ref()
+            .is_some_and(|transfer| transfer.progress.is_repair)
+    }
+
+    pub(super) fn is_consistent(&self) -> bool {
+        self.raft.raft_log.applied >= self.consistency.position.index
+    }
+
+    /// Whether a checkpoint is about to replace the log, which must not change until then.
+    pub(super) fn is_replacing_log(&self) -> bool {
+        matches!(
+            self.transfer,
+            Some(Transfer {
+                stage: Stage::Copied { .. },
+                ..
+            })
+        )
+    }
+
+    pub(super) fn get_transfer_target(&self) -> Option<&TransferTarget> {
+        self.transfer.as_ref()?.progress.target.as_ref()
+    }
+
+    /// Continues with the replica's own log, which has turned out to connect to the leader's.
+    pub(super) fn abandon_transfer_target(&mut self) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.progress.target = None;
         }
+        self.transfer
+            .take_if(|transfer| transfer.progress.keys.is_none());
     }
 
-    pub fn send_chunk(
-        &self,
-        context: &mut Context,
-        request: &ChunkRequest,
-        payload: Bytes,
-        next_cursor: Option<Bytes>,
-    ) {
-        if request.discard_count == self.discard_count
-            && request.peer_nonce == context.peers.get_nonce(request.peer)
-        {
-            let source_index = self.raft.raft_log.applied.max(self.consistent_index);
-            let chunk = Message::Chunk(Chunk {
-                request_id: request.request_id,
-                source_index,
-                payload,
-                next_cursor,
-            });
-            context.peers.send(request.peer, self.id, &chunk);
-        }
-    }
-
-    pub fn handle_chunk(&mut self, context: &mut Context, source: NodeId, chunk: Chunk) {
-        let Chunk {
-            request_id,
-            source_index,
-            payload,
-            next_cursor,
-        } = chunk;
-        let Some(transfer) = &mut self.transfer else {
-            return;
-        };
-        if transfer
-            .request_id
-            .take_if(|expected| *expected == request_id)
-            .is_none()
-        {
+    /// Stops serving the shard until `keys` have been copied from a peer.
+    pub fn repair_keys(&mut self, context: &mut Context, mut keys: KeyRange) {
+        if self.transfer.is_none() && self.raft.raft_log.last_index() == 0 {
             return;
         }
-        self.consistent_index = self.consistent_index.max(source_index);
-        context.metrics.transfer_bytes += payload.len() as u64;
-        context.emit_for_shard(
-            self.id,
-            Output::WriteChunk {
-                shard: self.id,
-                payload,
-            },
-        );
-        match next_cursor {
-            Some(cursor) => {
-                (transfer.progress.cursor, transfer.stage) = (cursor, Stage::Queued { source })
-            }
-            None => transfer.finish_copy(context),
+        self.state_version += 1;
+        let transfer = self.transfer.get_or_insert_default();
+        if let Some(remaining) = transfer.progress.keys.take() {
+            keys.start = keys.start.min(remaining.start);
+            keys.end = keys
+                .end
+                .zip(remaining.end)
+                .map(|(first, second)| first.max(second));
         }
-    }
-
-    pub fn handle_checkpoint_persisted(&mut self, context: &mut Context, id: u64) {
-        let is_durable = |transfer: &mut Transfer| match transfer.stage {
-            Stage::Copied { checkpoint_id } => checkpoint_id.is_some_and(|required| required <= id),
-            _ => false,
-        };
-        if let Some(transfer) = self.transfer.take_if(is_durable) {
-            tracing::debug!(group = self.id, "finished a shard transfer");
-            context.metrics.transfer_count += 1;
-            self.restart_log(transfer.progress.position);
-            self.acknowledge_commit_index();
+        (transfer.progress.keys, transfer.progress.is_repair) = (Some(keys), true);
+        if let Stage::Requested { source, .. } = transfer.stage {
+            transfer.stage = Stage::Queued(source);
+        }
+        if self.raft.state != StateRole::Follower {
+            self.hand_over_to_any_voter(context);
+            self.raft.become_follower(self.raft.term, INVALID_ID);
         }
     }
 
     pub fn handle_transfer_offer(
         &mut self,
         context: &mut Context,
-        source: NodeId,
-        offer: &TransferOffer,
+        leader: NodeId,
+        offer: TransferOffer,
     ) {
         self.adopt_replicas(context, &offer.replicas);
         if self.get_floor().is_none() || offer.term < self.raft.term {
             return;
         }
-        let position = offer.position;
-        self.raft.become_follower(offer.term, source);
+        let TransferOffer {
+            term,
+            position,
+            journal_start,
+            history,
+            ..
+        } = offer;
+        self.raft.become_follower(term, leader);
         self.election_timer.handle_leader_contact();
-        self.discard_if_diverged(context, offer.term, position);
-        let log = &mut self.raft.raft_log;
-        if position.index <= log.committed || log.maybe_commit(position.index, position.term) {
-            self.acknowledge_commit_index();
+        self.discard_lost_entries(context, term, position);
+        if self.is_replacing_log() {
             return;
         }
-        // The chunks so far are usable only if the leader still has the log after their position.
-        if self
-            .transfer
-            .as_ref()
-            .is_none_or(|transfer| transfer.progress.position < position)
-        {
-            self.discard_state(context);
+        let log = &mut self.raft.raft_log;
+        if position.index <= log.committed || log.maybe_commit(position.index, position.term) {
+            self.abandon_transfer_target();
+            return self.acknowledge_commit_index();
         }
-        let progress = TransferProgress {
-            position,
-            cursor: Bytes::new(),
+        log.maybe_commit(journal_start.index, journal_start.term);
+        self.flush(context);
+        let log = &self.raft.raft_log;
+        if self.transfer.is_none() && log.applied < journal_start.index.min(log.committed) {
+            // The next offer finds these entries synced and applied.
+            return;
+        }
+
+        let (previous, cursor) = match self.get_transfer_target() {
+            Some(target) => (target.position, target.cursor),
+            None => (
+                self.get_position(log.applied),
+                create_cursor_after(log.applied),
+            ),
         };
-        let transfer = self.transfer.get_or_insert_with(|| Transfer::new(progress));
-        if matches!(transfer.stage, Stage::AwaitingOffer | Stage::Queued { .. }) {
-            if self.id == context.config.shard_count {
-                // The state of the membership group is its replica set, which is already here.
-                transfer.finish_copy(context);
-            } else {
-                transfer.stage = Stage::Queued { source };
+        if journal_start.index < cursor.index
+            && get_epoch(previous.term) == get_epoch(position.term)
+        {
+            let transfer = self.transfer.get_or_insert_default();
+            if position < previous {
+                transfer.stage = Stage::AwaitingSource;
             }
+            let cursor = cursor.min(create_cursor_after(position.index));
+            transfer.progress.target = Some(TransferTarget {
+                position,
+                history,
+                cursor,
+            });
+        } else {
+            // The replica lacks the offered entry, so a majority without it holds all that it has.
+            self.discard_state(context);
+            self.transfer = Some(Transfer::new(TransferProgress::new_copy(
+                position,
+                history,
+                Bytes::new(),
+            )));
+        }
+        if !self.has_chunk_request() {
+            self.continue_transfer(context, Source { node: leader, term });
+        }
+    }
+
+    /// Chooses a source for a repair, and checks on an outstanding request.
+    pub(super) fn tick_transfer(&mut self, context: &mut Context) {
+        let Some(transfer) = &mut self.transfer else {
+            return;
+        };
+        match &mut transfer.stage {
+            Stage::AwaitingSource if transfer.progress.is_repair => {
+                let peers = self
+                    .replicas
+                    .list_nodes()
+                    .filter(|&node| node != self.raft.id && context.peers.is_reachable(node));
+                if let Some(node) = peers.choose(&mut context.random) {
+                    transfer.stage = Stage::Queued(Source { node, term: 0 });
+                }
+            }
+            Stage::Requested { source, .. } if !context.peers.is_reachable(source.node) => {
+                transfer.stage = Stage::AwaitingSource;
+            }
+            &mut Stage::Requested {
+                source,
+                request_id,
+                ref mut poll_tick,
+                ..
+            } if context.tick >= *poll_tick => {
+                *poll_tick = context.tick + CHUNK_POLL_TICKS;
+                self.send_message(context, source.node, Message::ChunkPoll { request_id });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_chunk_request(&self) -> bool {
+        matches!(
+            self.transfer,
+            Some(Transfer {
+                stage: Stage::Requested { .. },
+                ..
+            })
+        )
+    }
+
+    /// Requests the next chunk if a transfer is waiting for that, and returns whether it did.
+    pub fn request_chunk(&mut self, context: &mut Context, request_id: u64) -> bool {
+        let Some(Transfer {
+            progress,
+            stage: Stage::Queued(source),
+        }) = &self.transfer
+        else {
+            return false;
+        };
+        let Some(range) = progress
+            .get_next_range()
+            .filter(|_| !self.must_preserve_disk_space(context))
+        else {
+            return false;
+        };
+        let source = *source;
+        let position = match &progress.target {
+            Some(target) => target.position,
+            None => self.get_position(self.raft.raft_log.applied),
+        };
+        let request = Message::ChunkRequest {
+            request_id,
+            position,
+            range: range.clone(),
+        };
+        self.send_message(context, source.node, request);
+        let poll_tick = context.tick + CHUNK_POLL_TICKS;
+        if let Some(transfer) = &mut self.transfer {
+            transfer.stage = Stage::Requested {
+                source,
+                request_id,
+                range,
+                poll_tick,
+            };
+        }
+        true
+    }
+
+    /// Ends the request `id`, if it is outstanding. The transfer then waits for a source.
+    pub fn cancel_chunk_request(&mut self, id: u64) {
+        if let Some(Transfer { stage, .. }) = &mut self.transfer
+            && matches!(stage, Stage::Requested { request_id, .. } if *request_id == id)
+        {
+            *stage = Stage::AwaitingSource;
+        }
+    }
+
+    pub fn handle_chunk(&mut self, context: &mut Context, chunk: Chunk) {
+        let was_consistent = self.is_consistent();
+        let Some(Transfer {
+            progress,
+            stage:
+                Stage::Requested {
+                    source,
+                    request_id,
+                    range,
+                    ..
+                },
+        }) = &mut self.transfer
+        else {
+            return;
+        };
+        if *request_id != chunk.request_id {
+            return;
+        }
+        let (source, mut replaced_keys) = (*source, None);
+        match (range.clone(), chunk.remainder, &mut progress.target) {
+            (TransferRange::Keys(keys), None, _) => {
+                replaced_keys = progress.is_repair.then_some(keys);
+                (progress.keys, progress.is_repair) = (None, false);
+            }
+            (TransferRange::Keys(keys), Some(TransferRange::Keys(remaining)), _) => {
+                let end = Some(remaining.start.clone());
+                replaced_keys = progress.is_repair.then_some(KeyRange { end, ..keys });
+                progress.keys = Some(remaining);
+            }
+            (TransferRange::Journal { last_index, .. }, None, Some(target)) => {
+                target.cursor = create_cursor_after(last_index);
+            }
+            (
+                TransferRange::Journal { .. },
+                Some(TransferRange::Journal { start, .. }),
+                Some(target),
+            ) => {
+                target.cursor = start;
+            }
+            _ => return,
+        }
+        let (bound, source_term) = (&mut self.consistency, source.term);
+        let source_term = if source_term == 0 {
+            chunk.source_position.term
+        } else {
+            source_term
+        };
+        bound.source_term = if was_consistent {
+            source_term
+        } else {
+            source_term.min(bound.source_term)
+        };
+        bound.position = bound.position.max(chunk.source_position);
+        context.metrics.transfer_bytes += chunk.payload.len() as u64;
+        let (shard, payload) = (self.id, chunk.payload);
+        context.emit_for_shard(
+            shard,
+            Output::WriteChunk {
+                shard,
+                replaced_keys,
+                payload,
+            },
+        );
+        self.continue_transfer(context, source);
+    }
+
+    pub fn handle_checkpoint_persisted(&mut self, context: &mut Context, id: u64) {
+        if let Some(transfer) = &mut self.transfer
+            && matches!(transfer.stage, Stage::Copied { checkpoint_id: Some(required) } if required <= id)
+            && let Some(target) = transfer.progress.target.take()
+        {
+            tracing::debug!(group = self.id, "finished a shard transfer");
+            transfer.stage = Stage::AwaitingSource;
+            context.metrics.transfer_count += 1;
+            self.abandon_transfer_target();
+            self.restart_log(target.position, target.history);
+            self.acknowledge_commit_index();
+        }
+    }
+
+    /// Queues the next request, or finishes the transfer.
+    fn continue_transfer(&mut self, context: &mut Context, source: Source) {
+        let Some(transfer) = &mut self.transfer else {
+            return;
+        };
+        // The state of the membership group is its replica set, which is already here.
+        if self.id == context.config.shard_count {
+            transfer.progress.keys = None;
+        } else if transfer.progress.get_next_range().is_some() {
+            transfer.stage = Stage::Queued(source);
+            return;
+        }
+        if transfer.progress.target.is_some() {
+            transfer.stage = Stage::Copied {
+                checkpoint_id: None,
+            };
+            self.clear_journal(context);
+            context.outputs.push_back(Output::CheckpointRequired);
+        } else {
+            tracing::info!(group = self.id, "repaired a damaged key range");
+            self.transfer = None;
         }
     }
 

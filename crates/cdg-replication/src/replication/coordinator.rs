@@ -2,60 +2,95 @@
 
 use super::Replication;
 use crate::leader_balancer::balance_leader_load;
-use crate::membership::Membership;
-use crate::{MemberState, NodeId};
+use crate::membership::{Member, Membership};
+use crate::status::is_drained;
+use crate::{MemberState, MembershipChange, MembershipError, NodeId, NotLeader};
 
 /// Leaders are balanced after the cluster has been stable this long, so that loads have settled.
 const LOAD_BALANCING_TICKS: u64 = 50;
 
 impl Replication {
+    /// Starts a quorum read of the membership, and returns its ID.
+    pub fn begin_membership_read(&mut self) -> Result<u64, NotLeader> {
+        self.last_membership_read += 1;
+        let read_id = self.last_membership_read;
+        self.request_read(self.context.config.shard_count, read_id)
+            .map(|()| read_id)
+    }
+
+    /// Whether this node's membership includes every change that was committed before the read
+    /// began. It may never become true if this node stops leading.
+    pub fn is_membership_read_confirmed(&self, read_id: u64) -> bool {
+        self.context.confirmed_membership_read >= read_id
+    }
+
+    /// On the membership leader: returns true if `change` is committed, and otherwise proposes it
+    /// unless another change is in progress. Only a result after a confirmed read is authoritative.
+    pub fn change_membership(&mut self, change: MembershipChange) -> Result<bool, MembershipError> {
+        if !self.groups[self.context.config.shard_count as usize].is_serving() {
+            return Err(MembershipError::NotLeader);
+        }
+        let mut membership = (*self.context.membership).clone();
+        membership.apply_change(change)?;
+        let is_committed = membership == *self.context.membership;
+        self.propose_membership(membership);
+        Ok(is_committed)
+    }
+
     /// Proposes `membership` if it is new, this node leads, and no other change is in progress.
-    pub(super) fn propose_membership(&mut self, membership: Membership) {
+    fn propose_membership(&mut self, membership: Membership) {
         let id = self.context.config.shard_count;
         let group = &mut self.groups[id as usize];
         if group.can_propose_replicas() && membership != *self.context.membership {
             tracing::info!(members = ?membership.members, "changing the membership or the placement");
-            group.propose_membership(membership);
+            group.propose_membership(&mut self.context, membership);
             self.dirty_groups.insert(id);
         }
     }
 
-    /// On the membership leader: marks nodes as lost or returned, and deletes drained leavers.
-    pub(super) fn update_member_states(&mut self) {
-        let context = &self.context;
-        if !self.groups[context.config.shard_count as usize].can_propose_replicas() {
+    /// On the membership leader: marks nodes as lost or returned, deletes drained leavers, and
+    /// records the addresses with which nodes have started.
+    pub(super) fn update_members(&mut self) {
+        if !self.groups[self.context.config.shard_count as usize].can_propose_replicas() {
             return;
         }
-        let update = context
+        let update = self
+            .context
             .membership
-            .members
-            .iter()
-            .find_map(|(&node, member)| {
-                let is_lost =
-                    context.peers.get_silent_ticks(node) >= context.config.lost_node_ticks;
-                // Without a recent announcement, a group's replica set may be unknown or outdated.
-                let is_drained = || {
-                    self.groups.iter().all(|group| {
-                        group.get_health(context).is_serving && !group.get_replicas().contains(node)
-                    })
-                };
-                let new_state = match member.state {
-                    MemberState::Active if is_lost => Some(MemberState::Lost),
-                    MemberState::Lost if context.peers.is_reachable(node) => {
-                        Some(MemberState::Active)
-                    }
-                    MemberState::Leaving if is_drained() => None,
-                    _ => return None,
-                };
-                let mut membership = (*context.membership).clone();
-                match new_state {
-                    Some(state) => membership.set_state(node, state).ok()?,
-                    None => drop(membership.members.remove(&node)),
-                }
-                Some(membership)
-            });
+            .list_peers()
+            .find_map(|(node, member)| self.plan_member_update(node, member));
         if let Some(membership) = update {
             self.propose_membership(membership);
+        }
+    }
+
+    fn plan_member_update(&self, node: NodeId, member: &Member) -> Option<Membership> {
+        let (current, peers) = (&*self.context.membership, &self.context.peers);
+        let is_lost = peers.get_silent_ticks(node) >= self.context.config.lost_node_ticks;
+        let with_state = |state| {
+            let mut membership = current.clone();
+            membership
+                .set_state(node, state)
+                .is_ok()
+                .then_some(membership)
+        };
+        let address = peers.get_address(node).filter(|_| peers.is_reachable(node));
+        if let Some(address) = address.filter(|address| *address != member.address) {
+            let mut membership = current.clone();
+            address.clone_into(&mut membership.members.get_mut(&node)?.address);
+            return Some(membership);
+        }
+        match member.state {
+            MemberState::Active if is_lost && current.is_replaceable(node) => {
+                with_state(MemberState::Lost)
+            }
+            MemberState::Lost if peers.is_reachable(node) => with_state(MemberState::Active),
+            MemberState::Leaving if is_drained(&self.context, &self.groups, node) => {
+                let mut membership = current.clone();
+                membership.members.remove(&node);
+                Some(membership)
+            }
+            _ => None,
         }
     }
 
@@ -81,7 +116,7 @@ impl Replication {
         self.propose_membership(membership);
     }
 
-    /// Returns the reachable target nodes of each group, with its leader first. Returns `None`
+    /// Returns the target nodes of each group that can lead, with its leader first. Returns `None`
     /// unless this node can change the placement and no election or handover is due.
     fn get_stable_placement(&self) -> Option<Vec<Vec<NodeId>>> {
         if !self.groups[self.context.config.shard_count as usize].can_propose_replicas() {
@@ -90,10 +125,10 @@ impl Replication {
         let list_candidates = |id| {
             let (leader, target) = (self.get_leader(id)?, self.get_target(id));
             let mut nodes = target.to_vec();
-            nodes.retain(|&node| self.is_reachable(node));
+            nodes.retain(|&node| node == leader || self.context.peers.can_lead(node));
             nodes.sort_by_key(|&node| node != leader);
             let is_stable = nodes.first() == Some(&leader)
-                && (target[0] == leader || !self.is_reachable(target[0]));
+                && (target[0] == leader || !self.context.peers.can_lead(target[0]));
             is_stable.then_some(nodes)
         };
         (0..=self.context.config.shard_count)

@@ -1,32 +1,35 @@
 //! The public state machine: dispatches inputs to groups and makes the node-wide decisions.
 
+mod catch_up;
 mod coordinator;
+mod dispatch;
 
-use std::cmp::Reverse;
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::catch_up::TransferScheduler;
 use crate::config::{MAX_STALLED_TICKS, SUSPICION_TICKS};
-use crate::context::Context;
+use crate::context::{Context, ForcedRecovery};
 use crate::format::checkpoint::{CheckpointWriter, read_checkpoint};
-use crate::format::packet::{Message, PacketReader};
-use crate::format::record::{StoredGroup, replay_record};
-use crate::group::{Group, TransferProgress, TransferScheduler};
-use crate::peers::Admission;
-use crate::status::{compute_metrics, compute_status};
+use crate::format::packet::Message;
+use crate::format::record::{StoredNode, replay_record};
+use crate::group::Group;
+use crate::latency::{NodeLatency, SlownessDetector};
+use crate::status::{compute_metrics, compute_status, compute_timeline};
 use crate::{
-    Checkpoint, ChunkRequest, ClusterStatus, Config, GroupId, MAX_PAYLOAD_BYTES, MembershipChange,
-    MembershipError, Metrics, NodeId, NotLeader, OpenError, Output, PacketError, ShardId,
-    ShardLoad,
+    Checkpoint, ChunkRequest, ClusterStatus, Condition, Config, GroupId, KeyRange,
+    MAX_PAYLOAD_BYTES, Metrics, NodeId, NotLeader, OpenError, Output, ProposalError, ShardId,
+    ShardLoad, TransferRange,
 };
 
 /// Replica moves that one leader node drives at once.
 const MAX_CONCURRENT_MOVES: usize = 16;
 /// How long one `force_recover` call stays in effect.
 const FORCED_RECOVERY_TICKS: u64 = 50;
-/// Entries that a reachable replica needs may exceed the retention budget by this factor.
-const CATCH_UP_RETENTION_FACTOR: usize = 4;
+/// How long a shutdown waits for the demotion of a dead voter. It covers one election.
+const SHUTDOWN_DEMOTION_TICKS: u64 = 40;
 
 /// An insertion-ordered set of groups.
 struct GroupSet {
@@ -73,6 +76,11 @@ pub struct Replication {
     last_checkpoint_id: u64,
     max_handovers_per_tick: usize,
     stable_ticks: u64,
+    last_membership_read: u64,
+    slowness_detector: SlownessDetector,
+    /// The last tick before the shutdown, or in which it still had leaderships to hand over.
+    handover_tick: u64,
+    is_superseded: bool,
 }
 
 impl Replication {
@@ -89,16 +97,19 @@ impl Replication {
     ) -> Result<Self, OpenError> {
         config.validate()?;
         let group_count = config.shard_count as usize + 1;
-        let mut stored: Vec<_> = (0..group_count).map(|_| StoredGroup::default()).collect();
+        let mut stored = StoredNode::new(group_count);
         if let Some(checkpoint) = checkpoint {
             read_checkpoint(&config, &mut stored, &checkpoint)?;
         }
         for record in records {
             replay_record(&mut stored, &record)?;
         }
-        let mut context = Context::new(config, start_nonce);
+        let mut context = Context::new(config, start_nonce, stored.incarnations);
+        if stored.has_format1_data {
+            context.outputs.push_back(Output::CheckpointRequired);
+        }
         let groups = (0..)
-            .zip(stored)
+            .zip(stored.groups)
             .map(|(id, stored)| Group::open(&mut context, id, stored));
         let mut replication = Self {
             groups: groups.collect(),
@@ -109,10 +120,19 @@ impl Replication {
             last_checkpoint_id: 0,
             max_handovers_per_tick: usize::MAX,
             stable_ticks: 0,
+            last_membership_read: 0,
+            slowness_detector: SlownessDetector::default(),
+            handover_tick: 0,
+            is_superseded: false,
             context,
         };
         replication.update_groups(|_, _| {});
         Ok(replication)
+    }
+
+    /// Call before each batch of outputs, with a monotonic time. It only measures latency.
+    pub fn set_time(&mut self, now: Duration) {
+        self.context.time_ms = now.as_millis() as u64;
     }
 
     /// Call every [`crate::TICK_INTERVAL_MS`]. Skip missed ticks: a node that was starved of CPU
@@ -127,44 +147,33 @@ impl Replication {
         } else {
             0
         };
-        context.peers.accepts_leadership =
-            !context.is_shutting_down && context.stalled_ticks < MAX_STALLED_TICKS;
-        context.peers.handle_tick(&context.membership);
+        context
+            .forced_recovery
+            .take_if(|forced| context.tick >= forced.end_tick);
+        if !context.has_any_condition(Condition::ShuttingDown)
+            || self.groups.iter().any(|group| group.can_hand_over(context))
+        {
+            self.handover_tick = context.tick;
+        }
+        self.update_conditions();
 
+        let context = &mut self.context;
         let moving_groups = self
             .groups
             .iter()
             .filter(|group| group.is_moving_replica(context));
         let mut move_budget = MAX_CONCURRENT_MOVES.saturating_sub(moving_groups.count());
         for (id, group) in (0..).zip(&mut self.groups) {
-            if group.is_replica() {
+            if group.is_replica() || group.has_diverged_peers() {
                 group.handle_tick(context, &mut move_budget);
                 self.dirty_groups.insert(id);
             }
         }
         self.transfer_scheduler.handle_tick(context);
         self.needs_transfer_scheduling = true;
-        self.update_member_states();
+        self.update_members();
         self.balance_load();
         self.enforce_retention_budget();
-    }
-
-    /// Handles a packet that a peer emitted in [`Output::Send`], on any lane.
-    pub fn handle_packet(&mut self, packet: Bytes) -> Result<(), PacketError> {
-        let (header, mut reader) = PacketReader::open(&self.context.config, &packet)?;
-        let peer = header.sender;
-        match self.context.peers.admit_packet(&header) {
-            Admission::Rejected => return Ok(()),
-            Admission::Accepted => {}
-            Admission::NewSession => {
-                self.context.drop_deferred_messages(peer);
-                self.update_groups(|group, context| group.handle_peer_restarted(context, peer));
-            }
-        }
-        while let Some((id, message)) = reader.read_message()? {
-            self.handle_message(peer, id, message);
-        }
-        Ok(())
     }
 
     /// Call when the control connection to `peer` is closed or refused. The groups that it led
@@ -176,13 +185,47 @@ impl Replication {
         }
     }
 
-    pub fn is_reachable(&self, node: NodeId) -> bool {
-        self.context.peers.is_reachable(node)
-    }
-
     /// Whether `node` has missed heartbeats, so that its groups may soon elect other leaders.
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.context.peers.get_silent_ticks(node) >= SUSPICION_TICKS
+    }
+
+    /// Whether `node` is unreachable, slow or otherwise unfit to lead, so that clients should avoid it.
+    pub fn is_degraded(&self, node: NodeId) -> bool {
+        !self.context.peers.can_lead(node)
+    }
+
+    /// Sets a condition that only the driver can observe: disk space or the certificate.
+    pub fn set_condition(&mut self, condition: Condition, is_present: bool) {
+        self.context.peers.set_condition(condition, is_present);
+    }
+
+    /// Whether further uploads to a shard that this node leads would use up a disk reserve.
+    pub fn lacks_disk_space(&self) -> bool {
+        let context = &self.context;
+        let is_low = |node| {
+            context
+                .peers
+                .has_any_condition(node, Condition::LowDiskSpace)
+        };
+        is_low(context.config.node_id)
+            || (context.membership.members.keys().copied().any(is_low)
+                && self
+                    .groups
+                    .iter()
+                    .any(|group| group.is_serving() && group.lacks_disk_space(context)))
+    }
+
+    /// Stops serving `shard` until its damaged `keys` have been copied from a peer.
+    pub fn repair_keys(&mut self, shard: ShardId, keys: KeyRange) {
+        self.dirty_groups.insert(shard);
+        self.groups[shard as usize].repair_keys(&mut self.context, keys);
+        self.set_condition(Condition::DamagedData, true);
+    }
+
+    /// Call when the journal of `shard` is damaged.
+    pub fn discard_journal(&mut self, shard: ShardId) {
+        self.groups[shard as usize].clear_journal(&mut self.context);
     }
 
     /// The nodes that should be the voters of `shard`, in the order in which they campaign.
@@ -204,28 +247,36 @@ impl Replication {
         });
     }
 
-    /// Answers [`Output::ReadChunk`]. `next_cursor` is `None` at the end of the shard.
+    /// Answers [`Output::ReadChunk`]. `remainder` is the part of the range after `payload`.
     pub fn handle_chunk_read(
         &mut self,
         request: ChunkRequest,
         payload: Bytes,
-        next_cursor: Option<Bytes>,
+        remainder: Option<TransferRange>,
     ) {
         let group = &self.groups[request.shard as usize];
-        group.send_chunk(&mut self.context, &request, payload, next_cursor);
+        group.send_chunk(&mut self.context, &request, payload, remainder);
     }
 
     /// Appends `payload`, of 1 to [`MAX_PAYLOAD_BYTES`] bytes, and returns its log index. It
     /// succeeds from [`Output::LeadershipGained`] until [`Output::LeadershipLost`] is due.
-    pub fn propose(&mut self, shard: ShardId, payload: Bytes) -> Result<u64, NotLeader> {
-        assert!(
-            (1..=MAX_PAYLOAD_BYTES).contains(&payload.len()),
-            "invalid payload length"
-        );
+    ///
+    /// Later proposals may depend on a refused one, so an invalid length also ends the serving period.
+    pub fn propose(&mut self, shard: ShardId, payload: Bytes) -> Result<u64, ProposalError> {
         self.dirty_groups.insert(shard);
-        let index = self.groups[shard as usize].propose(&mut self.context, payload);
-        index.ok_or_else(|| NotLeader {
-            leader: self.get_leader(shard),
+        let group = &mut self.groups[shard as usize];
+        if !(1..=MAX_PAYLOAD_BYTES).contains(&payload.len()) {
+            let error = ProposalError::InvalidLength(payload.len());
+            tracing::error!(shard, %error, "refused a proposal");
+            group.end_serving_period(&mut self.context);
+            return Err(error);
+        }
+        let index = group.propose(&mut self.context, payload);
+        index.ok_or_else(|| {
+            NotLeader {
+                leader: self.get_leader(shard),
+            }
+            .into()
         })
     }
 
@@ -270,13 +321,16 @@ impl Replication {
             "create_checkpoint requires that poll_output has returned None"
         );
         self.last_checkpoint_id += 1;
-        let mut writer = CheckpointWriter::new(&self.context.config);
-        for group in &mut self.groups {
-            group.write_checkpoint(&mut writer, self.last_checkpoint_id);
-        }
+        let (id, context) = (self.last_checkpoint_id, &self.context);
+        let mut writer = CheckpointWriter::new(&context.config, context.peers.get_incarnations());
+        let groups = self.groups.iter_mut();
+        let journal_appends = groups
+            .filter_map(|group| group.write_checkpoint(context, &mut writer, id))
+            .collect();
         Checkpoint {
-            id: self.last_checkpoint_id,
+            id,
             bytes: writer.finish(),
+            journal_appends,
         }
     }
 
@@ -288,6 +342,12 @@ impl Replication {
     /// While the store is stalled, the node accepts no entries and requests no transfer chunks.
     pub fn set_store_stalled(&mut self, is_stalled: bool) {
         self.context.is_store_stalled = is_stalled;
+    }
+
+    /// Pauses incoming transfers, so that they never make the store stall live writes.
+    pub fn set_transfers_paused(&mut self, is_paused: bool) {
+        let was_paused = mem::replace(&mut self.transfer_scheduler.is_paused, is_paused);
+        self.needs_transfer_scheduling |= was_paused;
     }
 
     /// The redirect target for `shard`, also on a node that holds no replica of it.
@@ -306,11 +366,7 @@ impl Replication {
     /// Zero until the first restore or forced recovery. Each of those, in any shard, gives it a new
     /// random value. `None` until this node knows every group.
     pub fn get_timeline(&self) -> Option<u64> {
-        let is_known = |group: &Group| !group.get_replicas().voters.is_empty();
-        self.groups
-            .iter()
-            .all(is_known)
-            .then_some(self.context.config.restore_id)
+        compute_timeline(&self.context, &self.groups)
     }
 
     pub fn get_status(&self) -> ClusterStatus {
@@ -321,37 +377,21 @@ impl Replication {
         compute_metrics(&self.context, &self.groups)
     }
 
-    /// Validates `change` and passes it to the leader of the membership group. Delivery is best
-    /// effort and changes are idempotent: repeat the call until [`Self::get_status`] shows it.
-    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
-        if self.context.membership.members.is_empty() {
-            return Err(MembershipError::Unavailable);
-        }
-        let mut membership = (*self.context.membership).clone();
-        membership.apply_change(&change)?;
-        let id = self.context.config.shard_count;
-        match self.get_leader(id).ok_or(MembershipError::Unavailable)? {
-            leader if leader == self.context.config.node_id => self.propose_membership(membership),
-            leader => self
-                .context
-                .peers
-                .send(leader, id, &Message::ChangeMembership(change)),
-        }
-        Ok(())
-    }
-
     /// Lets the replicas on all reachable nodes finish recovery without the unreachable nodes.
     /// If a recovering disk is old or empty, entries held only by an unreachable node are lost.
-    pub fn force_recover(&mut self) {
-        let id = self.context.config.shard_count;
-        self.context.peers.broadcast(id, &Message::ForceRecover);
-        self.handle_message(self.context.config.node_id, id, Message::ForceRecover);
+    ///
+    /// Repeat the call with one random `command_id` until every group serves. It forces each
+    /// replica at most once.
+    pub fn force_recover(&mut self, command_id: u64) {
+        self.context
+            .peers
+            .broadcast(&Message::ForceRecover { command_id }.into());
+        self.allow_forced_recovery(command_id);
     }
 
     /// Hands over all leaderships. Keep the node running until [`Self::is_handover_complete`].
     pub fn begin_shutdown(&mut self) {
-        self.context.is_shutting_down = true;
-        self.context.peers.accepts_leadership = false;
+        self.set_condition(Condition::ShuttingDown, true);
         self.update_groups(|group, context| group.balance_leader(context));
     }
 
@@ -369,64 +409,67 @@ impl Replication {
         }
     }
 
-    /// Whether this node leads no group that another node could lead.
+    /// Whether this node leads no group that another node could lead, and its restart will not wait
+    /// for a dead voter.
     pub fn is_handover_complete(&self) -> bool {
-        !self
-            .groups
-            .iter()
-            .any(|group| group.can_hand_over(&self.context))
+        let context = &self.context;
+        let may_wait = context.tick < self.handover_tick + SHUTDOWN_DEMOTION_TICKS;
+        !self.groups.iter().any(|group| {
+            group.can_hand_over(context) || (may_wait && group.awaits_demotion(context))
+        })
+    }
+
+    fn allow_forced_recovery(&mut self, command_id: u64) {
+        let end_tick = self.context.tick + FORCED_RECOVERY_TICKS;
+        if self
+            .context
+            .forced_recovery
+            .take()
+            .is_none_or(|forced| forced.command_id != command_id)
+        {
+            self.update_groups(Group::refresh_reports);
+        }
+        self.context.forced_recovery = Some(ForcedRecovery {
+            command_id,
+            end_tick,
+        });
+    }
+
+    /// Updates the conditions that this crate observes, and sends the measurements to the peers.
+    fn update_conditions(&mut self) {
+        let (context, detector) = (&mut self.context, &mut self.slowness_detector);
+        let sample = NodeLatency {
+            sync_ms: context.take_sync_latency_ms(),
+            round_trip_ms: context.peers.get_min_round_trip_ms(),
+        };
+        let peers = &mut context.peers;
+        let causes = detector.handle_tick(context.time_ms, sample, &peers.list_latencies());
+        for condition in Condition::SLOW {
+            peers.set_condition(condition, causes.contains(condition));
+        }
+        peers.set_condition(
+            Condition::StalledDisk,
+            context.stalled_ticks >= MAX_STALLED_TICKS,
+        );
+        peers.set_condition(
+            Condition::DivergedHistory,
+            self.groups.iter().any(Group::has_diverged_peers),
+        );
+        peers.set_condition(
+            Condition::DamagedData,
+            self.groups.iter().any(Group::is_damaged),
+        );
+        let latency = NodeLatency {
+            sync_ms: detector.get_sync_ms(),
+            ..sample
+        };
+        peers.handle_tick(&context.membership, context.time_ms, latency);
     }
 
     fn update_groups(&mut self, mut update: impl FnMut(&mut Group, &mut Context)) {
         for (id, group) in (0..).zip(&mut self.groups) {
             update(group, &mut self.context);
             self.dirty_groups.insert(id);
-        }
-    }
-
-    fn handle_message(&mut self, peer: NodeId, id: GroupId, message: Message) {
-        self.dirty_groups.insert(id);
-        let (context, group) = (&mut self.context, &mut self.groups[id as usize]);
-        match message {
-            Message::Raft(mut message) => {
-                (message.from, message.to) = (peer, context.config.node_id);
-                group.handle_raft_message(context, message);
-            }
-            Message::Query(replicas) => group.handle_query(context, peer, &replicas),
-            Message::Report(report) => group.handle_report(context, peer, report),
-            Message::Announcement(announcement) => {
-                group.handle_announcement(context, peer, announcement)
-            }
-            Message::TransferOffer(offer) => {
-                group.handle_transfer_offer(context, peer, &offer);
-                self.needs_transfer_scheduling = true;
-            }
-            Message::ChunkRequest {
-                request_id,
-                position,
-                cursor,
-            } => {
-                group.handle_chunk_request(
-                    context,
-                    peer,
-                    request_id,
-                    TransferProgress { position, cursor },
-                );
-            }
-            Message::Chunk(chunk) => {
-                group.handle_chunk(context, peer, chunk);
-                self.needs_transfer_scheduling = true;
-            }
-            Message::ChangeMembership(change) => {
-                let mut membership = (*context.membership).clone();
-                // The sender reports a refusal itself, once it has the same membership.
-                if membership.apply_change(&change).is_ok() {
-                    self.propose_membership(membership);
-                }
-            }
-            Message::ForceRecover => {
-                context.forced_recovery_end_tick = context.tick + FORCED_RECOVERY_TICKS
-            }
         }
     }
 
@@ -444,32 +487,5 @@ impl Replication {
                 .request_chunks(&mut self.context, &mut self.groups);
         }
         self.context.flush();
-    }
-
-    /// Evicts first the entries that no reachable replica needs, then any. Each affected shard costs
-    /// a transfer, so the shards that are affected already go first, then the largest logs.
-    fn enforce_retention_budget(&mut self) {
-        let budget = self.context.config.max_retained_bytes;
-        let mut total_bytes: usize = self.groups.iter().map(Group::get_retained_bytes).sum();
-        if total_bytes <= budget {
-            return;
-        }
-        let mut groups: Vec<&mut Group> = self.groups.iter_mut().collect();
-        groups.sort_by_key(|group| {
-            Reverse((group.has_evicted_entries(), group.get_retained_bytes()))
-        });
-        let catch_up_budget = budget.saturating_mul(CATCH_UP_RETENTION_FACTOR);
-        for (limit, protects_reachable) in [(budget, true), (catch_up_budget, false)] {
-            for group in &mut groups {
-                if total_bytes <= limit {
-                    break;
-                }
-                let is_protected =
-                    |node| protects_reachable && self.context.peers.is_reachable(node);
-                total_bytes -= group.get_retained_bytes();
-                group.evict_entries(group.get_replicated_index(is_protected).unwrap_or(u64::MAX));
-                total_bytes += group.get_retained_bytes();
-            }
-        }
     }
 }

@@ -28,18 +28,38 @@ impl AdminClient {
         })
     }
 
+    /// Returns one node's view, which may be outdated or empty.
     pub fn get_status(&mut self) -> Result<ClusterStatus, SyncError> {
         self.exchange_json(&AdminRequest::GetStatus)
     }
 
-    /// Proposes `change` once. Repeat it until the status shows the result.
-    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), SyncError> {
+    /// Returns a status whose members and their states a quorum has confirmed.
+    pub fn read_membership(&mut self) -> Result<ClusterStatus, SyncError> {
+        self.exchange_json(&AdminRequest::ReadMembership)
+    }
+
+    /// Commits `change`, and returns a confirmed status that includes it.
+    pub fn change_membership(
+        &mut self,
+        change: MembershipChange,
+    ) -> Result<ClusterStatus, SyncError> {
         self.exchange_json(&AdminRequest::ChangeMembership(change))
     }
 
-    /// Lets the reachable nodes finish recovery without the others.
-    pub fn force_recover(&mut self) -> Result<(), SyncError> {
-        self.exchange_json(&AdminRequest::ForceRecover)
+    /// See [`cdg_replication::Replication::force_recover`].
+    pub fn force_recover(&mut self, command_id: u64) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::ForceRecover { command_id })
+    }
+
+    /// Returns once a quorum has confirmed a serving leader of `shard`.
+    pub fn confirm_shard(&mut self, shard: ShardId) -> Result<(), SyncError> {
+        let request = ScanRequest {
+            shard,
+            start: vec![u8::MAX],
+            end: None,
+            known_digest: None,
+        };
+        self.scan_shard(request).map(drop)
     }
 
     /// Returns a new token and its record. Only its hash is sent to the cluster.

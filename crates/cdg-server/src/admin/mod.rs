@@ -8,6 +8,7 @@
 //! ```
 
 mod client;
+mod membership;
 mod service;
 
 use bytes::Bytes;
@@ -33,8 +34,13 @@ enum AdminRequest {
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     Scan(ScanRequest),
+    /// Returns the status on the membership leader, after a quorum has confirmed its leadership.
+    ReadMembership,
+    /// The same, once the change is committed.
     ChangeMembership(MembershipChange),
-    ForceRecover,
+    ForceRecover {
+        command_id: u64,
+    },
 }
 
 /// Reads one page of a key range from the shard's leader, after a quorum confirmed its leadership.

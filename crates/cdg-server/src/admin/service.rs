@@ -6,11 +6,12 @@ use bytes::Bytes;
 use cdg_node::{ShardRequest, ShardResponse};
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
-use cdg_replication::MembershipError;
+
 use serde::Serialize;
 
+use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
@@ -57,21 +58,15 @@ impl AdminService {
             }
             AdminRequest::ChangeMembership(change) => {
                 tracing::info!(user, ?change, "membership change requested");
-                let result = self
-                    .inbox
-                    .call_node(|node| node.change_membership(change))
-                    .await?;
-                result
-                    .map_err(|error| match error {
-                        MembershipError::Unavailable => create_retry_refusal(error.to_string()),
-                        _ => Refusal::Invalid(error.to_string()),
-                    })
-                    .and_then(encode_json)
+                encode_json(execute_membership_request(&self.inbox, Some(change)).await?)
             }
-            AdminRequest::ForceRecover => {
+            AdminRequest::ReadMembership => {
+                encode_json(execute_membership_request(&self.inbox, None).await?)
+            }
+            AdminRequest::ForceRecover { command_id } => {
                 tracing::warn!(user, "forced recovery requested");
                 self.inbox
-                    .call_node(|node| node.force_recover())
+                    .call_node(move |node| node.get_replication().force_recover(command_id))
                     .await
                     .and_then(encode_json)
             }

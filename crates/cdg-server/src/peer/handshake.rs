@@ -23,7 +23,8 @@ use crate::NodeAddress;
 use crate::secret::ClusterSecret;
 use crate::transport::Stream;
 
-const MAGIC: [u8; 8] = *b"cdgpeer1";
+const MAGIC: [u8; 8] = *b"cdgpeer2";
+const FORMAT1_MAGIC: [u8; 8] = *b"cdgpeer1";
 
 type Nonce = [u8; 32];
 
@@ -97,11 +98,14 @@ impl Session<'_> {
     }
 
     async fn run_acceptor(&self, mut stream: Stream) -> io::Result<Stream> {
-        if read_array(&mut stream).await? != MAGIC {
-            return Err(io::Error::other(
-                "the connection does not use version 1 of the peer protocol",
-            ));
+        match read_array(&mut stream).await? {
+            MAGIC => Ok(()),
+            FORMAT1_MAGIC => {
+                Err("the peer uses format 1; upgrade it to this release and restart it")
+            }
+            _ => Err("the connection does not use version 2 of the peer protocol"),
         }
+        .map_err(io::Error::other)?;
         let nonces = [read_array(&mut stream).await?, rand::random()];
         write_message(&mut stream, &nonces[1]).await?;
         verify_proof(&mut stream, self.compute_proof("dialer", &nonces)).await?;
@@ -161,6 +165,19 @@ mod tests {
             acceptor.run_acceptor(Box::new(far))
         );
         [results.0.is_ok(), results.1.is_ok()]
+    }
+
+    #[tokio::test]
+    async fn peer_of_format_1_is_told_to_upgrade() {
+        let (mut near, far) = tokio::io::duplex(1024);
+        near.write_all(&FORMAT1_MAGIC).await.unwrap();
+        let session = Session {
+            secret: &ClusterSecret::generate(),
+            acceptor_id: 1,
+            tls_binding: [0; 32],
+        };
+        let error = session.run_acceptor(Box::new(far)).await.err().unwrap();
+        assert!(error.to_string().contains("upgrade"), "{error}");
     }
 
     #[tokio::test]

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cdg_node::{Node, NodeError, NodeId};
+use cdg_node::{MembershipChange, Node, NodeError, NodeId};
 use cdg_protocol::host::ConnectionId;
+use cdg_replication::MembershipError;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 
@@ -89,6 +90,35 @@ impl Cluster {
                 process.schedule_input(scheduler, delay, Input::PeerDisconnected(node));
             }
         }
+    }
+
+    /// Submits `change` once to every node that considers itself the membership leader.
+    pub fn change_membership(
+        &mut self,
+        change: &MembershipChange,
+    ) -> Result<bool, MembershipError> {
+        let processes = self
+            .machines
+            .values_mut()
+            .filter_map(|machine| machine.process.as_mut());
+        let results = processes.map(|process| {
+            process
+                .node
+                .get_replication()
+                .change_membership(change.clone())
+        });
+        let not_leader = Err(MembershipError::NotLeader);
+        results.fold(not_leader.clone(), |last, result| {
+            if result == not_leader { last } else { result }
+        })
+    }
+
+    /// Sends the request of a new `force-recover` command to `node`. Returns whether it is running.
+    pub fn force_recovery(&mut self, node: NodeId) -> bool {
+        let command_id = self.get_random().random();
+        self.get_node(node)
+            .map(|node| node.get_replication().force_recover(command_id))
+            .is_some()
     }
 
     /// Removes the machine permanently.

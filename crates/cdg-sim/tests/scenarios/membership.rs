@@ -77,6 +77,7 @@ fn drained_node_holds_nothing_until_it_is_added_again() {
         MembershipChange::Add {
             node: 1,
             address: format_address(1),
+            zone: None,
         },
     ));
 }
@@ -116,15 +117,12 @@ fn dead_node_of_three_is_replaced_by_a_new_one() {
         MembershipChange::Add {
             node: 4,
             address: format_address(4),
+            zone: None,
         },
         MembershipChange::Remove { node: 3 },
     ] {
         cluster.run_for(TIMEOUT);
-        cluster
-            .get_node(1)
-            .unwrap()
-            .change_membership(change)
-            .unwrap();
+        cluster.change_membership(&change).unwrap();
     }
     let nodes = wait_until_healthy(&mut cluster).nodes;
     assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.id)), [1, 2, 4]);
@@ -146,6 +144,7 @@ fn invalid_changes_are_refused() {
             Add {
                 node: 0,
                 address: format_address(4),
+                zone: None,
             },
             MembershipError::InvalidNode,
         ),
@@ -154,6 +153,7 @@ fn invalid_changes_are_refused() {
             Add {
                 node: 4,
                 address: String::new(),
+                zone: None,
             },
             MembershipError::InvalidNode,
         ),
@@ -162,6 +162,7 @@ fn invalid_changes_are_refused() {
             Add {
                 node: 2,
                 address: format_address(4),
+                zone: None,
             },
             conflict.clone(),
         ),
@@ -170,6 +171,7 @@ fn invalid_changes_are_refused() {
             Add {
                 node: 4,
                 address: format_address(2),
+                zone: None,
             },
             conflict,
         ),
@@ -178,6 +180,7 @@ fn invalid_changes_are_refused() {
             Add {
                 node: 4,
                 address: format_address(4),
+                zone: None,
             },
             MembershipError::FixedSizeCluster,
         ),
@@ -186,14 +189,12 @@ fn invalid_changes_are_refused() {
             Add {
                 node: 4,
                 address: format_address(4),
+                zone: None,
             },
             MembershipError::FixedSizeCluster,
         ),
     ] {
         let mut cluster = start_cluster(create_options(node_count, 1));
-        assert_eq!(
-            cluster.get_node(1).unwrap().change_membership(change),
-            Err(expected)
-        );
+        assert_eq!(cluster.change_membership(&change), Err(expected));
     }
 }

@@ -266,7 +266,7 @@ fn force_recover_resumes_a_shard_with_one_dead_and_one_restarted_node() {
     cluster.stop_node(dead, StopMode::PowerLoss);
     restart_node(&mut cluster, restarted);
     assert_no_leader(&mut cluster);
-    cluster.get_node(survivor).unwrap().force_recover();
+    cluster.force_recovery(survivor);
     let leader = wait_for_leader(&mut cluster, &[restarted, survivor]);
     assert!(write_key(&mut cluster, leader, "forced"));
     assert_recovers_with_keys(&mut cluster, &[KEY, "forced"]);
@@ -284,7 +284,7 @@ fn node_that_returns_after_a_lossy_force_recover_discards_its_diverged_state() {
         cluster.stop_node(dead, StopMode::Kill);
         restart_with_disk(&mut cluster, rolled_back, old_disk);
         assert_no_leader(&mut cluster);
-        cluster.get_node(lagging).unwrap().force_recover();
+        cluster.force_recovery(lagging);
         let leader = wait_for_leader(&mut cluster, &[rolled_back, lagging]);
         for index in 0..new_count {
             assert!(write_key(&mut cluster, leader, &format!("forced{index}")));

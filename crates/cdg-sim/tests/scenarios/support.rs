@@ -151,15 +151,13 @@ pub fn assert_recovers_with_keys(cluster: &mut Cluster, keys: &[&str]) {
     }
 }
 
-/// Submits `change` to the first machine, and waits until all replicas have moved.
+/// Commits `change`, and waits until all replicas have moved.
 #[track_caller]
 pub fn change_membership(cluster: &mut Cluster, change: MembershipChange) -> ClusterStatus {
-    let contact = cluster.list_nodes()[0];
-    cluster
-        .get_node(contact)
-        .unwrap()
-        .change_membership(change)
-        .unwrap();
+    assert!(
+        cluster.wait_until(TIMEOUT, |cluster| cluster.change_membership(&change)
+            == Ok(true))
+    );
     cluster.run_for(SECOND);
     wait_until_healthy(cluster)
 }
@@ -173,6 +171,7 @@ pub fn add_node(cluster: &mut Cluster, node: NodeId) -> ClusterStatus {
         MembershipChange::Add {
             node,
             address: format_address(node),
+            zone: None,
         },
     )
 }

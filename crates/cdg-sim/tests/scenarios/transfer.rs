@@ -107,6 +107,9 @@ fn transfer_resumes_after_all_nodes_lose_power() {
     for node in nodes {
         cluster.start_node(node);
     }
+    // A node reports only after it has synced the new incarnations.
+    cluster.run_for(SECOND / 125);
+    assert!(list_leaders(&mut cluster).is_empty());
     // The sender has forgotten its commit index, and cannot commit without the receiver.
     cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = true);
     wait_for_leader(&mut cluster, &[leader]);

@@ -12,6 +12,20 @@ use std::io;
 pub use real::RealDisk;
 pub use simulated::SimulatedDisk;
 
+/// The size of the file system, and the part of it that this process can still allocate.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+impl DiskSpace {
+    pub(crate) const UNLIMITED: Self = Self {
+        total_bytes: u64::MAX,
+        available_bytes: u64::MAX,
+    };
+}
+
 /// One directory without subdirectories.
 pub trait Disk: Send + Sync {
     /// Returns all file names, sorted.
@@ -24,6 +38,7 @@ pub trait Disk: Send + Sync {
     /// Removes `name`. Open handles to the file remain usable.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
+    fn get_space(&self) -> io::Result<DiskSpace>;
 }
 
 /// An open file with positional reads and writes.

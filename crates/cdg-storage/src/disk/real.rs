@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, DiskSpace};
 
 pub struct RealDisk {
     path: PathBuf,
@@ -66,6 +66,18 @@ impl Disk for RealDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        let status = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(match status.f_blocks.saturating_mul(status.f_frsize) {
+            // Some virtual file systems report no size.
+            0 => DiskSpace::UNLIMITED,
+            total_bytes => DiskSpace {
+                total_bytes,
+                available_bytes: status.f_bavail.saturating_mul(status.f_frsize),
+            },
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, DiskSpace};
 
 /// The unit in which a write is torn. It is smaller than a real sector, so small writes tear too.
 const SECTOR_BYTES: usize = 16;
@@ -30,6 +30,7 @@ struct DiskState {
     durable: Directory,
     unsynced: Vec<DirectoryChange>,
     is_full: bool,
+    capacity_bytes: Option<u64>,
     fails_next_sync: bool,
     remaining_operation_count: Option<u64>,
 }
@@ -119,6 +120,11 @@ impl SimulatedDisk {
         self.0.lock().is_full = is_full;
     }
 
+    /// Limits the total size of the files. There is no limit by default.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.lock().capacity_bytes = Some(capacity_bytes);
+    }
+
     /// Lets `operation_count` more writes or syncs succeed, then fails all until [`Self::crash`].
     pub fn fail_after(&self, operation_count: u64) {
         self.0.lock().remaining_operation_count = Some(operation_count);
@@ -149,6 +155,20 @@ impl SimulatedDisk {
 }
 
 impl DiskState {
+    fn get_space(&self) -> DiskSpace {
+        self.capacity_bytes
+            .map_or(DiskSpace::UNLIMITED, |total_bytes| {
+                let sizes = self
+                    .visible
+                    .values()
+                    .map(|inode| inode.lock().visible.len() as u64);
+                DiskSpace {
+                    total_bytes,
+                    available_bytes: total_bytes.saturating_sub(sizes.sum()),
+                }
+            })
+    }
+
     fn find_inode(&self, name: &str) -> io::Result<Inode> {
         let inode = self.visible.get(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(inode.clone())
@@ -222,6 +242,10 @@ fn write_range(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 impl Disk for SimulatedDisk {
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        Ok(self.0.lock().get_space())
+    }
+
     fn list_files(&self) -> io::Result<Vec<String>> {
         Ok(self.0.lock().visible.keys().cloned().collect())
     }
@@ -279,12 +303,15 @@ impl DiskFile for SimulatedFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let state = self.disk.begin_operation()?;
+        let available_bytes = if state.is_full {
+            0
+        } else {
+            state.get_space().available_bytes as usize
+        };
         let mut file = self.inode.lock();
         let offset = offset as usize;
-        let mut written_bytes = bytes.len();
-        if state.is_full {
-            written_bytes = written_bytes.min(file.visible.len().saturating_sub(offset));
-        }
+        let max_length = file.visible.len().saturating_add(available_bytes);
+        let written_bytes = bytes.len().min(max_length.saturating_sub(offset));
         if written_bytes > 0 {
             let bytes = bytes[..written_bytes].to_vec();
             file.record_change(FileChange::Write { offset, bytes });

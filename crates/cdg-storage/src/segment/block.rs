@@ -5,6 +5,7 @@
 //! entry    = shard:varint shared_prefix_length:varint suffix_length:varint suffix value
 //! value    = 0                          deleted
 //!          | 1 location                 stored elsewhere in the file
+//!          | 1 id:varint 0 length:u32   stored under this key in a sealed file
 //!          | (length + 2):varint bytes  inline
 //! location = offset:varint length:varint crc:u32
 //! ```
@@ -42,6 +43,14 @@ pub(crate) enum Value {
     Deleted,
     Inline(Bytes),
     External(Location),
+    Sealed(SealedReference),
+}
+
+/// Refers to the value of the same key in a sealed file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SealedReference {
+    pub id: u64,
+    pub length: u32,
 }
 
 /// A decoded block with at least one entry, in strictly ascending key order.
@@ -111,7 +120,14 @@ impl Block {
             previous_start = start;
             let value = match reader.read_varint()? {
                 DELETED_TAG => Value::Deleted,
-                EXTERNAL_TAG => Value::External(Location::decode(&mut reader)?),
+                EXTERNAL_TAG => match Location::decode(&mut reader)? {
+                    Location {
+                        offset: id,
+                        length: 0,
+                        checksum: length,
+                    } => Value::Sealed(SealedReference { id, length }),
+                    location => Value::External(location),
+                },
                 tag => {
                     let bytes = reader.read_slice((tag - FIRST_INLINE_TAG) as usize)?;
                     Value::Inline(content.slice_ref(bytes))
@@ -172,6 +188,15 @@ impl BlockBuilder {
             Value::External(location) => {
                 write_varint(output, EXTERNAL_TAG);
                 location.encode(output);
+            }
+            Value::Sealed(reference) => {
+                write_varint(output, EXTERNAL_TAG);
+                Location {
+                    offset: reference.id,
+                    length: 0,
+                    checksum: reference.length,
+                }
+                .encode(output);
             }
             Value::Inline(bytes) => {
                 write_varint(output, FIRST_INLINE_TAG + bytes.len() as u64);

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
-use super::{Block, BlockCache, Segment, TREE_HEIGHT, Value};
-use crate::error::{Result, StorageError};
+use super::{Block, BlockCache, Location, Segment, TREE_HEIGHT, Value};
+use crate::error::{Damage, Result, StorageError};
 use crate::key::{KeyRange, KeyRef};
 
 pub(crate) struct SegmentCursor<'a> {
@@ -38,12 +36,20 @@ impl<'a> SegmentCursor<'a> {
         self.segments[0].metadata.generation
     }
 
-    /// Returns `None` if the current entry is a deletion.
-    pub fn read_value(&self) -> Result<Option<Bytes>> {
-        match self.get_entry().expect("the cursor is not at the end").1 {
-            Value::Deleted => Ok(None),
-            Value::Inline(bytes) => Ok(Some(bytes.clone())),
-            Value::External(location) => self.segments[0].read_location(*location).map(Some),
+    pub fn get_value(&self) -> &Value {
+        self.get_entry().expect("the cursor is not at the end").1
+    }
+
+    /// Returns the current value, with an external one loaded.
+    pub fn read_value(&self) -> Result<Value> {
+        let segment = &self.segments[0];
+        match *self.get_value() {
+            Value::External(location) if segment.lost_offsets.contains(&location.offset) => {
+                Ok(Value::Deleted)
+            }
+            Value::External(location) => (segment.read_location(location).map(Value::Inline))
+                .map_err(|error| error.with_damage(self.describe_damage(location))),
+            ref value => Ok(value.clone()),
         }
     }
 
@@ -57,28 +63,54 @@ impl<'a> SegmentCursor<'a> {
         block.get_entry(*index)
     }
 
+    /// `location` belongs to the last entry of the path, or is the root if the path is empty.
+    fn describe_damage(&self, location: Location) -> Damage {
+        let metadata = &self.segments[0].metadata;
+        let last_key = self.get_key().unwrap_or(metadata.last_key.as_ref());
+        let mut path = self.path.iter().rev();
+        let previous = path.find_map(|(block, index)| block.get_entry(index.checked_sub(1)?));
+        let first_key = match previous {
+            _ if self.path.len() == TREE_HEIGHT => last_key,
+            Some((key, _)) => key,
+            None => metadata.first_key.as_ref(),
+        };
+        Damage {
+            segment_number: metadata.number,
+            offset: location.offset,
+            first_key: first_key.to_key(),
+            last_key: last_key.to_key(),
+        }
+    }
+
     /// Leaves exhausted blocks and descends to a data entry, skipping keys less than `min_key`.
     fn complete_path(&mut self, min_key: KeyRef<'_>, cache: &BlockCache) -> Result<()> {
         while let Some(segment) = self.segments.first() {
             let location = match self.get_entry() {
-                None if self.path.is_empty() => segment.metadata.root,
+                None if self.path.is_empty() => Some(segment.metadata.root),
                 None => {
                     self.path.pop();
-                    match self.path.last_mut() {
-                        Some((_, index)) => *index += 1,
-                        None => self.segments = &self.segments[1..],
-                    }
-                    continue;
+                    None
                 }
                 Some(_) if self.path.len() == TREE_HEIGHT => break,
-                Some((_, Value::External(location))) => *location,
+                Some((_, Value::External(location))) => Some(*location),
                 Some(_) => {
                     let reason = "an index entry has no block location";
                     return Err(StorageError::new_corrupt(segment.get_file_name(), reason));
                 }
             };
-            let block = segment.load_block(location, cache)?;
-            let index = block.find_lower_bound(min_key);
+            let Some(location) =
+                location.filter(|next| !segment.lost_offsets.contains(&next.offset))
+            else {
+                match self.path.last_mut() {
+                    Some((_, index)) => *index += 1,
+                    None => self.segments = &self.segments[1..],
+                }
+                continue;
+            };
+            let block = segment
+                .load_block(location, cache)
+                .map_err(|error| error.with_damage(self.describe_damage(location)))?;
+            let index = block.find_lower_bound(min_key.max(segment.metadata.start_key.as_ref()));
             self.path.push((block, index));
         }
         Ok(())

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::block::Block;
-pub(crate) use self::block::{Location, Value};
+pub(crate) use self::block::{Location, SealedReference, Value};
 pub(crate) use self::cache::BlockCache;
 pub(crate) use self::cursor::SegmentCursor;
 pub(crate) use self::writer::SegmentWriter;
@@ -38,6 +38,8 @@ pub(crate) struct SegmentMetadata {
     pub generation: u64,
     pub first_key: Key,
     pub last_key: Key,
+    /// A compaction has moved the entries before this key, so cursors skip them.
+    pub start_key: Key,
     /// The last bytes of the file.
     pub root: Location,
 }
@@ -46,12 +48,18 @@ pub(crate) struct SegmentMetadata {
 pub(crate) struct Segment {
     pub metadata: SegmentMetadata,
     file: Arc<File>,
+    /// Damaged blocks and values, which cursors skip.
+    pub lost_offsets: Vec<u64>,
 }
 
 impl Segment {
     pub fn open(directory: &Directory, metadata: SegmentMetadata) -> Result<Self> {
         let file = Arc::new(directory.open_file(FileName::Segment(metadata.number))?);
-        let segment = Self { metadata, file };
+        let segment = Self {
+            metadata,
+            file,
+            lost_offsets: Vec::new(),
+        };
         let (actual, expected) = (segment.file.get_length()?, segment.get_byte_count());
         if actual != expected {
             let reason = format!("length is {actual} bytes, expected {expected}");

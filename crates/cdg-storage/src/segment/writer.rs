@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::block::BlockBuilder;
 use super::{Location, Segment, SegmentMetadata, TREE_HEIGHT, Value};
 use crate::error::Result;
@@ -43,13 +41,14 @@ impl SegmentWriter {
         self.buffer_offset + self.buffer.len() as u64
     }
 
-    /// `key` must be greater than every key added before. A `value` of `None` is a deletion.
-    pub fn add_entry(&mut self, key: KeyRef<'_>, value: Option<Bytes>) -> Result<()> {
+    /// `key` must be greater than every key added before, and `value` must not be external.
+    pub fn add_entry(&mut self, key: KeyRef<'_>, value: Value) -> Result<()> {
         self.first_key.get_or_insert_with(|| key.to_key());
         let value = match value {
-            None => Value::Deleted,
-            Some(bytes) if bytes.len() <= self.block_bytes / 2 => Value::Inline(bytes),
-            Some(bytes) => Value::External(self.append_bytes(&bytes)?),
+            Value::Inline(bytes) if bytes.len() > self.block_bytes / 2 => {
+                Value::External(self.append_bytes(&bytes)?)
+            }
+            value => value,
         };
         self.builders[0].add_entry(key, &value);
         self.finish_blocks(self.block_bytes)
@@ -67,8 +66,10 @@ impl SegmentWriter {
                 generation,
                 first_key: self.first_key.expect("the segment has an entry"),
                 last_key: self.builders[0].get_last_key().to_key(),
+                start_key: Key::default(),
                 root,
             },
+            lost_offsets: Vec::new(),
             file: Arc::new(self.file),
         })
     }

@@ -1,6 +1,6 @@
 //! The blocking work on segments: flush, compaction, erasure and checksum verification.
 //!
-//! Each job writes at most one segment, and may run again after a write error.
+//! Each job writes at most one segment and one sealed file, and may run again after a write error.
 
 use std::slice;
 use std::sync::Arc;
@@ -11,20 +11,29 @@ use super::merge::Merger;
 use super::tombstone::RangeTombstone;
 use crate::error::Result;
 use crate::file::{Directory, FileName};
-use crate::key::{Key, KeyRange};
-use crate::segment::{BlockCache, Segment, SegmentCursor, SegmentWriter};
+use crate::key::{Key, KeyRange, KeyRef, get_successor};
+use crate::segment::{BlockCache, SealedReference, Segment, SegmentCursor, SegmentWriter, Value};
+
+/// Holds the path to one key in every layer.
+const LOOKUP_CACHE_BYTES: usize = 4 << 20;
 
 /// The parameters and the result of writing one segment.
 pub(super) struct SegmentOutput {
+    /// The sealed file has the next number.
     pub number: u64,
     pub generation: u64,
     pub block_bytes: usize,
+    /// For the segment and the sealed file together.
     pub max_bytes: u64,
+    pub sealed_value_bytes: usize,
     /// Deletions are needed only while an older layer exists.
     pub keeps_deletions: bool,
     /// The result. `None` if the input had no entry to keep.
     pub segment: Option<Segment>,
-    /// The first key that was not written because the segment had reached `max_bytes`.
+    pub sealed_file: Option<Segment>,
+    /// The references of the input that the result lacks.
+    pub dropped_references: Vec<SealedReference>,
+    /// The first key that was not written because the output had reached `max_bytes`.
     pub next_key: Option<Key>,
 }
 
@@ -34,61 +43,91 @@ pub(crate) struct FlushJob {
     pub(super) output: SegmentOutput,
 }
 
-/// Merges adjacent layers from `start_key` on, until one segment is full.
+/// Merges the first entries of adjacent layers, until the output is full.
 pub(crate) struct CompactionJob {
     /// From oldest to newest.
     pub(super) layers: Vec<Layer>,
-    pub(super) start_key: Key,
     pub(super) tombstones: Vec<RangeTombstone>,
     pub(super) output: SegmentOutput,
 }
 
-/// Rewrites one segment without the entries that `tombstones` delete, if it has any.
+/// Rewrites one segment without its lost blocks and the entries that `tombstones` delete.
 pub(crate) struct ErasureJob {
     pub(super) segment: Segment,
     pub(super) tombstones: Vec<RangeTombstone>,
+    /// Otherwise the file is kept if `tombstones` delete nothing in it.
+    pub(super) is_rewrite_required: bool,
+    /// For a sealed file: its ID, and the layers that decide which of its values are still in use.
+    pub(super) references: Option<(u64, Arc<Vec<Layer>>)>,
     pub(super) output: SegmentOutput,
 }
 
-/// Verifies every checksum of one segment.
+/// Verifies the checksums of about `max_bytes` of one segment.
 pub(crate) struct ScrubJob {
     pub(super) segment: Segment,
+    pub(super) max_bytes: usize,
+    /// Where to start, and afterwards where to continue; `None` at the end of the segment.
+    pub(super) next_key: Option<Key>,
 }
 
 impl SegmentOutput {
-    fn write_segment(&mut self, directory: &Directory, merger: Merger<'_>) -> Result<()> {
-        let result = self.write_entries(directory, merger);
-        if result.is_err() {
+    /// Writes the entries of `merger` whose keys satisfy `filter`.
+    fn write_segment(
+        &mut self,
+        directory: &Directory,
+        merger: Merger<'_>,
+        filter: impl Fn(KeyRef<'_>) -> Result<bool>,
+    ) -> Result<()> {
+        let result = self.write_entries(directory, merger, filter);
+        for number in (self.number..=self.number + 1).filter(|_| result.is_err()) {
             // The partial file would keep the disk full. If this fails too, the next attempt
             // overwrites the file, or the next start removes it.
-            let _ = directory.remove_file(&FileName::Segment(self.number));
+            let _ = directory.remove_file(&FileName::Segment(number));
         }
         result
     }
 
-    fn write_entries(&mut self, directory: &Directory, merger: Merger<'_>) -> Result<()> {
-        let mut writer = None;
-        merger.visit_entries(|key, source| {
-            if writer.as_ref().map_or(0, SegmentWriter::get_byte_count) >= self.max_bytes {
+    fn write_entries(
+        &mut self,
+        directory: &Directory,
+        merger: Merger<'_>,
+        filter: impl Fn(KeyRef<'_>) -> Result<bool>,
+    ) -> Result<()> {
+        let (mut writer, mut sealed_writer) = (None, None);
+        let add_entry =
+            |writer: &mut Option<SegmentWriter>, number, key: KeyRef<'_>, value| match writer {
+                Some(writer) => writer.add_entry(key, value),
+                None => writer
+                    .insert(SegmentWriter::create(directory, number, self.block_bytes)?)
+                    .add_entry(key, value),
+            };
+        self.dropped_references = merger.visit_entries(|key, source| {
+            let sizes = writer
+                .iter()
+                .chain(&sealed_writer)
+                .map(SegmentWriter::get_byte_count);
+            if sizes.sum::<u64>() >= self.max_bytes {
                 self.next_key = Some(key.to_key());
                 return Ok(false);
             }
-            let value = source.read_value()?;
-            if value.is_none() && !self.keeps_deletions {
+            if !filter(key)? {
                 return Ok(true);
             }
-            let writer = match &mut writer {
-                Some(writer) => writer,
-                None => writer.insert(SegmentWriter::create(
-                    directory,
-                    self.number,
-                    self.block_bytes,
-                )?),
+            let value = match source.read_value()? {
+                Value::Deleted if !self.keeps_deletions => return Ok(true),
+                Value::Inline(bytes) if bytes.len() >= self.sealed_value_bytes => {
+                    let (id, length) = (self.number + 1, bytes.len() as u32);
+                    add_entry(&mut sealed_writer, id, key, Value::Inline(bytes))?;
+                    Value::Sealed(SealedReference { id, length })
+                }
+                value => value,
             };
-            writer.add_entry(key, value)?;
-            Ok(true)
+            add_entry(&mut writer, self.number, key, value).map(|()| true)
         })?;
         if let Some(writer) = writer {
+            self.sealed_file = sealed_writer
+                .map(|writer| writer.finish(self.generation))
+                .transpose()?;
             self.segment = Some(writer.finish(self.generation)?);
             directory.sync_names()?;
         }
@@ -102,48 +141,87 @@ impl FlushJob {
         let mut merger = Merger::new(KeyRange::ALL, &[], &cache);
         let entries = self.memtable.iterate_range(KeyRange::ALL);
         merger.add_memtable(self.memtable.generation, entries);
-        self.output.write_segment(directory, merger)
+        self.output.write_segment(directory, merger, |_| Ok(true))
     }
 }
 
 impl CompactionJob {
     pub fn run(&mut self, directory: &Directory) -> Result<()> {
-        let range = KeyRange {
-            start: self.start_key.as_ref(),
-            ..KeyRange::ALL
-        };
         let cache = BlockCache::default();
-        let mut merger = Merger::new(range, &self.tombstones, &cache);
-        for layer in self.layers.iter().rev() {
-            merger.add_layer(layer)?;
-        }
-        self.output.write_segment(directory, merger)
+        let mut merger = Merger::new(KeyRange::ALL, &self.tombstones, &cache);
+        merger.add_layers(&self.layers)?;
+        self.output.write_segment(directory, merger, |_| Ok(true))
     }
 }
 
 impl ErasureJob {
     pub fn run(&mut self, directory: &Directory) -> Result<()> {
-        let layer = slice::from_ref(&self.segment);
-        let cache = BlockCache::default();
+        let cache = &BlockCache::new(LOOKUP_CACHE_BYTES);
+        if !self.is_rewrite_required && !self.has_deleted_entries(cache)? {
+            let segment = self.output.segment.insert(self.segment.clone());
+            segment.metadata.generation = self.output.generation;
+            return Ok(());
+        }
+        let mut merger = Merger::new(KeyRange::ALL, &self.tombstones, cache);
+        merger.add_layer(slice::from_ref(&self.segment))?;
+        self.output
+            .write_segment(directory, merger, |key| match &self.references {
+                Some((id, layers)) => Ok(find_sealed_id(layers, key, cache)? == Some(*id)),
+                None => Ok(true),
+            })
+    }
+
+    fn has_deleted_entries(&self, cache: &BlockCache) -> Result<bool> {
+        // The entries before `start_key` are still in the file.
+        let mut layer = [self.segment.clone()];
+        layer[0].metadata.start_key = Key::default();
         for range in self.tombstones.iter().map(RangeTombstone::get_range) {
-            let cursor = SegmentCursor::seek(layer, range, &cache)?;
+            let cursor = SegmentCursor::seek(&layer, range, cache)?;
             if cursor.get_key().is_some_and(|key| key < range.end) {
-                let mut merger = Merger::new(KeyRange::ALL, &self.tombstones, &cache);
-                merger.add_layer(layer)?;
-                return self.output.write_segment(directory, merger);
+                return Ok(true);
             }
         }
-        let segment = self.output.segment.insert(self.segment.clone());
-        segment.metadata.generation = self.output.generation;
-        Ok(())
+        Ok(false)
     }
 }
 
+/// Returns the sealed file that the newest entry of `key` refers to.
+fn find_sealed_id(layers: &[Layer], key: KeyRef<'_>, cache: &BlockCache) -> Result<Option<u64>> {
+    let (end, mut reference) = (get_successor(key.bytes), None);
+    let mut merger = Merger::new(KeyRange::new(key.shard, key.bytes, Some(&end)), &[], cache);
+    merger.add_layers(layers)?;
+    merger.visit_entries(|_, source| {
+        reference = source.get_sealed_reference();
+        Ok(false)
+    })?;
+    Ok(reference.map(|reference| reference.id))
+}
+
 impl ScrubJob {
-    pub fn run(&self) -> Result<()> {
-        let cache = BlockCache::default();
-        let mut merger = Merger::new(KeyRange::ALL, &[], &cache);
+    pub fn run(&mut self) -> Result<()> {
+        let (start, cache) = (
+            self.next_key.take().unwrap_or_default(),
+            BlockCache::default(),
+        );
+        let mut merger = Merger::new(
+            KeyRange {
+                start: start.as_ref(),
+                ..KeyRange::ALL
+            },
+            &[],
+            &cache,
+        );
         merger.add_layer(slice::from_ref(&self.segment))?;
-        merger.visit_entries(|_, source| source.read_value().map(|_| true))
+        let mut byte_count = 0;
+        let result = merger.visit_entries(|key, source| {
+            if byte_count >= self.max_bytes {
+                self.next_key = Some(key.to_key());
+            } else if let Value::Inline(value) = source.read_value()? {
+                byte_count += value.len();
+            }
+            byte_count += key.bytes.len();
+            Ok(self.next_key.is_none())
+        });
+        result.map(drop)
     }
 }

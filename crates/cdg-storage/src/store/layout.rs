@@ -3,19 +3,21 @@
 //! A flush adds a layer. Layers of similar size form a tier, and a full tier is merged into one
 //! layer, so the number of layers and the write amplification are logarithmic in the data size.
 //!
-//! A compaction proceeds one output segment at a time. Between two steps, an erasure or a
-//! compaction of newer layers may run, so a large compaction never lets small layers accumulate.
+//! A compaction proceeds one output segment at a time, and each step frees the input that it has
+//! consumed. Between two steps, an erasure or a compaction of newer layers may run, so a large
+//! compaction never lets small layers accumulate.
 
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::jobs::{CompactionJob, ErasureJob, SegmentOutput};
+use super::sealed::{SealedFile, SealedFiles};
 use super::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
-use crate::error::Result;
+use crate::error::{Damage, Result};
 use crate::file::Directory;
-use crate::key::Key;
+
 use crate::segment::{Segment, SegmentMetadata};
 
 /// The size ratio between adjacent tiers, and the number of layers that fills a tier.
@@ -34,6 +36,9 @@ pub(crate) struct LayoutMetadata {
     pub next_segment_number: u64,
     /// From oldest to newest.
     pub layers: Vec<Vec<SegmentMetadata>>,
+    pub sealed_files: Vec<(u64, SealedFile<SegmentMetadata>)>,
+    /// The scrubber has verified the segments below this number in its current pass.
+    pub scrub_number: u64,
     pub tombstones: Vec<RangeTombstone>,
 }
 
@@ -41,23 +46,21 @@ pub(crate) struct Layout {
     config: StorageConfig,
     /// The generation of the last flushed memtable.
     generation: u64,
-    next_segment_number: u64,
+    pub(super) next_segment_number: u64,
+    scrub_number: u64,
+    /// Nothing is rewritten until this generation is flushed, whose checkpoint records all damage.
+    damage_generation: u64,
+    pub(super) sealed_files: SealedFiles,
     /// From oldest to newest. Snapshots share this and `tombstones`.
     pub(super) layers: Arc<Vec<Layer>>,
     /// Includes the tombstones of memtables that are not flushed yet.
     pub(super) tombstones: Arc<Vec<RangeTombstone>>,
-    /// Unfinished compactions. Each has newer input layers than the one before it.
-    compactions: Vec<Compaction>,
+    /// The input layers of each unfinished compaction, oldest first. The next layer is its output.
+    compactions: Vec<Range<usize>>,
     /// Replaced segments that the durable manifest may still refer to.
     obsolete_segments: Vec<Segment>,
     /// Whether the metadata changed since [`Self::take_changes`].
     is_changed: bool,
-}
-
-struct Compaction {
-    layer_indexes: Range<usize>,
-    next_key: Key,
-    output: Layer,
 }
 
 impl Layout {
@@ -69,8 +72,20 @@ impl Layout {
         let open_segment = |segment| Segment::open(directory, segment);
         let open_layer = |layer: Vec<_>| layer.into_iter().map(open_segment).collect();
         let layers = metadata.layers.into_iter().map(open_layer);
+        let sealed_files = metadata.sealed_files.into_iter().map(|(id, file)| {
+            Ok((
+                id,
+                SealedFile {
+                    segment: open_segment(file.segment)?,
+                    garbage_bytes: file.garbage_bytes,
+                },
+            ))
+        });
         Ok(Self {
             config,
+            scrub_number: metadata.scrub_number,
+            damage_generation: 0,
+            sealed_files: sealed_files.collect::<Result<_>>()?,
             generation: metadata.generation,
             next_segment_number: metadata.next_segment_number,
             layers: Arc::new(layers.collect::<Result<_>>()?),
@@ -89,8 +104,48 @@ impl Layout {
         self.layers.len()
     }
 
+    /// Includes the sealed files.
     pub fn list_segments(&self) -> impl Iterator<Item = &Segment> {
-        self.layers.iter().flatten()
+        let sealed = self.sealed_files.values().map(|file| &file.segment);
+        self.layers.iter().flatten().chain(sealed)
+    }
+
+    pub(super) fn get_scrub_number(&self) -> u64 {
+        self.scrub_number
+    }
+
+    pub(super) fn set_scrub_number(&mut self, number: u64) {
+        self.is_changed |= mem::replace(&mut self.scrub_number, number) != number;
+    }
+
+    /// Makes cursors skip `damage`, and returns whether it is new and in a live segment.
+    /// `generation` is that of the current memtable.
+    pub fn mark_damage(&mut self, damage: &Damage, generation: u64) -> bool {
+        let is_affected = |segment: &Segment| {
+            segment.metadata.number == damage.segment_number
+                && !segment.lost_offsets.contains(&damage.offset)
+        };
+        let sealed_id = self
+            .sealed_files
+            .iter()
+            .find_map(|(&id, file)| is_affected(&file.segment).then_some(id));
+        let segment = match sealed_id {
+            Some(id) => self.sealed_files.get_mut(&id).map(|file| &mut file.segment),
+            None => Arc::make_mut(&mut self.layers)
+                .iter_mut()
+                .flatten()
+                .find(|segment| is_affected(segment)),
+        };
+        let Some(segment) = segment else {
+            return false;
+        };
+        segment.lost_offsets.push(damage.offset);
+        self.damage_generation = generation;
+        true
+    }
+
+    pub fn get_damage_generation(&self) -> u64 {
+        self.damage_generation
     }
 
     /// Returns the number of range tombstones and replaced segments that still exist.
@@ -114,7 +169,18 @@ impl Layout {
         }
         let get_metadata = |segment: &Segment| segment.metadata.clone();
         let list_metadata = |layer: &Layer| layer.iter().map(get_metadata).collect();
+        let sealed_files = self.sealed_files.iter().map(|(&id, file)| {
+            (
+                id,
+                SealedFile {
+                    segment: get_metadata(&file.segment),
+                    garbage_bytes: file.garbage_bytes,
+                },
+            )
+        });
         let metadata = LayoutMetadata {
+            sealed_files: sealed_files.collect(),
+            scrub_number: self.scrub_number,
             generation: self.generation,
             next_segment_number: self.next_segment_number,
             layers: self.layers.iter().map(list_metadata).collect(),
@@ -124,14 +190,17 @@ impl Layout {
     }
 
     pub(super) fn create_output(&mut self, generation: u64) -> SegmentOutput {
-        self.next_segment_number += 1;
+        self.next_segment_number += 2;
         SegmentOutput {
-            number: self.next_segment_number - 1,
+            number: self.next_segment_number - 2,
             generation,
             block_bytes: self.config.block_bytes,
             max_bytes: u64::MAX,
+            sealed_value_bytes: usize::MAX,
             keeps_deletions: true,
             segment: None,
+            sealed_file: None,
+            dropped_references: Vec::new(),
             next_key: None,
         }
     }
@@ -142,27 +211,58 @@ impl Layout {
         self.is_changed = true;
     }
 
+    /// The layers come first, because their erasure shows which sealed files are affected.
     pub fn poll_erasure(&mut self) -> Option<ErasureJob> {
-        let segment = self.list_flushed_tombstones().find_map(|tombstone| {
-            self.list_segments()
-                .find(|segment| tombstone.applies_to(segment))
+        let in_layers = self.layers.iter().flatten().find_map(|segment| {
+            let is_damaged = !segment.lost_offsets.is_empty();
+            (is_damaged
+                || self
+                    .list_flushed_tombstones()
+                    .any(|tombstone| tombstone.applies_to(segment)))
+            .then_some((segment, is_damaged, None))
+        });
+        let (segment, is_rewrite_required, sealed_id) = in_layers.or_else(|| {
+            self.sealed_files.iter().find_map(|(&id, file)| {
+                (file.needs_rewrite()
+                    || self
+                        .list_flushed_tombstones()
+                        .any(|tombstone| file.needs_erasure(tombstone)))
+                .then(|| (&file.segment, file.needs_rewrite(), Some(id)))
+            })
         })?;
         let tombstones = self.list_flushed_tombstones();
         let tombstones = tombstones.filter(|tombstone| tombstone.applies_to(segment));
         Some(ErasureJob {
             segment: segment.clone(),
             tombstones: tombstones.cloned().collect(),
+            is_rewrite_required,
+            references: sealed_id.map(|id| (id, self.layers.clone())),
             output: self.create_output(self.generation),
         })
     }
 
-    pub fn complete_erasure(&mut self, job: ErasureJob) {
+    pub fn complete_erasure(&mut self, mut job: ErasureJob) {
+        self.update_sealed_files(&mut job.output);
         let is_input = |segment: &Segment| segment.metadata.number == job.segment.metadata.number;
         let is_file_kept = job.output.segment.as_ref().is_some_and(is_input);
-        let (index, layer) = (Arc::make_mut(&mut self.layers).iter_mut())
-            .find_map(|layer| Some((layer.iter().position(is_input)?, layer)))
-            .expect("no other job replaces a segment during an erasure");
-        layer.splice(index..=index, job.output.segment);
+        if let Some((id, _)) = job.references {
+            let previous = self.sealed_files.remove(&id).filter(|_| is_file_kept);
+            let garbage_bytes = previous.map_or(0, |file| file.garbage_bytes);
+            self.sealed_files.extend(job.output.segment.map(|segment| {
+                (
+                    id,
+                    SealedFile {
+                        segment,
+                        garbage_bytes,
+                    },
+                )
+            }));
+        } else {
+            let (index, layer) = (Arc::make_mut(&mut self.layers).iter_mut())
+                .find_map(|layer| Some((layer.iter().position(is_input)?, layer)))
+                .expect("no other job replaces a segment during an erasure");
+            layer.splice(index..=index, job.output.segment);
+        }
         if !is_file_kept {
             self.obsolete_segments.push(job.segment);
         }
@@ -171,45 +271,79 @@ impl Layout {
 
     /// Returns the next step of the newest compaction, which it starts if a tier is full.
     pub fn poll_compaction(&mut self) -> Option<CompactionJob> {
-        if let Some(layer_indexes) = self.select_layers() {
-            self.compactions.push(Compaction {
-                layer_indexes,
-                next_key: Key::default(),
-                output: Layer::new(),
-            });
+        if let Some(inputs) = self.select_layers() {
+            self.compactions.push(inputs);
+            Arc::make_mut(&mut self.layers).push(Layer::new());
         }
-        let compaction = self.compactions.last()?;
+        let inputs = self.compactions.last()?.clone();
+        let max_bytes = self.config.segment_bytes as u64;
+        // Sealed files are never merged, so a small compaction creates none.
+        let segments = self.layers[inputs.start..=inputs.end].iter().flatten();
+        let is_large = segments.map(Segment::get_byte_count).sum::<u64>() >= max_bytes / 2;
         Some(CompactionJob {
-            layers: self.layers[compaction.layer_indexes.clone()].to_vec(),
-            start_key: compaction.next_key.clone(),
             tombstones: self.list_flushed_tombstones().cloned().collect(),
             output: SegmentOutput {
-                max_bytes: self.config.segment_bytes as u64,
-                keeps_deletions: compaction.layer_indexes.start > 0,
+                max_bytes,
+                sealed_value_bytes: if is_large {
+                    self.config.sealed_value_bytes
+                } else {
+                    usize::MAX
+                },
+                keeps_deletions: inputs.start > 0,
                 ..self.create_output(self.generation)
             },
+            layers: self.layers[inputs].to_vec(),
         })
     }
 
-    pub fn complete_compaction_step(&mut self, job: CompactionJob) {
-        let mut compaction = self.compactions.pop().expect("a compaction is running");
-        compaction.output.extend(job.output.segment);
-        if let Some(next_key) = job.output.next_key {
-            compaction.next_key = next_key;
-            self.compactions.push(compaction);
-        } else {
-            let inputs = Arc::make_mut(&mut self.layers)
-                .splice(compaction.layer_indexes, [compaction.output]);
-            self.obsolete_segments.extend(inputs.flatten());
-            self.is_changed = true;
+    pub fn complete_compaction_step(&mut self, mut job: CompactionJob) {
+        self.update_sealed_files(&mut job.output);
+        self.is_changed = true;
+        let inputs = self
+            .compactions
+            .last()
+            .expect("a compaction is running")
+            .clone();
+        let layers = Arc::make_mut(&mut self.layers);
+        layers[inputs.end].extend(job.output.segment);
+        let Some(next_key) = job.output.next_key else {
+            self.compactions.pop();
+            return self
+                .obsolete_segments
+                .extend(layers.drain(inputs).flatten());
+        };
+        for layer in &mut layers[inputs] {
+            let consumed_count =
+                layer.partition_point(|segment| segment.metadata.last_key < next_key);
+            self.obsolete_segments.extend(layer.drain(..consumed_count));
+            if let Some(Segment { metadata, .. }) = layer.first_mut()
+                && metadata.start_key < next_key
+            {
+                metadata.start_key = next_key.clone();
+            }
         }
     }
 
-    /// Discards the output of all unfinished compactions, to free disk space.
+    /// Leaves the input and output layers of the unfinished compactions as ordinary layers.
     pub fn cancel_compactions(&mut self) {
-        for compaction in self.compactions.drain(..) {
-            self.is_changed |= !compaction.output.is_empty();
-            self.obsolete_segments.extend(compaction.output);
+        self.compactions.clear();
+        Arc::make_mut(&mut self.layers).retain(|layer| !layer.is_empty());
+    }
+
+    fn update_sealed_files(&mut self, output: &mut SegmentOutput) {
+        for reference in &output.dropped_references {
+            if let Some(file) = self.sealed_files.get_mut(&reference.id) {
+                file.garbage_bytes += u64::from(reference.length);
+            }
+        }
+        if let Some(segment) = output.sealed_file.take() {
+            self.sealed_files.insert(
+                segment.metadata.number,
+                SealedFile {
+                    segment,
+                    garbage_bytes: 0,
+                },
+            );
         }
     }
 
@@ -221,17 +355,23 @@ impl Layout {
 
     fn remove_completed_tombstones(&mut self) {
         Arc::make_mut(&mut self.tombstones).retain(|tombstone| {
-            let outputs = self.compactions.iter().map(|compaction| &compaction.output);
-            let mut segments = self.layers.iter().chain(outputs).flatten();
             tombstone.generation > self.generation
-                || segments.any(|segment| tombstone.applies_to(segment))
+                || self
+                    .layers
+                    .iter()
+                    .flatten()
+                    .any(|segment| tombstone.applies_to(segment))
+                || self
+                    .sealed_files
+                    .values()
+                    .any(|file| file.needs_erasure(tombstone))
         });
     }
 
     /// Returns the layers of the lowest full tier together with all newer, smaller layers.
     fn select_layers(&self) -> Option<Range<usize>> {
         let running = self.compactions.last();
-        let first_index = running.map_or(0, |compaction| compaction.layer_indexes.end);
+        let first_index = running.map_or(0, |inputs| inputs.end + 1);
         let candidates = self.layers[first_index..].iter().rev();
         let tiers: Vec<u32> = candidates.map(|layer| self.compute_tier(layer)).collect();
         (0..=*tiers.iter().max()?).find_map(|max_tier| {

@@ -2,13 +2,11 @@
 
 use std::cmp::Ordering;
 
-use bytes::Bytes;
-
 use super::memtable::{MemtableEntry, MemtableIterator};
 use super::tombstone::{RangeTombstone, TombstoneFilter};
 use crate::error::Result;
 use crate::key::{KeyRange, KeyRef};
-use crate::segment::{BlockCache, Segment, SegmentCursor};
+use crate::segment::{BlockCache, SealedReference, Segment, SegmentCursor, Value};
 
 /// A position in one sorted input.
 pub(super) enum Source<'a> {
@@ -43,10 +41,22 @@ impl Source<'_> {
         }
     }
 
-    /// Returns `None` if the current entry is a deletion.
-    pub fn read_value(&self) -> Result<Option<Bytes>> {
+    pub fn get_sealed_reference(&self) -> Option<SealedReference> {
+        let Self::Segments(cursor) = self else {
+            return None;
+        };
+        let Value::Sealed(reference) = cursor.get_value() else {
+            return None;
+        };
+        Some(*reference)
+    }
+
+    /// Never returns an external value.
+    pub fn read_value(&self) -> Result<Value> {
         match self {
-            Self::Memtable { current, .. } => Ok(current.and_then(|(_, value)| value.clone())),
+            Self::Memtable { current, .. } => Ok(current
+                .and_then(|(_, value)| value.clone())
+                .map_or(Value::Deleted, Value::Inline)),
             Self::Segments(cursor) => cursor.read_value(),
         }
     }
@@ -91,6 +101,14 @@ impl<'a> Merger<'a> {
         Ok(())
     }
 
+    /// `layers` is ordered from oldest to newest.
+    pub fn add_layers(&mut self, layers: &'a [Vec<Segment>]) -> Result<()> {
+        layers
+            .iter()
+            .rev()
+            .try_for_each(|layer| self.add_layer(layer))
+    }
+
     fn add_source(&mut self, source: Source<'a>) {
         if source.get_key().is_some_and(|key| key < self.range.end) {
             self.sources.push(source);
@@ -98,11 +116,13 @@ impl<'a> Merger<'a> {
     }
 
     /// Calls `visit` in key order until it returns `false`. Entries under a range tombstone are
-    /// skipped, but deletions of single keys are visited.
+    /// skipped, but deletions of single keys are visited. Returns the references that were skipped
+    /// or overwritten.
     pub fn visit_entries(
         mut self,
         mut visit: impl FnMut(KeyRef<'_>, &Source<'_>) -> Result<bool>,
-    ) -> Result<()> {
+    ) -> Result<Vec<SealedReference>> {
+        let mut dropped = Vec::new();
         // The indexes of the sources that are at the smallest key, newest first.
         let mut indexes = Vec::new();
         loop {
@@ -120,15 +140,18 @@ impl<'a> Merger<'a> {
                 indexes.push(index);
             }
             let Some(newest) = indexes.first().map(|index| &self.sources[*index]) else {
-                return Ok(());
+                return Ok(dropped);
             };
             let is_deleted = self
                 .filter
                 .is_deleted(smallest_key, newest.get_generation());
             if !is_deleted && !visit(smallest_key, newest)? {
-                return Ok(());
+                return Ok(dropped);
             }
-            for index in indexes.drain(..) {
+            for (rank, index) in indexes.drain(..).enumerate() {
+                if is_deleted || rank > 0 {
+                    dropped.extend(self.sources[index].get_sealed_reference());
+                }
                 self.sources[index].advance(self.cache)?;
             }
         }

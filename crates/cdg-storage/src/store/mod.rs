@@ -9,6 +9,7 @@ mod layout;
 mod memtable;
 mod merge;
 mod scrubber;
+mod sealed;
 mod snapshot;
 mod tombstone;
 
@@ -21,6 +22,7 @@ pub(crate) use self::layout::{Layout, LayoutMetadata};
 pub(crate) use self::memtable::FrozenMemtable;
 use self::memtable::Memtable;
 pub(crate) use self::scrubber::Scrubber;
+pub(crate) use self::sealed::SealedFile;
 pub use self::snapshot::ShardSnapshot;
 pub(crate) use self::tombstone::RangeTombstone;
 use crate::error::Result;
@@ -79,6 +81,7 @@ impl SegmentStore {
             entries: self.memtable.clone_entries(shard),
             frozen_memtable: self.frozen_memtable.clone(),
             layers: self.layout.layers.clone(),
+            sealed_files: self.layout.sealed_files.clone(),
             tombstones: self.layout.tombstones.clone(),
             cache: self.cache.clone(),
         }
@@ -97,6 +100,10 @@ impl SegmentStore {
         visit: impl FnMut(&[u8], Bytes) -> bool,
     ) -> Result<()> {
         self.create_snapshot(shard).scan(start, end, visit)
+    }
+
+    pub(crate) fn get_memtable_generation(&self) -> u64 {
+        self.memtable.generation
     }
 
     pub(crate) fn get_memtable_bytes(&self) -> usize {

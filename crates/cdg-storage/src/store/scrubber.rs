@@ -1,51 +1,104 @@
 //! Schedules the periodic verification of all segments.
 //!
 //! Most data is never read again, so without it damage could accumulate on every replica before
-//! any of them noticed.
+//! any of them noticed. A pass visits the segments in the order of their numbers, and the manifest
+//! stores the next one. It reads in one tick out of ten, so it takes at most a tenth of any disk.
+
+use std::mem;
 
 use super::jobs::ScrubJob;
 use super::layout::Layout;
 use crate::config::StorageConfig;
+use crate::key::Key;
+
+const IDLE_TICKS_PER_ACTIVE_TICK: u64 = 9;
+const MAX_STEP_BYTES: usize = 1 << 20;
 
 pub(crate) struct Scrubber {
     config: StorageConfig,
-    /// The segments that the current pass has not verified yet.
-    segment_numbers: Vec<u64>,
+    /// The current pass covers the segments below this number; 0 between passes.
+    end_number: u64,
+    /// The segment that is partly verified, and its first unverified key.
+    position: Option<(u64, Key)>,
     ticks_until_next_pass: u64,
-    /// Verified bytes that the rate limit has not accounted for yet.
-    excess_bytes: u64,
+    idle_ticks: u64,
+    /// The bytes of the jobs that started in this tick.
+    tick_bytes: u64,
+    is_job_running: bool,
 }
 
 impl Scrubber {
     pub fn new(config: StorageConfig, layout: &Layout) -> Self {
-        let segments = layout.list_segments();
         Self {
             config,
-            segment_numbers: segments.map(|segment| segment.metadata.number).collect(),
+            end_number: layout.next_segment_number,
+            position: None,
             ticks_until_next_pass: config.scrub_interval_ticks,
-            excess_bytes: 0,
+            idle_ticks: 0,
+            tick_bytes: 0,
+            is_job_running: false,
         }
     }
 
     pub fn handle_tick(&mut self, layout: &Layout) {
-        let bytes_per_tick = self.config.scrub_bytes_per_tick as u64;
-        self.excess_bytes = self.excess_bytes.saturating_sub(bytes_per_tick);
+        if mem::take(&mut self.tick_bytes) > 0 || self.is_job_running {
+            self.idle_ticks += IDLE_TICKS_PER_ACTIVE_TICK;
+        } else {
+            self.idle_ticks = self.idle_ticks.saturating_sub(1);
+        }
         self.ticks_until_next_pass = self.ticks_until_next_pass.saturating_sub(1);
-        if self.ticks_until_next_pass == 0 && self.segment_numbers.is_empty() {
+        if self.ticks_until_next_pass == 0 && self.end_number == 0 {
             *self = Self::new(self.config, layout);
         }
     }
 
-    pub fn poll_job(&mut self, layout: &Layout) -> Option<ScrubJob> {
-        while self.excess_bytes < self.config.scrub_bytes_per_tick as u64 {
-            let number = self.segment_numbers.pop()?;
-            let mut segments = layout.list_segments();
-            if let Some(segment) = segments.find(|segment| segment.metadata.number == number) {
-                self.excess_bytes += segment.get_byte_count();
-                let segment = segment.clone();
-                return Some(ScrubJob { segment });
-            }
+    pub fn poll_job(&mut self, layout: &mut Layout) -> Option<ScrubJob> {
+        if self.end_number == 0
+            || self.idle_ticks > 0
+            || self.tick_bytes >= self.config.scrub_bytes_per_tick as u64
+        {
+            return None;
         }
-        None
+        let numbers = layout.get_scrub_number()..self.end_number;
+        let remaining = layout
+            .list_segments()
+            .filter(|segment| numbers.contains(&segment.metadata.number));
+        let Some(segment) = remaining
+            .min_by_key(|segment| segment.metadata.number)
+            .cloned()
+        else {
+            self.end_number = 0;
+            layout.set_scrub_number(0);
+            return None;
+        };
+        let max_bytes = self.config.scrub_bytes_per_tick.min(MAX_STEP_BYTES);
+        self.tick_bytes += segment.get_byte_count().min(max_bytes as u64);
+        self.is_job_running = true;
+        let position = self
+            .position
+            .take()
+            .filter(|(number, _)| *number == segment.metadata.number);
+        Some(ScrubJob {
+            segment,
+            max_bytes,
+            next_key: position.map(|(_, key)| key),
+        })
+    }
+
+    /// After a failure, the same segment is verified again.
+    pub fn cancel_job(&mut self) {
+        self.is_job_running = false;
+    }
+
+    /// Returns the size of the segment if `job` has finished it, and otherwise 0.
+    pub fn complete_job(&mut self, layout: &mut Layout, job: ScrubJob) -> u64 {
+        let number = job.segment.metadata.number;
+        self.is_job_running = false;
+        self.position = job.next_key.map(|key| (number, key));
+        if self.position.is_some() {
+            return 0;
+        }
+        layout.set_scrub_number(number + 1);
+        job.segment.get_byte_count()
     }
 }

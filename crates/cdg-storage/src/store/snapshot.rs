@@ -7,10 +7,11 @@ use bytes::Bytes;
 use super::layout::Layer;
 use super::memtable::{FrozenMemtable, SortedEntries, iterate_shard};
 use super::merge::Merger;
+use super::sealed::{SealedFiles, read_sealed_value};
 use super::tombstone::RangeTombstone;
 use crate::error::Result;
 use crate::key::{KeyRange, ShardId, get_successor};
-use crate::segment::BlockCache;
+use crate::segment::{BlockCache, Value};
 
 /// Later writes, erasures and compactions do not change it. It keeps replaced memtables in memory
 /// and replaced segments on disk, so it should be short-lived.
@@ -22,6 +23,7 @@ pub struct ShardSnapshot {
     pub(super) entries: SortedEntries,
     pub(super) frozen_memtable: Option<Arc<FrozenMemtable>>,
     pub(super) layers: Arc<Vec<Layer>>,
+    pub(super) sealed_files: SealedFiles,
     pub(super) tombstones: Arc<Vec<RangeTombstone>>,
     pub(super) cache: Arc<BlockCache>,
 }
@@ -51,12 +53,17 @@ impl ShardSnapshot {
         if let Some(frozen) = &self.frozen_memtable {
             merger.add_memtable(frozen.generation, frozen.iterate_range(range));
         }
-        for layer in self.layers.iter().rev() {
-            merger.add_layer(layer)?;
-        }
-        merger.visit_entries(|key, source| {
-            let value = source.read_value()?;
-            Ok(value.is_none_or(|value| visit(key.bytes, value)))
-        })
+        merger.add_layers(&self.layers)?;
+        let result = merger.visit_entries(|key, source| {
+            Ok(match source.read_value()? {
+                Value::Inline(bytes) => visit(key.bytes, bytes),
+                Value::Sealed(reference) => visit(
+                    key.bytes,
+                    read_sealed_value(&self.sealed_files, reference.id, key, &self.cache)?,
+                ),
+                _ => true,
+            })
+        });
+        result.map(drop)
     }
 }

@@ -25,7 +25,7 @@ impl ConnectionArguments {
         Ok(RequestClient::new(self.load_config()?, self.timeout)?)
     }
 
-    fn load_config(&self) -> Result<ServerConfig> {
+    pub fn load_config(&self) -> Result<ServerConfig> {
         Ok(ServerConfig::from_environment(self.server.as_deref())?)
     }
 }

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cdg_server::NodeAddress;
+
 use cdg_server::backup::Backup;
 use cdg_server::provision::{
-    ClusterDirectory, ClusterSpec, DEFAULT_SHARD_COUNT, InitialContent, TlsMode,
+    ClusterDirectory, ClusterSpec, DEFAULT_SHARD_COUNT, InitialContent, NodeLocation, TlsMode,
 };
 
 const MAX_SHARD_COUNT: i64 = 4096;
@@ -53,9 +53,10 @@ impl ShardArguments {
 
 #[derive(clap::Args)]
 struct LayoutArguments {
-    /// The address on which clients reach a node; repeat for each node. A node also uses the next two ports
-    #[arg(long = "node", value_name = "HOST:PORT", required = true)]
-    addresses: Vec<NodeAddress>,
+    /// The address on which clients reach a node; repeat for each node. A node also uses the next two ports.
+    /// With three or more zones, no zone holds two replicas of a thread
+    #[arg(long = "node", value_name = "[ZONE=]HOST:PORT", required = true)]
+    nodes: Vec<NodeLocation>,
     /// The cluster directory to create
     #[arg(long)]
     output_dir: PathBuf,
@@ -113,7 +114,7 @@ fn create_cluster(
     content: InitialContent,
 ) -> Result<()> {
     let spec = ClusterSpec {
-        addresses: layout.addresses,
+        nodes: layout.nodes,
         tls_mode,
         content,
     };

@@ -7,20 +7,20 @@ use anyhow::{Context, Result, ensure};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId};
 use cdg_protocol::client::SyncError;
 use cdg_replication::MemberState;
-use cdg_server::NodeAddress;
 use cdg_server::admin::AdminClient;
-use cdg_server::config::Member;
-use cdg_server::provision::ClusterDirectory;
+use cdg_server::provision::{ClusterDirectory, NodeLocation};
 
 use super::connection::ConnectionArguments;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Shorter than the time for which one request to force recovery stays in effect.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct AddArguments {
     /// The address on which clients will reach the node. It also uses the next two ports
-    #[arg(value_name = "HOST:PORT")]
-    address: NodeAddress,
+    #[arg(value_name = "[ZONE=]HOST:PORT")]
+    location: NodeLocation,
     /// The directory written by `cdg cluster init` or `cdg cluster up`
     #[arg(long)]
     cluster_dir: PathBuf,
@@ -54,37 +54,31 @@ pub struct RecoverArguments {
 pub fn add_node(arguments: AddArguments) -> Result<()> {
     let mut directory = ClusterDirectory::open(&arguments.cluster_dir)?;
     let mut client = arguments.connection.create_admin_client()?;
-    let nodes = client.get_status()?.nodes;
-    let members = nodes.iter().map(|node| {
-        Ok(Member {
-            id: node.id,
-            address: node.address.parse()?,
-        })
-    });
-    let create_change = |node| MembershipChange::Add {
-        node,
-        address: arguments.address.to_string(),
+    let NodeLocation { zone, address } = arguments.location;
+    let choose_node_id = |client: &mut AdminClient| -> Result<NodeId> {
+        let status = client.read_membership()?;
+        directory.check_cluster(&status)?;
+        Ok(directory.choose_node_id(&status, &address)?)
     };
-    let id = directory.add_member(&arguments.address, members.collect::<Result<_>>()?, |id| {
-        client.change_membership(create_change(id))
-    })?;
-
-    let is_active = |status: &ClusterStatus| {
-        status
-            .nodes
-            .iter()
-            .any(|node| node.id == id && node.state == MemberState::Active)
+    let (id, status) = loop {
+        let node = choose_node_id(&mut client)?;
+        let change = MembershipChange::Add {
+            node,
+            address: address.to_string(),
+            zone: zone.clone(),
+        };
+        match client.change_membership(change) {
+            // Another command has taken the ID.
+            Err(SyncError::Invalid(_)) if choose_node_id(&mut client)? != node => {}
+            result => break (node, result?),
+        }
     };
-    repeat_until(
-        &mut client,
-        arguments.connection.timeout,
-        |client| client.change_membership(create_change(id)),
-        is_active,
-    )?;
+    directory.update_members(&status)?;
+    directory.create_node_directory(id)?;
     println!(
         "Node {id} is a member. Move {} to {} and run `cdg serve --config DIRECTORY/cdg.toml` there.",
         directory.get_node_directory(id).display(),
-        arguments.address.get_host()
+        address.get_host()
     );
     Ok(())
 }
@@ -96,39 +90,29 @@ pub fn remove_node(arguments: RemoveArguments) -> Result<()> {
         .map(ClusterDirectory::open)
         .transpose()?;
     let mut client = arguments.connection.create_admin_client()?;
-    // After an interrupted removal, only the directory may still list the node.
-    let recorded_members = directory.iter().flat_map(ClusterDirectory::list_members);
-    let (id, _) = (client
-        .get_status()?
+    let status = client.read_membership()?;
+    directory
+        .iter()
+        .try_for_each(|directory| directory.check_cluster(&status))?;
+    // After an interrupted removal, only the directory still lists the node.
+    let former_members = (directory.iter().flat_map(ClusterDirectory::list_members))
+        .filter(|member| status.nodes.iter().all(|node| node.id != member.id))
+        .map(|member| (member.id, member.address.to_string()));
+    let (id, _) = (status
         .nodes
-        .into_iter()
-        .map(|node| (node.id, node.address)))
-    .chain(recorded_members.map(|member| (member.id, member.address.to_string())))
+        .iter()
+        .map(|node| (node.id, node.address.clone())))
+    .chain(former_members)
     .find(|(id, address)| *address == arguments.node || id.to_string() == arguments.node)
     .with_context(|| format!("the cluster has no node {:?}", arguments.node))?;
 
-    let change = match arguments.drain {
+    let status = client.change_membership(match arguments.drain {
         true => MembershipChange::Drain { node: id },
         false => MembershipChange::Remove { node: id },
-    };
-    let mut reported_count = None;
-    let is_complete = |status: &ClusterStatus| {
-        let replica_count = get_replica_count(status, id);
-        if let Some(count @ 1..) =
-            replica_count.filter(|&count| reported_count.replace(count) != Some(count))
-        {
-            eprintln!("Node {id} still holds {count} replicas");
-        }
-        replica_count.is_none_or(|count| count == 0 && arguments.drain)
-    };
-    repeat_until(
-        &mut client,
-        Duration::MAX,
-        |client| client.change_membership(change.clone()),
-        is_complete,
-    )?;
-    if let Some(mut directory) = directory.filter(|_| !arguments.drain) {
-        directory.remove_member(id)?;
+    })?;
+    let status = wait_until_drained(&mut client, status, id, arguments.drain)?;
+    if let Some(mut directory) = directory {
+        directory.update_members(&status)?;
     }
     println!("Node {id} holds no replicas and can be stopped.");
     Ok(())
@@ -149,41 +133,54 @@ pub fn force_recovery(arguments: RecoverArguments) -> Result<()> {
          if a running node has an old or empty disk; \
          start those nodes, or repeat with --accept-data-loss"
     );
-    repeat_until(
-        &mut client,
-        arguments.connection.timeout,
-        AdminClient::force_recover,
-        |status| status.is_writable,
-    )?;
-    println!("Every shard accepts writes.");
-    Ok(())
-}
-
-fn get_replica_count(status: &ClusterStatus, id: NodeId) -> Option<u32> {
-    status
-        .nodes
-        .iter()
-        .find(|node| node.id == id)
-        .map(|node| node.replica_count)
-}
-
-/// Repeats a request, which a leader change may drop, until the status shows its result.
-fn repeat_until(
-    client: &mut AdminClient,
-    timeout: Duration,
-    send_request: impl Fn(&mut AdminClient) -> Result<(), SyncError>,
-    mut is_complete: impl FnMut(&ClusterStatus) -> bool,
-) -> Result<()> {
-    let start_time = Instant::now();
+    let (command_id, start_time, timeout) =
+        (rand::random(), Instant::now(), arguments.connection.timeout);
+    let mut verifier = AdminClient::new(arguments.connection.load_config()?, CONFIRMATION_TIMEOUT)?;
     loop {
-        send_request(client)?;
+        client.force_recover(command_id)?;
         std::thread::sleep(RETRY_INTERVAL);
-        if is_complete(&client.get_status()?) {
+        let status = client.get_status()?;
+        if status.is_writable
+            && verifier.read_membership().is_ok()
+            && status
+                .shards
+                .iter()
+                .all(|shard| verifier.confirm_shard(shard.shard).is_ok())
+        {
+            println!("Every shard accepts writes.");
             return Ok(());
         }
         ensure!(
             start_time.elapsed() < timeout,
-            "the change had no effect within {timeout:?}; see `cdg cluster status`"
+            "some shards have no host after {timeout:?}; a majority of each shard's replicas must run, \
+             with an empty data directory if necessary; see `cdg cluster status`"
         );
     }
+}
+
+/// Waits until node `id` has left the cluster or, with `is_drain`, holds no replicas.
+fn wait_until_drained(
+    client: &mut AdminClient,
+    mut status: ClusterStatus,
+    id: NodeId,
+    is_drain: bool,
+) -> Result<ClusterStatus> {
+    let mut reported_count = 0;
+    while let Some(node) = status.nodes.iter().find(|node| node.id == id) {
+        ensure!(
+            node.state == MemberState::Leaving || (is_drain && node.state == MemberState::Draining),
+            "another command has changed the state of node {id}; see `cdg cluster status`"
+        );
+        if is_drain && node.is_drained {
+            break;
+        }
+        if std::mem::replace(&mut reported_count, node.replica_count) != reported_count
+            && reported_count > 0
+        {
+            eprintln!("Node {id} still holds {reported_count} replicas");
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+        status = client.read_membership()?;
+    }
+    Ok(status)
 }

@@ -1,8 +1,10 @@
 //! `cdg cluster status`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cdg_node::{ClusterStatus, NodeId};
 use cdg_protocol::{ThreadName, get_thread_shard};
+use cdg_replication::{Conditions, MemberState};
+use cdg_server::ClusterId;
 use serde::Serialize;
 
 use super::connection::ConnectionArguments;
@@ -16,15 +18,21 @@ pub struct Arguments {
     /// Print JSON, with every shard
     #[arg(long)]
     json: bool,
+    /// Exit with status 1 unless the cluster is healthy
+    #[arg(long)]
+    check: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 #[derive(Serialize)]
 struct StatusReport<'a> {
+    cluster_id: ClusterId,
+    timeline: Option<String>,
     healthy: bool,
     writable: bool,
     balanced: bool,
+    zone_conflict_count: u32,
     #[serde(flatten)]
     thread: Option<Placement<'a>>,
     nodes: Vec<NodeReport<'a>>,
@@ -35,8 +43,12 @@ struct StatusReport<'a> {
 struct NodeReport<'a> {
     id: NodeId,
     address: &'a str,
-    state: String,
+    zone: Option<&'a str>,
+    state: MemberState,
     reachable: bool,
+    conditions: Conditions,
+    /// The reachable nodes from which this one receives nothing.
+    cut_off_from: Vec<NodeId>,
     replica_count: u32,
     leader_count: u32,
 }
@@ -61,9 +73,37 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
     let report = create_report(&status, arguments.thread.as_ref());
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
-        return Ok(());
+    } else {
+        print_report(report, arguments.thread)?;
     }
+    ensure!(
+        status.is_healthy || !arguments.check,
+        "the cluster is not healthy"
+    );
+    Ok(())
+}
+
+impl NodeReport<'_> {
+    fn format_problems(&self) -> String {
+        let conditions = self
+            .conditions
+            .iter()
+            .map(|condition| condition.get_name().replace('_', " "));
+        let cuts = self
+            .cut_off_from
+            .iter()
+            .map(|id| format!("cut off from node {id}"));
+        Vec::from_iter(conditions.chain(cuts)).join(", ")
+    }
+}
+
+fn print_report(report: StatusReport, thread: Option<ThreadName>) -> Result<()> {
+    let has_problems = report
+        .nodes
+        .iter()
+        .any(|node| !node.format_problems().is_empty());
     let summary = match (report.healthy, report.writable) {
+        (true, _) if has_problems => "healthy, but a node has a problem",
         (true, _) => "healthy",
         (false, true) => "degraded",
         (false, false) => "unavailable for some threads",
@@ -83,23 +123,41 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
         [
             node.id.to_string(),
             node.address.to_owned(),
-            node.state,
-            if node.reachable { "yes" } else { "no" }.to_owned(),
+            node.zone.unwrap_or("-").to_owned(),
+            match node.state {
+                MemberState::NoReplicas => "no replicas".to_owned(),
+                state => format!("{state:?}").to_lowercase(),
+            },
+            match (node.state, node.reachable) {
+                (MemberState::NoReplicas, _) => "-",
+                (_, true) => "yes",
+                (_, false) => "no",
+            }
+            .to_owned(),
             node.replica_count.to_string(),
             node.leader_count.to_string(),
+            node.format_problems(),
         ]
     });
     print_table(
         [
             "NODE",
             "ADDRESS",
+            "ZONE",
             "STATE",
             "REACHABLE",
             "REPLICAS",
             "HOSTED",
+            "PROBLEMS",
         ],
         rows,
     )?;
+    if report.zone_conflict_count > 0 {
+        println!(
+            "\n{} shards have two replicas in one zone. Separating them needs active nodes in three zones.",
+            report.zone_conflict_count
+        );
+    }
     if let Some((
         name,
         Placement {
@@ -108,7 +166,7 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
             replicas,
             ..
         },
-    )) = arguments.thread.zip(report.thread)
+    )) = thread.zip(report.thread)
     {
         println!(
             "\nThread {name}: shard {shard}, host {}, replicas {}",
@@ -127,10 +185,24 @@ fn create_report<'a>(status: &'a ClusterStatus, thread: Option<&ThreadName>) -> 
             .find(|node| node.id == *id)
             .map(|node| &*node.address)
     };
+    let is_reachable = |id: &NodeId| {
+        status
+            .nodes
+            .iter()
+            .any(|node| node.id == *id && node.is_reachable)
+    };
     let nodes = status.nodes.iter().map(|node| NodeReport {
         id: node.id,
         address: &node.address,
-        state: format!("{:?}", node.state).to_lowercase(),
+        zone: node.zone.as_deref(),
+        state: node.state,
+        conditions: node.conditions,
+        cut_off_from: node
+            .unreachable_peers
+            .iter()
+            .copied()
+            .filter(is_reachable)
+            .collect(),
         reachable: node.is_reachable,
         replica_count: node.replica_count,
         leader_count: node.leader_count,
@@ -146,6 +218,9 @@ fn create_report<'a>(status: &'a ClusterStatus, thread: Option<&ThreadName>) -> 
     });
     let shards: Vec<_> = shards.collect();
     StatusReport {
+        cluster_id: ClusterId(status.cluster_id),
+        timeline: status.timeline.map(|timeline| format!("{timeline:016x}")),
+        zone_conflict_count: status.zone_conflict_count,
         healthy: status.is_healthy,
         writable: status.is_writable,
         balanced: status.is_balanced,

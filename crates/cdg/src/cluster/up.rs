@@ -10,7 +10,7 @@ use cdg_client::sync::ServerConfig;
 use cdg_server::admin::AdminClient;
 use cdg_server::config::{Config, Member};
 use cdg_server::files::{lock_directory, write_private_file};
-use cdg_server::provision::{ClusterDirectory, ClusterSpec, TlsMode};
+use cdg_server::provision::{ClusterDirectory, ClusterSpec, NodeLocation, TlsMode};
 use cdg_server::{NodeAddress, Service};
 use cdg_testkit::{ClusterDescription, NodeDescription, Signal, send_signal, wait_until};
 
@@ -98,8 +98,15 @@ fn prepare_directory(path: &Path, arguments: &Arguments) -> Result<ClusterDirect
     let requested_count = arguments.nodes.map(usize::from);
     if !ClusterDirectory::exists(path) {
         let base_port = arguments.base_port.unwrap_or(DEFAULT_BASE_PORT);
+        let addresses = list_addresses(base_port, requested_count.unwrap_or(DEFAULT_NODE_COUNT))?;
         let spec = ClusterSpec {
-            addresses: list_addresses(base_port, requested_count.unwrap_or(DEFAULT_NODE_COUNT))?,
+            nodes: addresses
+                .into_iter()
+                .map(|address| NodeLocation {
+                    zone: None,
+                    address,
+                })
+                .collect(),
             tls_mode: if arguments.tls {
                 TlsMode::Generated
             } else {

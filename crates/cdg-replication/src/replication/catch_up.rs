@@ -1,0 +1,95 @@
+//! Node-wide limits for replicas that lag: the memory for their entries, and the rate of transfers.
+
+use std::cmp::Reverse;
+
+use super::Replication;
+use crate::Config;
+use crate::context::Context;
+use crate::group::Group;
+
+const MAX_OUTSTANDING_CHUNKS: usize = 8;
+/// Entries that a reachable replica needs may exceed the retention budget by this factor.
+const CATCH_UP_RETENTION_FACTOR: usize = 4;
+
+/// Limits the concurrency and the rate of a node's incoming transfers.
+pub(super) struct TransferScheduler {
+    last_request_id: u64,
+    /// Requests pause while `Metrics::transfer_bytes` is at least this.
+    byte_limit: u64,
+    pub is_paused: bool,
+}
+
+impl TransferScheduler {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            last_request_id: 0,
+            byte_limit: config.transfer_bytes_per_tick as u64,
+            is_paused: false,
+        }
+    }
+
+    /// Unused budget does not accumulate, but an overrun is repaid.
+    pub fn handle_tick(&mut self, context: &Context) {
+        let budget = context.config.transfer_bytes_per_tick as u64;
+        self.byte_limit = self
+            .byte_limit
+            .min(context.metrics.transfer_bytes)
+            .saturating_add(budget);
+    }
+
+    /// Requests chunks in shard order, so that few shards are incomplete for long.
+    pub fn request_chunks(&mut self, context: &mut Context, groups: &mut [Group]) {
+        if self.is_paused
+            || context.is_store_stalled
+            || context.metrics.transfer_bytes >= self.byte_limit
+        {
+            return;
+        }
+        let mut outstanding_count = groups
+            .iter()
+            .filter(|group| group.has_chunk_request())
+            .count();
+        for group in groups {
+            if outstanding_count < MAX_OUTSTANDING_CHUNKS
+                && group.request_chunk(context, self.last_request_id + 1)
+            {
+                outstanding_count += 1;
+                self.last_request_id += 1;
+            }
+        }
+    }
+}
+
+impl Replication {
+    /// Evicts first the entries that no reachable replica needs, then any. Each affected shard costs
+    /// a transfer, so the shards that are affected already go first, then the largest logs.
+    pub(super) fn enforce_retention_budget(&mut self) {
+        let budget = self.context.config.max_retained_bytes;
+        let mut total_bytes: usize = self.groups.iter().map(Group::get_retained_bytes).sum();
+        if total_bytes <= budget {
+            return;
+        }
+        let mut groups: Vec<&mut Group> = self.groups.iter_mut().collect();
+        groups.sort_by_key(|group| {
+            Reverse((group.has_evicted_entries(), group.get_retained_bytes()))
+        });
+        let catch_up_budget = budget.saturating_mul(CATCH_UP_RETENTION_FACTOR);
+        for (limit, protects_reachable) in [(budget, true), (catch_up_budget, false)] {
+            if total_bytes <= limit {
+                continue;
+            }
+            // Evicting down to `budget` leaves transfers time to reach the start of the log.
+            for group in &mut groups {
+                if total_bytes <= budget {
+                    break;
+                }
+                let is_protected =
+                    |node| protects_reachable && self.context.peers.is_reachable(node);
+                let index = group.get_replicated_index(is_protected).unwrap_or(u64::MAX);
+                total_bytes -= group.get_retained_bytes();
+                group.evict_entries(&mut self.context, index);
+                total_bytes += group.get_retained_bytes();
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Reads and changes the membership on its leader. No answer, not even a refusal of an invalid
+//! change, comes from a member list that a quorum has not confirmed.
+
+use std::time::Duration;
+
+use cdg_node::{ClusterStatus, MembershipChange, Node};
+use cdg_protocol::Refusal;
+use cdg_replication::MembershipError;
+
+use crate::inbox::{Inbox, create_retry_refusal};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The client repeats the request afterwards.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) async fn execute_membership_request(
+    inbox: &Inbox,
+    change: Option<MembershipChange>,
+) -> Result<ClusterStatus, Refusal> {
+    let attempt = async {
+        let read_id = inbox.call_node(begin_read).await??;
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let change = change.clone();
+            if let Some(status) = inbox
+                .call_node(move |node| poll_request(node, read_id, change))
+                .await??
+            {
+                return Ok(status);
+            }
+        }
+    };
+    let result = tokio::time::timeout(ATTEMPT_TIMEOUT, attempt).await;
+    result.unwrap_or_else(|_| Err(create_quorum_refusal()))
+}
+
+fn begin_read(node: &mut Node) -> Result<u64, Refusal> {
+    let result = node.get_replication().begin_membership_read();
+    result.map_err(
+        |error| match error.leader.and_then(|leader| node.get_address(leader)) {
+            Some(address) => Refusal::Redirect {
+                address: address.to_owned(),
+            },
+            None => create_quorum_refusal(),
+        },
+    )
+}
+
+fn poll_request(
+    node: &mut Node,
+    read_id: u64,
+    change: Option<MembershipChange>,
+) -> Result<Option<ClusterStatus>, Refusal> {
+    let replication = node.get_replication();
+    if !replication.is_membership_read_confirmed(read_id) {
+        return Ok(None);
+    }
+    match change.map_or(Ok(true), |change| replication.change_membership(change)) {
+        Ok(is_committed) => Ok(is_committed.then(|| node.get_status())),
+        Err(MembershipError::NotLeader) => Err(create_quorum_refusal()),
+        Err(error) => Err(Refusal::Invalid(error.to_string())),
+    }
+}
+
+fn create_quorum_refusal() -> Refusal {
+    create_retry_refusal("the membership group has no reachable leader")
+}

@@ -1,0 +1,65 @@
+//! Sealed files: large values, which compactions leave in place.
+//!
+//! A sealed file is a segment outside the layers. The layers refer to its values by its ID and their
+//! key, so it can be rewritten without them. That happens only to erase values or to free garbage.
+
+use std::slice;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+
+use super::tombstone::RangeTombstone;
+use crate::error::{Result, StorageError};
+use crate::file::FileName;
+use crate::key::{KeyRange, KeyRef};
+use crate::segment::{BlockCache, Segment, SegmentCursor, Value};
+
+/// A file is rewritten when more than this fraction of it is garbage.
+const GARBAGE_DIVISOR: u64 = 4;
+
+/// Keyed by ID, which is the segment number that the file was created with.
+pub(super) type SealedFiles = OrdMap<u64, SealedFile<Segment>>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct SealedFile<S> {
+    pub segment: S,
+    /// The size of the values whose references have been dropped since the last rewrite.
+    pub garbage_bytes: u64,
+}
+
+impl SealedFile<Segment> {
+    /// Whether the file may hold values that `tombstone` deletes and no layer refers to. The erasure
+    /// of a reference makes its value garbage, so most files are never examined.
+    pub(super) fn needs_erasure(&self, tombstone: &RangeTombstone) -> bool {
+        self.garbage_bytes > 0 && tombstone.applies_to(&self.segment)
+    }
+
+    pub(super) fn needs_rewrite(&self) -> bool {
+        self.garbage_bytes > self.segment.get_byte_count() / GARBAGE_DIVISOR
+            || !self.segment.lost_offsets.is_empty()
+    }
+}
+
+pub(super) fn read_sealed_value(
+    files: &SealedFiles,
+    id: u64,
+    key: KeyRef<'_>,
+    cache: &BlockCache,
+) -> Result<Bytes> {
+    if let Some(file) = files.get(&id) {
+        let range = KeyRange {
+            start: key,
+            ..KeyRange::ALL
+        };
+        let cursor = SegmentCursor::seek(slice::from_ref(&file.segment), range, cache)?;
+        if cursor.get_key() == Some(key)
+            && let Value::Inline(bytes) = cursor.read_value()?
+        {
+            return Ok(bytes);
+        }
+    }
+    Err(StorageError::new_corrupt(
+        FileName::Segment(id),
+        "a sealed value is missing",
+    ))
+}
