@@ -13,14 +13,24 @@ pub enum Error {
     NotGitCheckout(PathBuf),
     #[error("{0:?} is already a cdg working directory")]
     AlreadyInitialized(PathBuf),
-    #[error("this directory is a copy of the fork {0:?}; use `cdg fork` to create another")]
-    CopiedFork(PathBuf),
+    #[error(
+        "{path:?} names state in {repository:?}, which is missing; move that repository back, or delete this file"
+    )]
+    MissingState { path: PathBuf, repository: PathBuf },
+    #[error("{path:?} has format version {version}, which needs a later release of cdg")]
+    UnsupportedState { path: PathBuf, version: u32 },
+    #[error("the store of thread {0:?} is empty; run `cdg sync` to download it")]
+    EmptyStore(String),
+    #[error("the thread's changes to {} conflict with commit {commit:.12}; merge that commit in a checkout of the thread first", paths.join(", "))]
+    ExportConflict { commit: String, paths: Vec<String> },
     #[error("directory {0:?} already exists and is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error("{path:?} is outside the working directory {root:?}")]
     OutsideRoot { path: PathBuf, root: PathBuf },
     #[error("{path:?} is not recorded: {reason}")]
     NotRecorded { path: String, reason: String },
+    #[error("cannot convert {path:?}: {reason}")]
+    Conversion { path: String, reason: String },
     #[error("thread {0:?} does not exist or has no deltas")]
     EmptyThread(String),
     #[error(
@@ -28,8 +38,6 @@ pub enum Error {
          check out that commit, or clone into an empty directory"
     )]
     CommitMismatch { expected: String, actual: String },
-    #[error("another `cdg watch` process is running in {0:?}")]
-    AlreadyWatched(PathBuf),
     #[error("cannot {operation} {path:?}")]
     Io {
         operation: &'static str,

@@ -1,62 +1,210 @@
-//! Exports a version of the thread as a git commit.
+//! Exports the thread's changes as a git commit.
+//!
+//! Each file that the thread has changed is merged into the target commit. The base of that merge
+//! is the last state that both have: an earlier export, or else their common git commit. So an
+//! export never reverts a commit that the thread has not seen.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use cdg_graph::DeltaId;
+use cdg_client::Document;
+use cdg_graph::{DeltaId, Frontier};
 
 use crate::disk::content::FileContent;
 use crate::error::{Error, Result};
-use crate::git::{CommitBuilder, Repository};
+use crate::git::{CommitBuilder, Conversion, Repository, Settings};
+use crate::record::{find_first_import, list_git_changes, read_content};
 use crate::worktree::Worktree;
 
-/// Commits the files of `version` to the git branch `branch` of the checkout at `root`, and returns
-/// the commit. Its parent is the branch's tip or, for a new branch, `HEAD`.
-///
-/// Submodules and the parent's files that the thread could not record, for being ignored or too
-/// large, are kept.
+const VERSION_TRAILER: &str = "Cdg-Version";
+
+/// Commits the changes of `version` to the git branch `branch` of the checkout at `root`, and
+/// returns the commit. Its parent is the branch's tip or, for a new branch, `HEAD`.
 pub fn export_commit(
     worktree: &mut Worktree,
     version: &[DeltaId],
     root: &Path,
     branch: &str,
-    message: &str,
+    description: &str,
 ) -> Result<String> {
-    let repository =
-        Repository::open(root).ok_or_else(|| Error::NotGitCheckout(root.to_owned()))?;
+    let root = crate::layout::resolve_path(root)?;
+    let repository = Repository::open(&root).ok_or(Error::NotGitCheckout(root))?;
     let tip = repository.resolve_commit(&format!("refs/heads/{branch}"))?;
     let parent = tip.or(repository.resolve_commit("HEAD")?);
-    let parent_entries = parent
-        .as_ref()
-        .map(|parent| repository.list_tree(parent, &[]))
-        .transpose()?;
-    let entries = worktree.get_document().list_files(version)?;
-    let skipped = worktree.capture.list_skipped_paths()?;
-    let kept_paths: HashSet<&str> = entries
-        .iter()
-        .map(|entry| &*entry.path)
-        .chain(skipped.iter().map(|(path, _)| path.as_str()))
-        .collect();
+    let files = merge_changes(
+        worktree.get_document(),
+        version,
+        &repository,
+        parent.as_deref(),
+    )?;
 
-    let mut builder = CommitBuilder::start(&repository, branch, parent.as_deref(), message)?;
-    for entry in parent_entries.unwrap_or_default() {
-        let is_kept = kept_paths.contains(&*entry.path)
-            || (root.join(&entry.path).exists() && worktree.capture.is_ignored(&entry.path)?);
-        if !is_kept {
-            builder.remove_file(&entry.path);
-        }
-    }
-    for entry in &entries {
-        let bytes = worktree
-            .get_document()
-            .read_file_bytes(version, &entry.path)?;
-        builder.add_file(
-            &entry.path,
-            &FileContent {
-                mode: entry.mode,
-                bytes,
-            },
-        );
+    let (thread, ids) = (
+        worktree.get_layout().get_thread(),
+        Vec::from_iter(version.iter().map(ToString::to_string)),
+    );
+    let message = format!(
+        "{description}\n\nCdg-Thread: {thread}\n{VERSION_TRAILER}: {}\n",
+        ids.join(",")
+    );
+    let mut builder = CommitBuilder::start(&repository, branch, parent.as_deref(), &message)?;
+    // Removals come first, because a file can replace a directory, and the reverse.
+    files
+        .iter()
+        .filter(|(_, content)| content.is_none())
+        .for_each(|(path, _)| builder.remove_file(path));
+    for (path, content) in &files {
+        content
+            .iter()
+            .for_each(|content| builder.add_file(path, content));
     }
     builder.finish()
+}
+
+type Files = BTreeMap<String, Option<FileContent>>;
+
+/// Returns the files in which the merge of `version` differs from the commit `parent`.
+fn merge_changes(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    parent: Option<&str>,
+) -> Result<Files> {
+    let import: Frontier = find_first_import(document, version)?
+        .into_iter()
+        .map(|(delta, _)| delta)
+        .collect();
+    let exported = parent
+        .map(|parent| find_exported_version(document, version, repository, parent))
+        .transpose()?
+        .flatten();
+    let start = exported.as_ref().unwrap_or(&import);
+    let changed = document
+        .list_changed_files(start, version)?
+        .into_iter()
+        .flat_map(|diff| [diff.old, diff.new]);
+    let paths = BTreeSet::from_iter(changed.flatten().map(|entry| entry.path.to_string()));
+    let read_commit = |commit: Option<&str>| {
+        commit.map_or(Ok(Files::new()), |commit| {
+            repository.read_paths(commit, &paths)
+        })
+    };
+    let common_commit = parent
+        .map(|parent| find_common_commit(document, version, repository, parent))
+        .transpose()?
+        .flatten();
+    let (mut target_files, mut common_files) =
+        (read_commit(parent)?, read_commit(common_commit.as_deref())?);
+
+    let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
+    for path in &paths {
+        let (own, target) = (
+            read_content(document, version, path)?,
+            target_files.remove(path).flatten(),
+        );
+        let mut bases = vec![read_content(document, start, path)?];
+        if let Some(common) = common_files.remove(path) {
+            bases.insert(usize::from(exported.is_some()), common);
+        }
+        let merges = bases
+            .iter()
+            .map(|base| merge_file(repository, [base, &own, &target]));
+        match merges.filter_map(Result::transpose).next().transpose()? {
+            Some(merged) if merged == target => {}
+            Some(merged) => drop(files.insert(path.clone(), merged)),
+            None => conflicted_paths.push(path.clone()),
+        }
+    }
+    if !conflicted_paths.is_empty() {
+        return Err(Error::ExportConflict {
+            commit: parent.unwrap_or_default().to_owned(),
+            paths: conflicted_paths,
+        });
+    }
+    normalize_files(repository, &mut files)?;
+    Ok(files)
+}
+
+/// Passes `files` through the target's filters as a checkout and a `git add` would. That leaves
+/// stored content as it is, unless a directory without these filters wrote it.
+fn normalize_files(repository: &Repository, files: &mut Files) -> Result<()> {
+    let settings = Settings::read(Some(repository))?;
+    for conversion in [Conversion::Smudge, Conversion::CleanDetached] {
+        let contents = files
+            .iter_mut()
+            .filter_map(|(path, content)| Some((path.as_str(), content.as_mut()?)));
+        let report = repository.convert_files(&settings, conversion, contents.collect())?;
+        if let Some((path, reason)) = report.failures.into_iter().next() {
+            return Err(Error::Conversion { path, reason });
+        }
+    }
+    Ok(())
+}
+
+/// Returns the latest ancestor of `version` that an export has put into the history of `commit`.
+fn find_exported_version(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    commit: &str,
+) -> Result<Option<Frontier>> {
+    let parse_version = |value: String| {
+        value
+            .split(',')
+            .map(|id| id.parse().ok())
+            .collect::<Option<Frontier>>()
+    };
+    let mut exported = repository
+        .list_trailers(commit, VERSION_TRAILER)?
+        .into_iter()
+        .filter_map(parse_version);
+    Ok(exported.find(|exported| {
+        document
+            .contains_version(version, exported)
+            .unwrap_or(false)
+    }))
+}
+
+/// Returns the latest commit after the thread's first that both `version` and `commit` have.
+fn find_common_commit(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    commit: &str,
+) -> Result<Option<String>> {
+    let mut commits =
+        Vec::from_iter(find_first_import(document, version)?.map(|(_, commit)| commit));
+    commits.extend(
+        list_git_changes(document, version)?
+            .into_iter()
+            .map(|(_, commit)| commit.to_string()),
+    );
+    // Another replica supplies the names, so they must not be taken for revision expressions.
+    commits.retain(|name| name.bytes().all(|byte| byte.is_ascii_hexdigit()));
+    let common = commits
+        .iter()
+        .rev()
+        .find_map(|known| repository.find_merge_base(known, commit));
+    Ok(common
+        .filter(|common| repository.find_merge_base(&commits[0], common).as_ref() != Some(common)))
+}
+
+/// Returns `None` for a conflict, and `Some(None)` for a removal.
+fn merge_file(
+    repository: &Repository,
+    sides: [&Option<FileContent>; 3],
+) -> Result<Option<Option<FileContent>>> {
+    match sides {
+        [base, own, target] if own == base || own == target => Ok(Some(target.clone())),
+        [base, own, target] if target == base => Ok(Some(own.clone())),
+        [Some(base), Some(own), Some(target)] => {
+            let mode = if own.mode == base.mode {
+                target.mode
+            } else {
+                own.mode
+            };
+            let bytes = repository.merge_contents(&base.bytes, &own.bytes, &target.bytes)?;
+            Ok(bytes.map(|bytes| Some(FileContent { mode, bytes })))
+        }
+        _ => Ok(None),
+    }
 }

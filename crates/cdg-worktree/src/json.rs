@@ -1,8 +1,9 @@
 //! JSON encoding of configuration files and database values.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
@@ -16,6 +17,16 @@ pub fn decode_json<'a, T: Deserialize<'a>>(bytes: &'a [u8], name: impl ToString)
 
 pub fn encode_json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("every map key is a string")
+}
+
+/// Returns `None` if there is no file at `path`.
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    match std::fs::read(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => decode_json(&result.add_context("read", path)?, path.display()).map(Some),
+    }
 }
 
 /// Replaces the file at `path` atomically and durably.

@@ -1,17 +1,23 @@
-//! Where a working directory keeps its configuration, store and locks.
+//! Where a repository keeps its threads, and each working directory its configuration and locks.
+//!
+//! All state belongs to the repository, so removing or moving a worktree or a fork loses nothing.
 //!
 //! ```text
-//! STATE/                   .git/cdg in a git checkout, out of reach of `git clean`; else .cdg
-//!   config.json            the current thread and branch
-//!   scan.lock, record.lock, watch.lock, nested.lock
-//!   queries/               FIFOs on which the watcher answers hooks
-//!   threads/HASH/
-//!     config.json          kept so that `cdg init` can return to this thread
-//!     capture.sqlite       file index and spool
-//!     seed-HASH.sqlite     its copy from the import, with which a nested git worktree starts
-//!     displaced/           files that a checkout replaced in the last few seconds
-//!     nested/ID/           the STATE of a nested git worktree, whose own STATE is a symlink to it
-//!     store/               absent in a fork, which uses its parent's store
+//! GIT_DIR/cdg/directory.json   names a git checkout's state; elsewhere, ROOT/.cdg/directory.json
+//! REPOSITORY/                  cdg in git's common directory, or the .cdg of a clone without git
+//!   watcher.lock, setup.lock
+//!   blobs/                     shared by all stores
+//!   stores/KEY/                one thread; see the `threads` module
+//!   directories/ID/            one working directory
+//!     location.json            where it was last seen
+//!     membership.json          its current thread
+//!     scan.lock, record.lock
+//!     queries/                 FIFOs on which the watcher answers hooks
+//!     threads/KEY/
+//!       membership.json        kept so that `cdg init` can return to this thread
+//!       capture.sqlite         file index and spool
+//!       seed.sqlite            its copy from the import, with which a nested git worktree starts
+//!       displaced/             files that a checkout replaced in the last few seconds
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -23,40 +29,245 @@ use serde::{Deserialize, Serialize};
 use crate::digest::compute_digest;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
-use crate::json::{decode_json, write_json_file};
+use crate::json::{read_json_file, write_json_file};
+use crate::migration::migrate_directory;
+use crate::threads::LocalThread;
 
 pub(crate) const STATE_DIRECTORY_NAME: &str = ".cdg";
-const CONFIG_FILE_NAME: &str = "config.json";
+pub(crate) const GIT_STATE_DIRECTORY_NAME: &str = "cdg";
+pub(crate) const MEMBERSHIP_FILE_NAME: &str = "membership.json";
+const POINTER_FILE_NAME: &str = "directory.json";
+const LOCATION_FILE_NAME: &str = "location.json";
+const FORMAT_VERSION: u32 = 2;
 
+/// A path that still resolves after its start has moved alone, or together with its target.
+#[derive(Serialize, Deserialize)]
+struct Link {
+    relative: PathBuf,
+    absolute: PathBuf,
+}
+
+impl Link {
+    fn new(start: &Path, target: &Path) -> Self {
+        let convert = |path: &Path| path.to_string_lossy().into_owned().into();
+        Self {
+            relative: convert(&pathdiff::diff_paths(target, start).unwrap_or_default()),
+            absolute: convert(target),
+        }
+    }
+
+    fn list_targets(&self, start: &Path) -> Result<[PathBuf; 2]> {
+        Ok([
+            resolve_path(&start.join(&self.relative))?,
+            resolve_path(&self.absolute)?,
+        ])
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pointer {
+    format: u32,
+    directory_id: String,
+    repository: Link,
+}
+
+/// A working directory's part in one thread.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Config {
+pub(crate) struct Membership {
     /// Distinguishes the working directories that share a store.
-    id: String,
-    thread: String,
-    branch: String,
-    shared_store: Option<PathBuf>,
-    /// The root of a nested git worktree, relative to its parent's root.
-    nested_path: Option<PathBuf>,
+    pub id: String,
+    pub thread_key: String,
+    /// The branch on which the directory joined. The recorder's state has the current one.
+    pub first_branch: String,
+    /// For a nested git worktree, the ID of the directory around it.
+    pub parent_id: Option<String>,
+}
+
+/// A working directory, whichever thread it is on.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Directory {
+    pub root: PathBuf,
+    pub repository_directory: PathBuf,
+    pub id: String,
 }
 
 #[derive(Clone, PartialEq)]
 pub struct Layout {
-    root: PathBuf,
+    directory: Directory,
     state_directory: PathBuf,
-    config: Config,
+    membership: Membership,
+    thread: LocalThread,
 }
 
 /// Advisory file locks. A process that needs several takes them in this order.
 #[derive(Clone, Copy)]
 pub(crate) enum LockKind {
-    /// Held by the one `cdg watch` process.
+    /// Held by the repository's one watcher.
     Watch,
-    /// Guards the creation and deletion of nested git worktrees' state.
-    Nested,
     /// Guards the recorder's state in the store.
     Record,
-    /// Guards the file index and the files on disk. Hooks take only this lock.
+    /// Guards the file index and the files on disk.
     Scan,
+}
+
+impl Directory {
+    /// Returns the working directory at `root`, or a new one in the repository of `root`.
+    pub fn prepare(root: &Path) -> Result<Self> {
+        match Self::find(root)? {
+            Some(directory) => Ok(directory),
+            None => Ok(Self::new(root, &get_repository_directory(root)?)),
+        }
+    }
+
+    pub fn new(root: &Path, repository_directory: &Path) -> Self {
+        Self {
+            root: root.to_owned(),
+            repository_directory: repository_directory.to_owned(),
+            id: generate_id(),
+        }
+    }
+
+    /// Follows the pointer in `root`.
+    fn find(root: &Path) -> Result<Option<Self>> {
+        for directory in list_pointer_directories(root) {
+            let path = directory.join(POINTER_FILE_NAME);
+            let Some(pointer) = read_json_file::<Pointer>(&path)? else {
+                continue;
+            };
+            if pointer.format != FORMAT_VERSION {
+                return Err(Error::UnsupportedState {
+                    path,
+                    version: pointer.format,
+                });
+            }
+            let candidates = pointer.repository.list_targets(root)?;
+            let mut directories = [get_repository_directory(root)?]
+                .into_iter()
+                .chain(candidates)
+                .map(|repository_directory| Self {
+                    root: root.to_owned(),
+                    repository_directory,
+                    id: pointer.directory_id.clone(),
+                });
+            let found = directories.find(|directory| directory.get_state_directory().exists());
+            return found.map(Some).ok_or(Error::MissingState {
+                path,
+                repository: pointer.repository.absolute,
+            });
+        }
+        Ok(None)
+    }
+
+    /// Returns the directory `id` where it was last seen, if it is still there.
+    fn locate(repository_directory: &Path, id: &str) -> Result<Option<Self>> {
+        let path = repository_directory
+            .join("directories")
+            .join(id)
+            .join(LOCATION_FILE_NAME);
+        let Some(location) = read_json_file::<Link>(&path)? else {
+            return Ok(None);
+        };
+        let mut found = location
+            .list_targets(repository_directory)?
+            .into_iter()
+            .filter_map(|root| Self::find(&root).ok()?);
+        Ok(
+            found
+                .find(|found| found.id == id && found.repository_directory == repository_directory),
+        )
+    }
+
+    pub fn get_state_directory(&self) -> PathBuf {
+        self.repository_directory.join("directories").join(&self.id)
+    }
+
+    pub fn has_joined(&self, thread: &LocalThread) -> bool {
+        self.get_state_directory()
+            .join("threads")
+            .join(thread.get_key())
+            .exists()
+    }
+
+    /// Links the root and the state to each other. The pointer is in `pointer_directory`.
+    fn save_links(&self, pointer_directory: &Path) -> Result<()> {
+        create_private_directory(&self.get_state_directory())?;
+        write_json_file(
+            &self.get_state_directory().join(LOCATION_FILE_NAME),
+            &Link::new(&self.repository_directory, &self.root),
+        )?;
+        create_private_directory(pointer_directory)?;
+        let ignore_file = pointer_directory.join(".gitignore");
+        fs::write(&ignore_file, "*\n").add_context("write", &ignore_file)?;
+        let pointer = Pointer {
+            format: FORMAT_VERSION,
+            directory_id: self.id.clone(),
+            repository: Link::new(&self.root, &self.repository_directory),
+        };
+        write_json_file(&pointer_directory.join(POINTER_FILE_NAME), &pointer)
+    }
+
+    /// Makes [`Self::prepare`] find this directory again.
+    pub fn register(&self) -> Result<()> {
+        let directories = list_pointer_directories(&self.root);
+        let current = directories
+            .iter()
+            .find(|directory| directory.join(POINTER_FILE_NAME).exists());
+        self.save_links(
+            current
+                .or(directories.last())
+                .expect("the list has ROOT/.cdg"),
+        )
+    }
+
+    fn load_layout(&self, membership_directory: &Path) -> Result<Option<Layout>> {
+        let Some(membership) =
+            read_json_file::<Membership>(&membership_directory.join(MEMBERSHIP_FILE_NAME))?
+        else {
+            return Ok(None);
+        };
+        let thread = LocalThread::load(&self.repository_directory, &membership.thread_key)?;
+        Ok(thread.map(|thread| self.create_layout(thread, membership)))
+    }
+
+    pub fn create_layout(&self, thread: LocalThread, membership: Membership) -> Layout {
+        Layout {
+            directory: self.clone(),
+            state_directory: self.get_state_directory(),
+            membership,
+            thread,
+        }
+    }
+
+    /// Creates this directory's state for `thread`, or reuses it if it was on that thread before.
+    /// Other processes do not find the result until [`Layout::activate`].
+    pub fn join_thread(
+        &self,
+        thread: LocalThread,
+        branch: &str,
+        parent: Option<&Layout>,
+    ) -> Result<Layout> {
+        let membership = Membership {
+            id: generate_id(),
+            thread_key: thread.get_key().to_owned(),
+            first_branch: branch.to_owned(),
+            parent_id: parent.map(|parent| parent.directory.id.clone()),
+        };
+        let layout = self.create_layout(thread, membership);
+        let directory = layout.get_thread_directory();
+        if let Some(existing) = self.load_layout(&directory)? {
+            return Ok(existing);
+        }
+        self.register()?;
+        write_json_file(&directory.join(MEMBERSHIP_FILE_NAME), &layout.membership)?;
+        Ok(layout)
+    }
+}
+
+/// A working directory's state for one thread.
+pub(crate) struct ListedLayout {
+    pub layout: Layout,
+    /// Whether the directory exists, and is on that thread.
+    pub is_active: bool,
 }
 
 impl Layout {
@@ -73,121 +284,176 @@ impl Layout {
 
     /// Loads the working directory whose root is exactly `root`.
     pub(crate) fn load(root: &Path) -> Result<Option<Self>> {
-        Self::load_config(root, &get_state_directory(root))
-    }
-
-    fn load_config(root: &Path, config_directory: &Path) -> Result<Option<Self>> {
-        let path = config_directory.join(CONFIG_FILE_NAME);
-        if !path.exists() {
+        migrate_directory(root)?;
+        let Some(directory) = Directory::find(root)? else {
             return Ok(None);
-        }
-        let bytes = fs::read(&path).add_context("read", &path)?;
-        Ok(Some(Self {
-            root: root.to_owned(),
-            state_directory: get_state_directory(root),
-            config: decode_json(&bytes, path.display())?,
-        }))
-    }
-
-    /// Creates the directories for `thread`, or reuses them if `root` was on that thread before.
-    /// Other processes do not find the result until [`Self::activate`].
-    pub(crate) fn prepare(
-        root: &Path,
-        thread: &str,
-        branch: &str,
-        shared_store: Option<PathBuf>,
-    ) -> Result<Self> {
-        let layout = Self {
-            root: root.to_owned(),
-            state_directory: get_state_directory(root),
-            config: Config {
-                id: generate_id(),
-                thread: thread.to_owned(),
-                branch: branch.to_owned(),
-                shared_store,
-                nested_path: None,
-            },
         };
-        if let Some(existing) = Self::load_config(root, &layout.get_thread_directory())? {
-            return Ok(existing);
-        }
-        layout.create_directories()?;
-        Ok(layout)
-    }
-
-    fn create_directories(&self) -> Result<()> {
-        let directory = self.get_thread_directory();
-        let mut builder = fs::DirBuilder::new();
-        builder.recursive(true).mode(0o700);
-        builder
-            .create(&directory)
-            .add_context("create", &directory)?;
-        let ignore_file = self.state_directory.join(".gitignore");
-        fs::write(&ignore_file, "*\n").add_context("write", &ignore_file)?;
-        write_json_file(&directory.join(CONFIG_FILE_NAME), &self.config)
-    }
-
-    /// As [`Self::prepare`], for the git worktree at `root` inside this directory.
-    pub(crate) fn prepare_nested(&self, root: &Path, branch: &str) -> Result<Self> {
-        let id = generate_id();
-        let layout = Self {
-            root: root.to_owned(),
-            state_directory: self.get_nested_directory().join(&id),
-            config: Config {
-                id,
-                thread: self.config.thread.clone(),
-                branch: branch.to_owned(),
-                shared_store: Some(resolve_path(&self.get_store_directory())?),
-                nested_path: Some(self.get_thread_path(root)?.into()),
-            },
+        let Some(layout) = directory.load_layout(&directory.get_state_directory())? else {
+            return Ok(None);
         };
-        layout.create_directories()?;
-        layout.activate()?;
-        Ok(layout)
-    }
-
-    /// Makes commands and hooks in a nested git worktree find its state.
-    pub(crate) fn activate_nested(&self) -> Result<()> {
-        self.deactivate_nested()?;
-        let link = get_state_directory(&self.root);
-        std::os::unix::fs::symlink(&self.state_directory, &link).add_context("create", &link)
-    }
-
-    pub(crate) fn deactivate_nested(&self) -> Result<()> {
-        let link = get_state_directory(&self.root);
-        if link.is_symlink() {
-            fs::remove_file(&link).add_context("remove", &link)?;
+        match Directory::locate(&directory.repository_directory, &directory.id)? {
+            Some(known) if known == directory => {}
+            None => directory.register().and_then(|()| layout.activate())?,
+            // A copy: two directories with one state would record each other's edits as reverted.
+            Some(_) => {
+                let id = compute_digest(&format!("{} {}", directory.id, root.display()));
+                let copy = Directory { id, ..directory };
+                let _lock = acquire_setup_lock(&copy.repository_directory)?;
+                copy.save_links(&root.join(STATE_DIRECTORY_NAME))?;
+                let layout =
+                    copy.join_thread(layout.thread, &layout.membership.first_branch, None)?;
+                layout.activate()?;
+                return Ok(Some(layout));
+            }
         }
-        Ok(())
+        Ok(Some(layout))
     }
 
-    pub(crate) fn is_nested(&self) -> bool {
-        self.config.nested_path.is_some()
-    }
-
-    /// Lists the nested git worktrees that have state here, including removed ones.
-    pub(crate) fn list_nested(&self) -> Result<Vec<Layout>> {
+    /// Lists the state of every directory of the repository, for every thread that it has been on.
+    pub(crate) fn list_all(repository_directory: &Path) -> Result<Vec<ListedLayout>> {
         let mut layouts = Vec::new();
-        for entry in fs::read_dir(self.get_nested_directory())
-            .into_iter()
-            .flatten()
-            .flatten()
-        {
-            if let Some(Self { config, .. }) = Self::load_config(&self.root, &entry.path())?
-                && let Some(path) = &config.nested_path
+        for id in list_names(&repository_directory.join("directories"))? {
+            let located = Directory::locate(repository_directory, &id)?;
+            let is_present = located.is_some();
+            let directory = located.unwrap_or_else(|| Directory {
+                // Another directory may have the old root by now.
+                root: repository_directory.join("absent"),
+                repository_directory: repository_directory.to_owned(),
+                id,
+            });
+            let state_directory = directory.get_state_directory();
+            let current = directory.load_layout(&state_directory)?;
+            for key in list_names(&state_directory.join("threads"))?
+                .iter()
+                .filter(|_| current.is_some())
             {
-                layouts.push(Self {
-                    root: self.root.join(path),
-                    state_directory: entry.path(),
-                    config,
-                });
+                if let Some(layout) =
+                    directory.load_layout(&state_directory.join("threads").join(key))?
+                {
+                    layouts.push(ListedLayout {
+                        is_active: is_present && current.as_ref() == Some(&layout),
+                        layout,
+                    });
+                }
             }
         }
         Ok(layouts)
     }
 
-    fn get_nested_directory(&self) -> PathBuf {
-        self.get_thread_directory().join("nested")
+    /// Lists the repository's working directories, each on its current thread.
+    pub(crate) fn list_active(repository_directory: &Path) -> Result<Vec<Self>> {
+        let mut layouts = Vec::new();
+        for id in list_names(&repository_directory.join("directories"))? {
+            if let Some(directory) = Directory::locate(repository_directory, &id)? {
+                layouts.extend(directory.load_layout(&directory.get_state_directory())?);
+            }
+        }
+        Ok(layouts)
+    }
+
+    /// Lists the threads that the repository has on disk.
+    pub fn list_threads(&self) -> Result<Vec<LocalThread>> {
+        LocalThread::list_all(self.get_repository_directory())
+    }
+
+    pub fn find_store_directory(&self, thread: &str) -> Option<PathBuf> {
+        Some(
+            LocalThread::find(self.get_repository_directory(), thread)
+                .ok()??
+                .get_store_directory(),
+        )
+    }
+
+    /// Returns the state, for this thread, of the directory around this nested git worktree.
+    pub(crate) fn find_parent(&self) -> Result<Option<Self>> {
+        let Some(id) = &self.membership.parent_id else {
+            return Ok(None);
+        };
+        let Some(parent) = Directory::locate(self.get_repository_directory(), id)? else {
+            return Ok(None);
+        };
+        parent.load_layout(
+            &parent
+                .get_state_directory()
+                .join("threads")
+                .join(self.thread.get_key()),
+        )
+    }
+
+    pub(crate) fn is_nested(&self) -> bool {
+        self.membership.parent_id.is_some()
+    }
+
+    /// Makes this the directory's current thread.
+    pub(crate) fn activate(&self) -> Result<()> {
+        // The marker exists only if the directory returns to the thread.
+        fs::remove_file(self.get_retirement_path()).ok();
+        write_json_file(
+            &self.state_directory.join(MEMBERSHIP_FILE_NAME),
+            &self.membership,
+        )
+    }
+
+    /// Returns the git repository whose rules apply to this directory.
+    pub(crate) fn open_repository(&self) -> Option<Repository> {
+        let (root, repository_directory) = (self.get_root(), self.get_repository_directory());
+        Repository::open(root).or_else(|| {
+            let git_directory = repository_directory
+                .parent()
+                .filter(|_| repository_directory.ends_with(GIT_STATE_DIRECTORY_NAME))?;
+            // The spool of a removed worktree may still need git's objects.
+            Some(Repository::borrow(
+                git_directory,
+                if root.exists() { root } else { git_directory },
+            ))
+        })
+    }
+
+    pub fn get_root(&self) -> &Path {
+        &self.directory.root
+    }
+
+    pub fn get_thread(&self) -> &str {
+        self.thread.get_name()
+    }
+
+    pub fn get_local_thread(&self) -> &LocalThread {
+        &self.thread
+    }
+
+    pub(crate) fn get_first_branch(&self) -> &str {
+        &self.membership.first_branch
+    }
+
+    pub(crate) fn get_id(&self) -> &str {
+        &self.membership.id
+    }
+
+    pub fn get_store_directory(&self) -> PathBuf {
+        self.thread.get_store_directory()
+    }
+
+    /// Returns whether `other` is another working directory with the same store.
+    pub fn is_linked_to(&self, other: &Layout) -> bool {
+        self.directory != other.directory
+            && self.get_store_directory() == other.get_store_directory()
+    }
+
+    /// Returns the state that all worktrees, forks and threads of the repository share.
+    pub fn get_repository_directory(&self) -> &Path {
+        &self.directory.repository_directory
+    }
+
+    /// Returns this directory's state for all threads.
+    pub(crate) fn get_state_directory(&self) -> &Path {
+        &self.state_directory
+    }
+
+    /// Returns this directory's state for its thread.
+    pub(crate) fn get_thread_directory(&self) -> PathBuf {
+        self.state_directory
+            .join("threads")
+            .join(self.thread.get_key())
     }
 
     pub(crate) fn get_query_directory(&self) -> PathBuf {
@@ -198,70 +464,17 @@ impl Layout {
         self.get_thread_directory().join("displaced")
     }
 
-    pub(crate) fn get_state_directory(&self) -> &Path {
-        &self.state_directory
-    }
-
-    pub(crate) fn activate(&self) -> Result<()> {
-        write_json_file(&self.state_directory.join(CONFIG_FILE_NAME), &self.config)
-    }
-
-    /// Lists the threads that this directory was on before the current one.
-    pub fn list_previous_threads(&self) -> Result<Vec<Layout>> {
-        let directory = self.state_directory.join("threads");
-        let mut layouts = Vec::new();
-        for entry in fs::read_dir(&directory).add_context("list", &directory)? {
-            let path = entry.add_context("list", &directory)?.path();
-            layouts.extend(Self::load_config(&self.root, &path)?.filter(|other| other != self));
-        }
-        Ok(layouts)
-    }
-
-    pub fn get_root(&self) -> &Path {
-        &self.root
-    }
-
-    pub fn get_thread(&self) -> &str {
-        &self.config.thread
-    }
-
-    pub fn get_branch(&self) -> &str {
-        &self.config.branch
-    }
-
-    pub(crate) fn get_id(&self) -> &str {
-        &self.config.id
-    }
-
-    pub fn get_store_directory(&self) -> PathBuf {
-        let shared_store = self.config.shared_store.clone();
-        shared_store.unwrap_or_else(|| self.get_thread_directory().join("store"))
-    }
-
-    /// Returns whether `other` is another working directory with the same store.
-    pub fn is_linked_to(&self, other: &Layout) -> bool {
-        let resolve_store = |layout: &Layout| layout.get_store_directory().canonicalize().ok();
-        self != other && resolve_store(self) == resolve_store(other)
-    }
-
     pub(crate) fn get_database_path(&self) -> PathBuf {
         self.get_thread_directory().join("capture.sqlite")
     }
 
-    pub(crate) fn get_seed_database_path(&self, commit: &str) -> PathBuf {
-        self.get_thread_directory()
-            .join(format!("seed-{}.sqlite", compute_digest(commit)))
+    pub(crate) fn get_seed_database_path(&self) -> PathBuf {
+        self.get_thread_directory().join("seed.sqlite")
     }
 
     /// A plain file, because a hook must be able to report that the database is unusable.
     pub(crate) fn get_failure_log_path(&self) -> PathBuf {
         self.get_thread_directory().join("hook-failures.log")
-    }
-
-    pub(crate) fn get_thread_directory(&self) -> PathBuf {
-        self.state_directory
-            .join("threads")
-            .join(compute_digest(&self.config.thread))
     }
 
     /// Converts a file system path, which need not exist, to a path in the thread. The root
@@ -272,21 +485,18 @@ impl Layout {
             (Some(parent), Some(name)) => resolve_path(parent)?.join(name),
             _ => resolve_path(&absolute)?,
         };
-        match resolved.strip_prefix(&self.root) {
+        match resolved.strip_prefix(self.get_root()) {
             Ok(relative) => Ok(relative.to_string_lossy().into_owned()),
             Err(_) => Err(Error::OutsideRoot {
                 path: path.to_owned(),
-                root: self.root.clone(),
+                root: self.get_root().to_owned(),
             }),
         }
     }
 
     /// Blocks until the lock is free. Dropping the file releases it.
     pub(crate) fn acquire_lock(&self, kind: LockKind) -> Result<File> {
-        let path = self.get_lock_path(kind);
-        let file = open_lock_file(&path)?;
-        file.lock().add_context("lock", path)?;
-        Ok(file)
+        lock_file(&self.get_lock_path(kind))
     }
 
     pub(crate) fn try_acquire_lock(&self, kind: LockKind) -> Result<Option<File>> {
@@ -299,22 +509,56 @@ impl Layout {
         }
     }
 
-    /// Returns whether a `cdg watch` process is running in this directory.
+    /// Returns whether a watcher is running in this repository.
     pub fn is_watched(&self) -> Result<bool> {
         Ok(self.try_acquire_lock(LockKind::Watch)?.is_none())
     }
 
     fn get_lock_path(&self, kind: LockKind) -> PathBuf {
-        self.state_directory.join(match kind {
-            LockKind::Watch => "watch.lock",
-            LockKind::Nested => "nested.lock",
-            LockKind::Record => "record.lock",
-            LockKind::Scan => "scan.lock",
-        })
+        match kind {
+            LockKind::Watch => self.get_repository_directory().join("watcher.lock"),
+            LockKind::Record => self.state_directory.join("record.lock"),
+            LockKind::Scan => self.state_directory.join("scan.lock"),
+        }
     }
 }
 
-fn generate_id() -> String {
+/// Guards the creation, migration and deletion of a repository's threads and directories. It
+/// precedes [`LockKind::Record`], and the watcher never takes it.
+pub(crate) fn acquire_setup_lock(repository_directory: &Path) -> Result<File> {
+    create_private_directory(repository_directory)?;
+    lock_file(&repository_directory.join("setup.lock"))
+}
+
+pub(crate) fn lock_file(path: &Path) -> Result<File> {
+    let file = open_lock_file(path)?;
+    file.lock().add_context("lock", path)?;
+    Ok(file)
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .add_context("create", path)
+}
+
+/// Lists the names in `directory`, which need not exist, in order.
+pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>> {
+    if !directory.is_dir() {
+        return Ok(Vec::new());
+    }
+    let entries = fs::read_dir(directory).add_context("list", directory)?;
+    let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let mut names: Vec<String> = names
+        .collect::<std::io::Result<_>>()
+        .add_context("list", directory)?;
+    names.sort_unstable();
+    Ok(names)
+}
+
+pub(crate) fn generate_id() -> String {
     format!("{:016x}", rand::random::<u64>())
 }
 
@@ -327,13 +571,26 @@ fn open_lock_file(path: &Path) -> Result<File> {
         .add_context("open", path)
 }
 
-fn get_state_directory(root: &Path) -> PathBuf {
-    let directory = root.join(STATE_DIRECTORY_NAME);
+/// Lists where the pointer of `root` may be, in order of precedence.
+pub(crate) fn list_pointer_directories(root: &Path) -> Vec<PathBuf> {
+    let in_git = Repository::open(root).map(|repository| {
+        repository
+            .get_git_directory()
+            .join(GIT_STATE_DIRECTORY_NAME)
+    });
+    [root.join(STATE_DIRECTORY_NAME)]
+        .into_iter()
+        .chain(in_git)
+        .collect()
+}
+
+/// Returns where the state of `root` belongs, unless it is a fork.
+pub(crate) fn get_repository_directory(root: &Path) -> Result<PathBuf> {
     match Repository::open(root) {
-        Some(repository) if !directory.join(CONFIG_FILE_NAME).exists() => {
-            repository.get_git_directory().join("cdg")
+        Some(repository) => {
+            Ok(resolve_path(&repository.get_common_directory())?.join(GIT_STATE_DIRECTORY_NAME))
         }
-        _ => directory,
+        None => Ok(root.join(STATE_DIRECTORY_NAME)),
     }
 }
 

@@ -1,24 +1,28 @@
 //! Creates working directories: from a git commit, from a host, or as a fork of another.
 //!
 //! A directory becomes visible to other commands only at its last step, so a failed or
-//! interrupted `init` or `clone` can be run again.
+//! interrupted `init` or `clone` can be run again, and then continues.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cdg_client::{Batch, Store};
 use cdg_core::MAIN_BRANCH;
 use cdg_delta::ManifestEntry;
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::Frontier;
 use rayon::prelude::*;
 
+use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::disk::index::IndexEntry;
-use crate::disk::is_reserved_name;
+use crate::disk::is_recordable_path;
 use crate::error::{Error, IoContext, Result};
 use crate::git::{Repository, TreeEntry};
-use crate::layout::{Layout, STATE_DIRECTORY_NAME, resolve_path};
+use crate::layout::{
+    Directory, Layout, STATE_DIRECTORY_NAME, acquire_setup_lock, generate_id, resolve_path,
+};
 use crate::record::{CheckoutReport, append_import_message};
+use crate::threads::LocalThread;
 use crate::worktree::{Worktree, parse_thread_name};
 
 /// The files that one `git cat-file` process reads and one store commit saves.
@@ -26,7 +30,7 @@ const IMPORT_BATCH_FILE_COUNT: usize = 2000;
 
 #[derive(serde::Serialize)]
 pub struct InitOutcome {
-    /// `false` if the directory has returned to a thread that it was on before.
+    /// `false` if the repository already had the thread.
     pub is_new: bool,
     /// `None` in a repository without commits.
     pub commit: Option<String>,
@@ -35,41 +39,49 @@ pub struct InitOutcome {
     pub changed_count: usize,
 }
 
+/// Returns the root and the repository of the git checkout that contains `start`.
+pub(crate) fn find_checkout(start: &Path) -> Result<(PathBuf, Repository)> {
+    let start = resolve_path(start)?;
+    let found = start
+        .ancestors()
+        .find_map(|root| Some((root.to_owned(), Repository::open(root)?)));
+    found.ok_or(Error::NotGitCheckout(start))
+}
+
 /// Starts `thread` from `HEAD` of the git checkout that contains `start`. If the checkout is on
 /// another thread, that thread first receives its pending changes.
 pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcome)> {
     parse_thread_name(thread)?;
-    let start = resolve_path(start)?;
-    let found = start
-        .ancestors()
-        .find_map(|root| Some((root, Repository::open(root)?)));
-    let (root, repository) = found.ok_or_else(|| Error::NotGitCheckout(start.clone()))?;
-    if let Some(nested) = Layout::load(root)?.filter(Layout::is_nested) {
-        Worktree::open(nested.clone())?.record_changes()?;
-        nested.deactivate_nested()?;
-    }
-    let previous = Layout::load(root)?.filter(|layout| layout.get_thread() != thread);
+    let (root, repository) = find_checkout(start)?;
+    let previous = Layout::load(&root)?;
+    let directory = Directory::prepare(&root)?;
+    let lock = acquire_setup_lock(&directory.repository_directory)?;
+    let commit = repository.resolve_commit("HEAD")?;
+    let thread = select_thread(&directory, thread, commit.as_deref())?;
+    let mut worktree = Worktree::open(directory.join_thread(thread, MAIN_BRANCH, None)?)?;
+    let previous = previous.filter(|layout| layout != worktree.get_layout());
     let mut previous = previous.map(Worktree::open).transpose()?;
-    let mut worktree = create_worktree(root, thread, MAIN_BRANCH)?;
     if let Some(previous) = &mut previous {
         previous.record_changes()?;
-        worktree.capture.inherit_ignore_rules(&previous.capture)?;
     }
 
-    let is_new = worktree.get_head()?.is_empty();
-    let commit = repository.resolve_commit("HEAD")?;
+    let is_new = worktree.replica.get_head()?.is_empty();
     let mut imported_count = 0;
-    if let (true, Some(commit)) = (is_new, &commit) {
-        let manifest = load_commit(&worktree, &repository, commit)?;
-        imported_count = manifest.len();
-        worktree
-            .open_recorder()?
-            .write_at_base(get_time_ms(), |transaction, _| {
-                append_import_message(transaction, commit, &[])?.apply_to(transaction)?;
-                Ok(transaction.import_tree(commit, manifest)?)
-            })?;
+    if is_new {
+        imported_count = import_commit(&mut worktree, &repository, commit.as_deref())?;
+    } else if !worktree.load_state()?.has_joined() {
+        join_at_commit(&mut worktree, &repository, MAIN_BRANCH)?;
     }
+    if let Some(previous) = &previous {
+        worktree.capture.inherit_ignore_rules(&previous.capture)?;
+        worktree
+            .capture
+            .note_preexisting_paths(Some(&previous.capture))?;
+    }
+    worktree.open_recorder()?.verify_index()?;
     worktree.get_layout().activate()?;
+    previous.iter_mut().try_for_each(Worktree::drop_index)?;
+    drop(lock);
     let changed_count = worktree.record_changes()?.len();
     Ok((
         worktree,
@@ -82,47 +94,133 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     ))
 }
 
+/// Returns the repository's thread `name` if `directory` was on it, or if it starts from `commit`.
+/// Otherwise starts one.
+fn select_thread(directory: &Directory, name: &str, commit: Option<&str>) -> Result<LocalThread> {
+    let threads = LocalThread::list_all(&directory.repository_directory)?;
+    let renamed = threads
+        .iter()
+        .filter(|thread| thread.get_requested_name() == Some(name) && directory.has_joined(thread));
+    for thread in threads
+        .iter()
+        .filter(|thread| thread.get_name() == name)
+        .chain(renamed)
+    {
+        if directory.has_joined(thread)
+            || (commit.is_some() && thread.read_first_commit()?.as_deref() == commit)
+        {
+            return Ok(thread.clone());
+        }
+    }
+    LocalThread::start(&directory.repository_directory, name)
+}
+
+/// Returns the number of imported files.
+fn import_commit(
+    worktree: &mut Worktree,
+    repository: &Repository,
+    commit: Option<&str>,
+) -> Result<usize> {
+    let manifest = seed_checkout(worktree, Some(worktree.get_store()), repository, commit)?;
+    let file_count = manifest.len();
+    let mut recorder = worktree.open_recorder()?;
+    recorder.join_branch(MAIN_BRANCH, Frontier::default(), true)?;
+    if let Some(commit) = commit {
+        recorder.write_at_base(get_time_ms(), |transaction, _| {
+            append_import_message(transaction, commit)?.apply_to(transaction)?;
+            Ok(transaction.import_tree(commit, manifest.clone())?)
+        })?;
+    }
+    recorder.save_checkpoint(true)?;
+    Ok(file_count)
+}
+
+/// Makes a checkout of the thread's first commit a guest on `branch`.
+fn join_at_commit(worktree: &mut Worktree, repository: &Repository, branch: &str) -> Result<()> {
+    let commit = repository.resolve_commit("HEAD")?;
+    let base = match (&commit, worktree.find_first_import()?) {
+        (None, _) => Frontier::default(),
+        (Some(actual), Some((import, expected))) if *actual == expected => import.into(),
+        (Some(actual), import) => {
+            let expected = import.map_or("(none)".to_owned(), |(_, commit)| commit);
+            return Err(Error::CommitMismatch {
+                expected,
+                actual: actual.clone(),
+            });
+        }
+    };
+    seed_checkout(worktree, None, repository, commit.as_deref())?;
+    let mut recorder = worktree.open_recorder()?;
+    recorder.join_branch(branch, base, false)?;
+    // Uncommitted changes may be the thread's own, from before the directory's state was deleted.
+    recorder.verify_index()
+}
+
+fn seed_checkout(
+    worktree: &Worktree,
+    store: Option<&Store>,
+    repository: &Repository,
+    commit: Option<&str>,
+) -> Result<Vec<ManifestEntry>> {
+    let capture = &worktree.capture;
+    let manifest = load_commit(capture, store, repository, commit)?;
+    capture
+        .get_database()
+        .save_copy(&capture.get_layout().get_seed_database_path())?;
+    capture.confirm_seeded_head()?;
+    capture.note_preexisting_paths(None)?;
+    Ok(manifest)
+}
+
 /// Makes `root` a working directory of an existing thread. `root` is absent, empty, or a git
-/// checkout of the commit that the thread starts from. `download` fills the store.
+/// checkout of the commit that the thread starts from. `download` fills the store. If it fails,
+/// the store keeps what it has received.
 pub fn clone_thread(
     root: &Path,
     thread: &str,
     branch: &str,
-    download: impl FnOnce(&Store) -> Result<()>,
+    download: impl Fn(&Store) -> Result<()>,
 ) -> Result<(Worktree, CheckoutReport)> {
     parse_thread_name(thread)?;
     let root = resolve_path(root)?;
     let repository = Repository::open(&root);
     check_unused_directory(&root, repository.is_some())?;
     let is_new_directory = !root.exists();
-    let layout = Layout::prepare(&root, thread, branch, None)?;
-    let open_downloaded = || {
-        let store = Store::open(&layout.get_store_directory(), thread)?;
-        download(&store)?;
-        if store.get_end_position()? == 0 {
-            return Err(Error::EmptyThread(thread.to_owned()));
-        }
-        let mut worktree = Worktree::from_store(layout.clone(), store)?;
-        if let Some(repository) = &repository
-            && let Some(commit) = repository.resolve_commit("HEAD")?
-        {
-            let import = find_first_import(&mut worktree, &commit)?;
-            load_commit(&worktree, repository, &commit)?;
-            worktree
-                .open_recorder()?
-                .update_state(|state| state.base = import.into())?;
-        }
-        Ok(worktree)
+    let directory = Directory::prepare(&root)?;
+    let known = LocalThread::find(&directory.repository_directory, thread)?
+        .map(|known| known.claim_name(&download));
+    let local_thread = match known
+        .transpose()?
+        .filter(|known| known.get_name() == thread)
+    {
+        Some(known) => known,
+        None => LocalThread::create(&directory.repository_directory, &generate_id(), thread)?,
     };
-    let worktree = open_downloaded().inspect_err(|_| {
-        let created = if is_new_directory {
-            root.clone()
-        } else {
-            layout.get_thread_directory()
-        };
+    let store = local_thread.open_store()?;
+    let result = download(&store);
+    let is_unreachable = matches!(
+        result,
+        Err(Error::Sync(cdg_client::sync::SyncError::Unavailable { .. }))
+    );
+    if !is_unreachable && store.get_counts()?.delta_count == 0 {
         // The first error is the one to report.
-        fs::remove_dir_all(created).ok();
-    })?;
+        fs::remove_dir_all(if is_new_directory {
+            root
+        } else {
+            local_thread.get_directory()
+        })
+        .ok();
+        return result.and(Err(Error::EmptyThread(thread.to_owned())));
+    }
+    result?;
+    let mut worktree =
+        Worktree::from_store(directory.join_thread(local_thread, branch, None)?, store)?;
+    match &repository {
+        Some(repository) => join_at_commit(&mut worktree, repository, branch)?,
+        None => worktree
+            .open_recorder()?
+            .join_branch(branch, Frontier::default(), false)?,
+    }
     activate_worktree(worktree)
 }
 
@@ -135,30 +233,26 @@ pub fn fork_worktree(
 ) -> Result<(Worktree, CheckoutReport)> {
     let root = resolve_path(root)?;
     check_unused_directory(&root, false)?;
-    let parent_layout = parent.get_layout().clone();
+    let (parent_layout, parent_branch) =
+        (parent.get_layout().clone(), parent.get_branch().to_owned());
     parent.replica.create_branch(branch, Some(version), None)?;
-    parent.replica.switch_branch(parent_layout.get_branch())?;
-    parent.get_store().flush()?;
-    let store_directory = resolve_path(&parent_layout.get_store_directory())?;
-    let layout = Layout::prepare(
-        &root,
-        parent_layout.get_thread(),
-        branch,
-        Some(store_directory),
-    )?;
-    let worktree = Worktree::from_store(layout, parent.get_store().clone())?;
+    parent.replica.switch_branch(&parent_branch)?;
+    let directory = Directory::new(&root, parent_layout.get_repository_directory());
+    let layout = directory.join_thread(parent_layout.get_local_thread().clone(), branch, None)?;
+    let mut worktree = Worktree::from_store(layout, parent.get_store().clone())?;
     worktree.capture.inherit_ignore_rules(&parent.capture)?;
+    worktree
+        .capture
+        .inherit_preexisting_paths(&parent.capture)?;
+    worktree
+        .open_recorder()?
+        .join_branch(branch, Frontier::default(), true)?;
     activate_worktree(worktree)
-}
-
-fn create_worktree(root: &Path, thread: &str, branch: &str) -> Result<Worktree> {
-    let layout = Layout::prepare(root, thread, branch, None)?;
-    let store = Store::open(&layout.get_store_directory(), thread)?;
-    Worktree::from_store(layout, store)
 }
 
 fn activate_worktree(mut worktree: Worktree) -> Result<(Worktree, CheckoutReport)> {
     worktree.get_layout().activate()?;
+    worktree.is_checkout_requested = true;
     let report = worktree.update_files()?;
     // Stores the fingerprints of the new files, so that the first hook need not read them.
     worktree.record_changes()?;
@@ -178,90 +272,53 @@ fn check_unused_directory(root: &Path, allows_files: bool) -> Result<()> {
     Ok(())
 }
 
-/// Returns the delta at which the thread's files are exactly those of `commit`.
-fn find_first_import(worktree: &mut Worktree, commit: &str) -> Result<DeltaId> {
-    let imports = worktree.list_tree_imports()?;
-    let found = imports.iter().find(|(_, imported)| imported == commit);
-    found
-        .map(|(delta, _)| *delta)
-        .ok_or_else(|| Error::CommitMismatch {
-            expected: imports
-                .first()
-                .map_or("(none)", |(_, commit)| commit)
-                .to_owned(),
-            actual: commit.to_owned(),
-        })
-}
-
-/// Stores the blobs of `commit`, fills the file index with its files, and returns its manifest.
+/// Fills the file index with the files of `commit`, saves their blobs in `store`, and returns the manifest.
 pub(crate) fn load_commit(
-    worktree: &Worktree,
+    capture: &Capture,
+    store: Option<&Store>,
     repository: &Repository,
-    commit: &str,
+    commit: Option<&str>,
 ) -> Result<Vec<ManifestEntry>> {
-    let mut entries = repository.list_tree(commit, &[])?;
-    entries.retain(|entry| {
-        cdg_delta::validate_path(&entry.path).is_ok()
-            && !entry.path.split('/').any(is_reserved_name)
-    });
-    entries.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-    let store = worktree.get_store();
-    let (batches, (converted_paths, sparse_paths)) = rayon::join(
-        || {
-            let batches = entries.par_chunks(IMPORT_BATCH_FILE_COUNT);
-            batches
-                .map(|batch| store_files(store, repository, batch))
-                .collect::<Result<Vec<_>>>()
-        },
-        || {
-            rayon::join(
-                || repository.list_converted_paths(&entries),
-                || repository.list_sparse_paths(),
-            )
-        },
-    );
-    let (converted_paths, sparse_paths) = (converted_paths?, sparse_paths?);
-    let (mut manifest, mut index_entries) = (Vec::new(), Vec::new());
-    for (file, mut entry) in batches?.into_iter().flatten() {
-        entry.converts_crlf &= converted_paths.contains(&*file.path);
-        if !sparse_paths.contains(&*file.path) {
-            index_entries.push((file.path.to_string(), entry));
-        }
-        manifest.push(file);
-    }
-    worktree.capture.seed_index(commit, &index_entries)?;
-    let layout = worktree.get_layout();
-    if sparse_paths.is_empty() && !layout.is_nested() {
-        worktree
-            .capture
-            .get_database()
-            .save_copy(&layout.get_seed_database_path(commit))?;
-    }
+    let mut entries = commit.map_or(Ok(Vec::new()), |commit| repository.list_tree(commit, &[]))?;
+    entries.retain(|entry| is_recordable_path(&entry.path));
+    let batches = entries
+        .par_chunks(IMPORT_BATCH_FILE_COUNT)
+        .map(|batch| load_files(store, repository, batch));
+    let manifest = batches.collect::<Result<Vec<_>>>()?.concat();
+    let create_entry = |file: &ManifestEntry| IndexEntry {
+        is_forced: true,
+        ..IndexEntry::from_blob(file.blob, file.mode)
+    };
+    capture.seed_index(
+        commit,
+        &Vec::from_iter(
+            manifest
+                .iter()
+                .map(|file| (&*file.path, create_entry(file))),
+        ),
+    )?;
     Ok(manifest)
 }
 
-fn store_files(
-    store: &Store,
+fn load_files(
+    store: Option<&Store>,
     repository: &Repository,
     entries: &[TreeEntry],
-) -> Result<Vec<(ManifestEntry, IndexEntry)>> {
+) -> Result<Vec<ManifestEntry>> {
     let (mut batch, mut files) = (Batch::default(), Vec::new());
-    for (tree_entry, content) in entries.iter().zip(repository.read_files(entries)?) {
+    for (entry, content) in entries.iter().zip(repository.read_files(entries)?) {
         let Some(content) = content else { continue };
-        let entry = IndexEntry {
-            is_forced: true,
-            converts_crlf: content.is_convertible(),
-            ..IndexEntry::new(&content)
-        };
-        let file = ManifestEntry {
-            path: tree_entry.path.as_str().into(),
+        let blob = IndexEntry::new(&content).blob;
+        files.push(ManifestEntry {
+            path: entry.path.as_str().into(),
             mode: content.mode,
-            blob: entry.blob,
+            blob,
             scalar_count: content.as_text().map(|text| text.chars().count() as u32),
-        };
-        files.push((file, entry));
-        batch.blobs.push((entry.blob, content.bytes));
+        });
+        batch.blobs.push((blob, content.bytes));
     }
-    store.commit_unsynced(batch)?;
+    if let Some(store) = store {
+        store.commit_unsynced(batch)?;
+    }
     Ok(files)
 }

@@ -1,5 +1,7 @@
 //! [`Worktree`]: a working directory together with its replica.
 
+use std::sync::Arc;
+
 use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_client::{Document, Replica, Store, Transaction};
 use cdg_core::HistoryFilter;
@@ -10,11 +12,12 @@ use crate::capture::{Capture, Warning};
 use crate::clock::get_time_ms;
 use crate::disk::is_within_path;
 use crate::disk::scan::Scope;
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Error, Result};
 use crate::layout::Layout;
+use crate::record::state::RecorderState;
 use crate::record::{
-    BatchFilter, BlockedFile, Cause, CheckoutReport, FileUpdate, ImportKind, Recorder, Timeouts,
-    list_diff_imports, list_suffixed_paths, read_content, state, write_updates,
+    BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
+    find_first_import, list_git_changes, list_suffixed_paths, read_content, write_updates,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
@@ -24,23 +27,30 @@ pub struct Worktree {
     pub(crate) capture: Capture,
     pub(crate) replica: Replica,
     author: String,
+    /// Whether the next checkout writes changes that the user has asked for, such as a merge.
+    pub(crate) is_checkout_requested: bool,
 }
 
 impl Worktree {
     pub fn open(layout: Layout) -> Result<Self> {
-        let store = Store::open_existing(&layout.get_store_directory())?;
+        let store = layout.get_local_thread().open_store()?;
         Self::from_store(layout, store)
     }
 
     pub(crate) fn from_store(layout: Layout, store: Store) -> Result<Self> {
         let author = cdg_client::get_default_author();
+        let branch = RecorderState::load(&store, &layout)?.branches.current;
         let mut replica = Replica::from_store(store, &author)?;
-        replica.switch_branch(layout.get_branch())?;
+        // The branch of a directory that has not joined the thread may not exist yet.
+        replica
+            .switch_branch(branch.as_deref().unwrap_or(layout.get_first_branch()))
+            .ok();
         replica.defer_flushes();
         Ok(Self {
             capture: Capture::open(layout)?,
             replica,
             author,
+            is_checkout_requested: false,
         })
     }
 
@@ -57,36 +67,99 @@ impl Worktree {
         self.replica.get_document()
     }
 
+    pub fn get_branch(&self) -> &str {
+        self.replica.get_branch()
+    }
+
+    pub fn get_branch_status(&mut self) -> Result<BranchStatus> {
+        Ok(self.open_recorder()?.get_branch_status())
+    }
+
+    pub(crate) fn load_state(&self) -> Result<RecorderState> {
+        RecorderState::load(self.get_store(), self.get_layout())
+    }
+
+    /// Returns the head of the directory's branch. On a git branch whose files the thread does not
+    /// have yet, this first creates its branch.
     pub fn get_head(&mut self) -> Result<Frontier> {
-        Ok(self.replica.get_head()?)
+        self.record_deferred_files(|_| true)?;
+        self.get_recorded_head()
+    }
+
+    /// As [`Self::get_head`], but creates no branch.
+    pub fn get_recorded_head(&mut self) -> Result<Frontier> {
+        let (state, head) = (self.load_state()?, self.replica.get_head()?);
+        Ok(if state.branches.is_deferred() {
+            state.base
+        } else {
+            head
+        })
+    }
+
+    fn record_deferred_files(&mut self, is_needed: impl Fn(&String) -> bool) -> Result<()> {
+        if self
+            .load_state()?
+            .branches
+            .list_deferred_paths()
+            .any(is_needed)
+        {
+            self.open_recorder()?.create_deferred_branch()?;
+            self.get_store().flush()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the directory follow `branch`, and writes its files.
+    pub fn switch_branch(&mut self, branch: &str) -> Result<CheckoutReport> {
+        self.record_changes()?;
+        self.open_recorder()?.switch_branch(branch)?;
+        self.is_checkout_requested = true;
+        self.update_files()
+    }
+
+    /// Returns whether the directory's state or store has been copied or rolled back. Download the
+    /// thread before recording then, because the disk may already show deltas that the store lacks.
+    pub fn is_copy(&mut self) -> Result<bool> {
+        self.open_recorder()?.is_copy()
+    }
+
+    /// Runs `sync` on the store, after the thread has a name that is its own on the host.
+    pub fn sync_thread<T>(&mut self, sync: impl Fn(&Store) -> Result<T>) -> Result<T> {
+        let thread = self
+            .get_layout()
+            .get_local_thread()
+            .claim_name(|store| sync(store).map(drop))?;
+        if thread != *self.get_layout().get_local_thread() {
+            *self = Self::open(Layout::discover(self.get_layout().get_root())?)?;
+        }
+        sync(self.get_store())
     }
 
     /// Returns the version in which the recorded file at `path` has the content that is on disk.
     pub fn get_disk_version(&mut self, path: &str) -> Result<Frontier> {
+        self.record_deferred_files(|deferred_path| deferred_path == path)?;
         let version = self.open_recorder()?.get_state().get_base(path).clone();
         let mut skipped = self.capture.list_skipped_paths()?.into_iter();
         if let Some((path, reason)) = skipped.find(|(skipped_path, _)| skipped_path == path) {
             return Err(Error::NotRecorded { path, reason });
         }
-        if self.get_document().find_file(&version, path)?.is_none()
-            && self.capture.is_ignored(path)?
-        {
-            let reason = "it matches an ignore rule; `cdg add` records it".to_owned();
-            return Err(Error::NotRecorded {
-                path: path.to_owned(),
-                reason,
-            });
-        }
-        Ok(version)
+        let reason = match self.get_document().find_file(&version, path)? {
+            None if self.capture.is_ignored(path)? => "it matches an ignore rule",
+            None if self.capture.list_preexisting_paths()?.contains(path) => {
+                "it is untracked, and predates the thread"
+            }
+            _ => return Ok(version),
+        };
+        Err(Error::NotRecorded {
+            path: path.to_owned(),
+            reason: format!("{reason}; `cdg add` records it"),
+        })
     }
 
     /// Returns the fork marker of this branch, or else the thread's first import.
     pub fn get_start_version(&mut self) -> Result<Frontier> {
         let head = self.get_head()?;
-        let (branch, document) = (
-            self.capture.get_layout().get_branch(),
-            self.replica.get_document(),
-        );
+        let (branch, document) = (self.get_branch().to_owned(), self.replica.get_document());
         for delta in document.list_history(&head, HistoryFilter::ForksAndMerges)? {
             let header = document.get_run_header(delta)?;
             if header.operation == Operation::Fork && *header.branch == *branch {
@@ -94,26 +167,35 @@ impl Worktree {
             }
         }
         Ok(self
-            .list_tree_imports()?
+            .find_first_import()?
             .into_iter()
             .map(|(delta, _)| delta)
             .collect())
     }
 
-    /// Lists the imports that start the thread with all files of a commit, oldest first.
-    pub(crate) fn list_tree_imports(&mut self) -> Result<Vec<(DeltaId, String)>> {
-        let head = self.get_head()?;
-        let document = self.get_document();
-        let mut imports = Vec::new();
-        for (delta, _) in document.list_imports(&head)? {
-            if let Operation::Import { commit, manifest } =
-                document.get_run_header(delta)?.operation
-                && !manifest.is_empty()
-            {
-                imports.push((delta, commit.to_string()));
-            }
-        }
-        Ok(imports)
+    pub(crate) fn find_first_import(&mut self) -> Result<Option<(DeltaId, String)>> {
+        let head = self.replica.get_head()?;
+        find_first_import(self.get_document(), &head)
+    }
+
+    /// Returns the commit of the last import or git change in `version`.
+    pub fn find_last_commit(&mut self, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
+        let last_change = list_git_changes(self.get_document(), version)?.pop();
+        Ok(last_change
+            .map(|(_, commit)| commit)
+            .or(self.get_document().get_import_commit(version)?))
+    }
+
+    /// Makes the recorder's state and the file index valid. Call it before the first scan.
+    pub(crate) fn prepare_recording(&mut self) -> Result<()> {
+        self.start_nested_branch()?;
+        self.open_recorder()?.verify_index()
+    }
+
+    /// Records the spool, without a scan.
+    pub(crate) fn drain_spool(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.prepare_recording()?;
+        self.open_recorder()?.drain_spool(timeouts)
     }
 
     pub(crate) fn open_recorder(&mut self) -> Result<Recorder<'_>> {
@@ -132,6 +214,7 @@ impl Worktree {
     }
 
     fn record_with_timeouts(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.prepare_recording()?;
         std::thread::scope(|scope| {
             // Building the thread's file tree takes as long as the scan. A later read reports its error.
             scope.spawn(|| {
@@ -143,17 +226,23 @@ impl Worktree {
         let mut recorder = self.open_recorder()?;
         let paths = recorder.drain_spool(timeouts)?;
         recorder.collect_displaced_files(BatchFilter::All)?;
+        recorder.save_checkpoint(true)?;
         drop(recorder);
-        self.drain_nested_spools(timeouts)?;
+        self.drain_other_spools()?;
         Ok(paths)
     }
 
     /// Records the disk, and then updates it to the head of the branch.
     pub fn update_files(&mut self) -> Result<CheckoutReport> {
-        let mut report = CheckoutReport::default();
+        let (mut report, is_requested) = (
+            CheckoutReport::default(),
+            std::mem::take(&mut self.is_checkout_requested),
+        );
         for _ in 0..MAX_CHECKOUT_ATTEMPT_COUNT {
             self.record_changes()?;
-            report.append_report(self.open_recorder()?.check_out_head()?);
+            let mut recorder = self.open_recorder()?;
+            report.append_report(recorder.check_out_head(is_requested)?);
+            recorder.save_checkpoint(true)?;
             if !report.has_unrecorded_changes {
                 break;
             }
@@ -167,6 +256,8 @@ impl Worktree {
         version: Option<&[DeltaId]>,
         build: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.open_recorder()?.create_deferred_branch()?;
+        self.is_checkout_requested = true;
         let (value, _) =
             self.replica
                 .write_batch_at(version, get_time_ms(), |transaction, _| build(transaction))?;
@@ -225,41 +316,6 @@ impl Worktree {
         })
     }
 
-    /// Lists the other working directories that use this store, such as forks.
-    pub fn list_linked_worktrees(&self) -> Result<Vec<Layout>> {
-        let mut layouts = Vec::new();
-        for root in state::list_roots(self.get_store())? {
-            let is_linked = |other: &Layout| self.get_layout().is_linked_to(other);
-            let layout = Layout::load(&root)?
-                .filter(is_linked)
-                .filter(|other| !layouts.contains(other));
-            layouts.extend(layout);
-        }
-        Ok(layouts)
-    }
-
-    /// Deletes the local copy of a thread that the directory is no longer on. Returns `false`, and
-    /// keeps it, if it has unacknowledged deltas or forks.
-    pub fn prune_thread(mut self) -> Result<bool> {
-        self.open_recorder()?.drain_spool(Timeouts::NONE)?;
-        self.drain_nested_spools(Timeouts::NONE)?;
-        let layout = self.get_layout().clone();
-        let is_unused = Layout::load(layout.get_root())?.as_ref() != Some(&layout)
-            && self.get_store().get_counts()?.unacknowledged_count == 0
-            && self.list_linked_worktrees()?.is_empty();
-        drop(self);
-        if is_unused {
-            let directory = layout.get_thread_directory();
-            // After the rename, an interrupted deletion cannot leave a partial store in use.
-            let trash = tempfile::tempdir_in(directory.with_file_name(""))
-                .add_context("remove", &directory)?;
-            std::fs::rename(&directory, trash.path().join("pruned"))
-                .and_then(|()| trash.close())
-                .add_context("remove", &directory)?;
-        }
-        Ok(is_unused)
-    }
-
     /// Records the file at `path` from now on, even if an ignore rule matches it.
     pub fn force_file(&mut self, path: &str) -> Result<()> {
         self.capture.force_file(path)
@@ -271,33 +327,21 @@ impl Worktree {
     }
 
     pub fn list_warnings(&mut self) -> Result<Vec<Warning>> {
-        self.report_concurrent_imports()?;
         self.capture.list_warnings()
     }
 
-    /// After concurrent imports of different commits, the files differ from at least one checkout's
-    /// `HEAD`. Warns once for each pair.
-    fn report_concurrent_imports(&mut self) -> Result<()> {
-        let head = self.get_head()?;
-        let (document, database) = (self.replica.get_document(), self.capture.get_database());
-        let mut imports = list_diff_imports(document, &head)?;
-        imports.retain(|import| import.kind == ImportKind::Checkout);
-        for [earlier, later] in imports.array_windows() {
-            let key = format!("reported_import/{}", later.id);
-            if earlier.commits != later.commits
-                && !document.get_graph().is_ancestor(earlier.id, later.id)
-                && database.get_value::<bool>(&key)?.is_none()
-            {
-                let message = format!(
-                    "commit {:.12} was imported concurrently with commit {:.12}, \
-                     so the files hold the changes of both; check `git diff`",
-                    later.commits[0], earlier.commits[0]
-                );
-                database.add_warning(&message, 1)?;
-                database.set_value(&key, &true)?;
-            }
-        }
-        Ok(())
+    /// Lists the untracked files on disk that predate the thread, and so are not recorded.
+    pub fn list_preexisting_paths(&self) -> Result<Vec<String>> {
+        let paths = self.capture.list_preexisting_paths()?.into_iter();
+        Ok(paths
+            .filter(|path| {
+                self.get_layout()
+                    .get_root()
+                    .join(path)
+                    .symlink_metadata()
+                    .is_ok()
+            })
+            .collect())
     }
 
     pub fn clear_warnings(&self) -> Result<()> {
@@ -311,7 +355,7 @@ impl Worktree {
 
     /// Lists the files that have changes in the store that are not on disk.
     pub fn list_outdated_paths(&mut self) -> Result<Vec<String>> {
-        let head = self.get_head()?;
+        let head = self.get_recorded_head()?;
         Ok(Vec::from_iter(
             self.open_recorder()?.list_outdated_paths(&head)?,
         ))

@@ -50,12 +50,9 @@ pub enum Observation {
     Changes {
         precedes_hook: bool,
     },
-    /// Git wrote files from this commit.
-    Import {
-        commit: String,
-        /// See `Repository::list_earlier_commits`.
-        earlier_commits: Vec<String>,
-    },
+    /// Git wrote files or changed its branch.
+    #[serde(alias = "import")]
+    Git(super::git_changes::GitChange),
     Hook(HookEvent),
 }
 

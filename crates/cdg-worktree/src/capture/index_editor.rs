@@ -22,6 +22,10 @@ impl<'a> IndexEditor<'a> {
         Self { database, records }
     }
 
+    pub fn into_records(self) -> HashMap<String, DirectoryRecord> {
+        self.records
+    }
+
     pub fn get_directory(&mut self, path: &str) -> Result<&mut DirectoryRecord> {
         if !self.records.contains_key(path) {
             let stored = self.database.read_directory(path)?;

@@ -5,15 +5,12 @@
 //! characters a new origin. Tokens avoid both.
 
 mod segments;
-mod three_way;
 
 use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
 
 use segments::diff_in_segments;
-
-pub(crate) use three_way::merge_texts;
 
 /// `(offset, delete_count, text)` in Unicode scalar values. Splices apply in order.
 pub type Splice<'a> = (u64, u64, &'a str);

@@ -27,29 +27,6 @@ impl FileContent {
         let is_small = self.bytes.len() <= MAX_TEXT_BYTES;
         is_small.then(|| std::str::from_utf8(&self.bytes).ok())?
     }
-
-    pub fn has_crlf(&self) -> bool {
-        self.as_text().is_some_and(|text| text.contains("\r\n"))
-    }
-
-    /// Returns whether converting to CRLF and back gives the same bytes.
-    pub fn is_convertible(&self) -> bool {
-        self.mode != FileMode::Symlink && !self.bytes.contains(&b'\r') && !self.bytes.contains(&0)
-    }
-
-    pub fn convert_to_lf(&mut self) {
-        self.replace_text("\r\n", "\n");
-    }
-
-    pub fn convert_to_crlf(&mut self) {
-        self.replace_text("\n", "\r\n");
-    }
-
-    fn replace_text(&mut self, from: &str, to: &str) {
-        if let Some(text) = self.as_text().filter(|text| text.contains(from)) {
-            self.bytes = text.replace(from, to).into();
-        }
-    }
 }
 
 /// Returns git's number for `mode`, which the capture database also uses.

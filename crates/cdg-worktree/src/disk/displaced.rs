@@ -4,13 +4,13 @@
 use std::io;
 use std::path::Path;
 
-use cdg_delta::BlobId;
 use rustix::fs::AtFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::content::{FileContent, encode_mode};
+use super::content::FileContent;
 use super::handle::DirectoryHandle;
+use super::index::IndexEntry;
 use super::write::remove_empty_ancestors;
 use super::{TEMPORARY_PREFIX, split_path};
 
@@ -33,9 +33,7 @@ impl FileSwap {
 
 /// Hashes the mode and the bytes as they are on disk.
 pub fn compute_content_digest(content: &FileContent) -> u64 {
-    let hash = BlobId::compute(&content.bytes).0;
-    u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
-        ^ u64::from(encode_mode(content.mode))
+    IndexEntry::new(content).disk_digest
 }
 
 pub enum DisplacedState {

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
 use cdg_delta::{FileMode, limits};
@@ -11,6 +11,8 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
 use super::content::{FileContent, decode_mode};
+use super::split_path;
+use crate::platform;
 
 /// A hash of the metadata that changes when a file is written. The default matches no file.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -21,6 +23,15 @@ pub struct Metadata(Stat);
 // The widths of the `Stat` fields differ between platforms.
 #[allow(clippy::unnecessary_cast)]
 impl Metadata {
+    pub fn read(path: &Path) -> io::Result<Self> {
+        Ok(Self(rustix::fs::stat(path)?))
+    }
+
+    /// Returns when the content, the names in a directory, or the metadata last changed.
+    pub fn get_change_time_ms(&self) -> u64 {
+        (self.0.st_ctime as i64 * 1000 + self.0.st_ctime_nsec as i64 / 1_000_000).max(0) as u64
+    }
+
     pub fn is_directory(&self) -> bool {
         FileType::from_raw_mode(self.0.st_mode) == FileType::Directory
     }
@@ -52,10 +63,8 @@ impl Metadata {
     /// A second write within the timestamp resolution would leave the metadata unchanged, so a
     /// recently written file gets the default fingerprint and is read again by the next scan.
     pub fn get_stable_fingerprint(&self, scan_time_ms: u64) -> Fingerprint {
-        let nanoseconds = self.0.st_ctime_nsec as i64;
-        let resolution_ms = if nanoseconds == 0 { 2000 } else { 20 };
-        let change_time_ms = self.0.st_ctime as i64 * 1000 + nanoseconds / 1_000_000;
-        if change_time_ms + resolution_ms < scan_time_ms as i64 {
+        let resolution_ms = if self.0.st_ctime_nsec == 0 { 2000 } else { 20 };
+        if self.get_change_time_ms() + resolution_ms < scan_time_ms {
             self.get_fingerprint()
         } else {
             Fingerprint::default()
@@ -63,7 +72,7 @@ impl Metadata {
     }
 }
 
-pub struct DirectoryHandle(OwnedFd);
+pub struct DirectoryHandle(File);
 
 impl AsFd for DirectoryHandle {
     fn as_fd(&self) -> BorrowedFd<'_> {
@@ -73,14 +82,14 @@ impl AsFd for DirectoryHandle {
 
 impl DirectoryHandle {
     pub fn open_root(path: &Path) -> io::Result<Self> {
-        Ok(Self(File::open(path)?.into()))
+        Ok(Self(File::open(path)?))
     }
 
     /// Returns `None` if `name` is absent or is not a real directory.
     pub fn open_child(&self, name: &str) -> io::Result<Option<Self>> {
         let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         match rustix::fs::openat(self, name, flags, Mode::empty()) {
-            Ok(descriptor) => Ok(Some(Self(descriptor))),
+            Ok(descriptor) => Ok(Some(Self(descriptor.into()))),
             Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
             Err(error) => Err(error.into()),
         }
@@ -129,34 +138,27 @@ impl DirectoryHandle {
     }
 
     /// Returns whether a process has the file `name` open for writing. Its later writes would be
-    /// lost if the file were replaced. Linux refuses a read lease on such a file.
-    #[cfg(target_os = "linux")]
+    /// lost if the file were replaced.
     pub fn is_open_for_writing(&self, name: &str) -> bool {
-        use std::os::fd::AsRawFd;
-
-        const F_SETSIG: libc::c_int = 10;
-        let Ok(file) = self.open_file(name) else {
-            return false;
-        };
-        // NFS and SMB refuse a lease for other reasons too.
-        const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
-        if rustix::fs::fstatfs(&file)
-            .is_ok_and(|stat| NETWORK_FILE_SYSTEMS.contains(&(stat.f_type as u32)))
-        {
-            return false;
-        }
-        // SAFETY: the descriptor is open, and both commands take an integer. Closing `file` ends
-        // the lease. If a writer breaks it first, the signal is SIGURG, which is ignored by default.
-        let is_refused = unsafe {
-            libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
-                && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
-        };
-        is_refused && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+        self.open_file(name)
+            .is_ok_and(platform::is_open_for_writing)
     }
 
-    #[cfg(not(target_os = "linux"))]
-    pub fn is_open_for_writing(&self, _name: &str) -> bool {
-        false
+    pub fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+
+    /// Makes every write to this directory's file system durable.
+    pub fn sync_file_system(&self) -> io::Result<()> {
+        platform::sync_file_system(&self.0)
+    }
+
+    /// Returns the parent directory and the metadata of the file or symlink at the relative `path`.
+    pub fn find_file(&self, path: &str) -> Option<(Self, Metadata)> {
+        let (directory, name) = split_path(path);
+        let parent = self.open_descendant(directory, false).ok()??;
+        let metadata = parent.get_child_metadata(name).ok()??;
+        metadata.get_mode().map(|_| (parent, metadata))
     }
 
     fn open_file(&self, name: &str) -> io::Result<File> {

@@ -3,14 +3,14 @@
 //! Recording is automatic, so checking out a commit from before the rule for `.env`, or receiving
 //! a remote edit that removes it, would otherwise upload the file.
 
-use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use ignore::Match;
-use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use gix_ignore::glob::Pattern;
+use gix_ignore::glob::pattern::Case;
+use gix_ignore::glob::wildmatch::Mode;
 
 use super::handle::DirectoryHandle;
-use crate::git::Repository;
 
 /// Credential files, agent settings and editors' temporary files. Any `.gitignore` overrides them.
 const DEFAULT_RULES: &str = "\
@@ -24,20 +24,26 @@ pub struct IgnoreRules {
     parent: Option<Arc<IgnoreRules>>,
     directory: String,
     source: RuleSource,
-    matchers: OnceLock<Vec<Gitignore>>,
+    case: Case,
+    matchers: OnceLock<Vec<Vec<Pattern>>>,
     is_directory_ignored: OnceLock<bool>,
 }
 
 enum RuleSource {
-    /// The defaults, `core.excludesFile` and `info/exclude`.
-    Base(Option<Repository>),
+    /// The defaults, and then these files: `core.excludesFile` and `info/exclude`.
+    Base(Vec<PathBuf>),
     Versions(Vec<String>),
 }
 
 impl IgnoreRules {
     /// Returns the rules that have a lower priority than the root's `.gitignore`.
-    pub fn create_base(root: &Path) -> Arc<Self> {
-        Self::new(None, "", RuleSource::Base(Repository::open(root)))
+    pub fn create_base(files: Vec<PathBuf>, ignores_case: bool) -> Arc<Self> {
+        let case = if ignores_case {
+            Case::Fold
+        } else {
+            Case::Sensitive
+        };
+        Self::new(None, "", RuleSource::Base(files), case)
     }
 
     pub fn enter_directory(self: &Arc<Self>, directory: &str, texts: &[String]) -> Arc<Self> {
@@ -45,14 +51,21 @@ impl IgnoreRules {
             Some(self.clone()),
             directory,
             RuleSource::Versions(texts.to_vec()),
+            self.case,
         )
     }
 
-    fn new(parent: Option<Arc<Self>>, directory: &str, source: RuleSource) -> Arc<Self> {
+    fn new(
+        parent: Option<Arc<Self>>,
+        directory: &str,
+        source: RuleSource,
+        case: Case,
+    ) -> Arc<Self> {
         Arc::new(Self {
             parent,
             directory: directory.to_owned(),
             source,
+            case,
             matchers: OnceLock::new(),
             is_directory_ignored: OnceLock::new(),
         })
@@ -74,29 +87,23 @@ impl IgnoreRules {
         let relative = path[self.directory.len()..].trim_start_matches('/');
         let mut result = None;
         for matcher in self.matchers.get_or_init(|| self.source.compile()) {
-            result = match matcher.matched(relative, is_directory) {
-                Match::Ignore(_) => return Some(true),
-                Match::Whitelist(_) => Some(false),
-                Match::None => None,
-            };
+            result = match_patterns(matcher, relative, is_directory, self.case);
+            if result == Some(true) {
+                break;
+            }
         }
         result
     }
 }
 
 impl RuleSource {
-    fn compile(&self) -> Vec<Gitignore> {
+    fn compile(&self) -> Vec<Vec<Pattern>> {
         match self {
             Self::Versions(texts) => texts.iter().map(|text| compile_rules(text)).collect(),
-            Self::Base(repository) => {
-                let global_file = ignore::gitignore::gitconfig_excludes_path();
-                let files = match repository {
-                    Some(repository) => repository.list_exclude_files(global_file),
-                    None => Vec::from_iter(global_file),
-                };
+            Self::Base(files) => {
                 let mut text = DEFAULT_RULES.to_owned();
                 for bytes in files.iter().filter_map(|file| std::fs::read(file).ok()) {
-                    text.push_str(&String::from_utf8_lossy(&bytes));
+                    text.push_str(String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}'));
                     text.push('\n');
                 }
                 vec![compile_rules(&text)]
@@ -105,13 +112,34 @@ impl RuleSource {
     }
 }
 
-fn compile_rules(text: &str) -> Gitignore {
-    let mut builder = GitignoreBuilder::new(".");
-    for line in list_rules(text) {
-        // Git also skips a line that is not a valid pattern.
-        builder.add_line(None, line).ok();
-    }
-    builder.build().unwrap_or_else(|_| compile_rules("*"))
+fn compile_rules(text: &str) -> Vec<Pattern> {
+    let lines = gix_ignore::parse(text.as_bytes(), false);
+    lines.map(|(pattern, ..)| pattern).collect()
+}
+
+/// Returns whether the last pattern that matches `path` ignores it.
+fn match_patterns(
+    patterns: &[Pattern],
+    path: &str,
+    is_directory: bool,
+    case: Case,
+) -> Option<bool> {
+    let name_offset = path.rfind('/').map(|index| index + 1);
+    let last_match = patterns.iter().rfind(|pattern| {
+        pattern.matches_repo_relative_path(
+            path.into(),
+            name_offset,
+            Some(is_directory),
+            case,
+            Mode::NO_MATCH_SLASH_LITERAL,
+        )
+    });
+    last_match.map(|pattern| !pattern.is_negative())
+}
+
+pub fn is_ignored_by_default(path: &str) -> bool {
+    static PATTERNS: LazyLock<Vec<Pattern>> = LazyLock::new(|| compile_rules(DEFAULT_RULES));
+    match_patterns(&PATTERNS, path, false, Case::Sensitive) == Some(true)
 }
 
 fn list_rules(text: &str) -> impl Iterator<Item = &str> {
@@ -157,7 +185,7 @@ mod tests {
 
     #[test]
     fn nested_rules_override_outer_rules_but_not_ignored_directories() {
-        let base = IgnoreRules::new(None, "", RuleSource::Versions(vec![DEFAULT_RULES.into()]));
+        let base = IgnoreRules::create_base(Vec::new(), false);
         let root = base.enter_directory("", &["\u{feff}*.log\r\n/build/\r\n".into()]);
         let source = root.enter_directory("src", &["!keep.log".into()]);
         let build = root.enter_directory("build", &["!keep.log".into()]);

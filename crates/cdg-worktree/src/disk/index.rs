@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*
-//! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8
+//! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8  [disk_digest:u64le]
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,23 +22,43 @@ use super::handle::Fingerprint;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct IndexEntry {
     pub fingerprint: Fingerprint,
-    /// The hash of the content as the thread stores it, after line ending conversion.
+    /// The hash of the content as the thread stores it, after git's conversions.
     pub blob: BlobId,
     pub mode: FileMode,
+    /// A hash of the mode and the bytes as they are on disk.
+    pub disk_digest: u64,
     /// Recorded even if an ignore rule matches: git tracks the file, or `cdg add` named it.
     pub is_forced: bool,
-    /// Git converts the file's line endings, so the thread stores LF whatever the disk has.
-    pub converts_crlf: bool,
 }
 
+const FORCED_FLAG: u8 = 1;
+/// The form on disk is unknown, so the file must be read again.
+const STALE_FLAG: u8 = 2;
+/// The form on disk differs from the stored one, and its digest follows.
+const CONVERTED_FLAG: u8 = 4;
+
 impl IndexEntry {
+    /// Matches no file, so the next scan reports the file as changed.
+    pub const UNREAD: Self = Self {
+        fingerprint: Fingerprint(0),
+        blob: BlobId([0; 32]),
+        mode: FileMode::Regular,
+        disk_digest: 0,
+        is_forced: false,
+    };
+
     pub fn new(content: &FileContent) -> Self {
+        Self::from_blob(BlobId::compute(&content.bytes), content.mode)
+    }
+
+    /// Returns the entry of a file that is on disk as it is stored.
+    pub fn from_blob(blob: BlobId, mode: FileMode) -> Self {
         Self {
-            fingerprint: Fingerprint::default(),
-            blob: BlobId::compute(&content.bytes),
-            mode: content.mode,
-            is_forced: false,
-            converts_crlf: false,
+            blob,
+            mode,
+            disk_digest: u64::from_le_bytes(std::array::from_fn(|index| blob.0[index]))
+                ^ u64::from(encode_mode(mode)),
+            ..Self::UNREAD
         }
     }
 
@@ -47,11 +67,7 @@ impl IndexEntry {
     }
 
     pub fn matches_disk_content(&self, content: &FileContent) -> bool {
-        let mut content = content.clone();
-        if self.converts_crlf {
-            content.convert_to_lf();
-        }
-        self.has_same_content(&Self::new(&content))
+        self.disk_digest == Self::new(content).disk_digest
     }
 }
 
@@ -74,7 +90,13 @@ impl DirectoryRecord {
             output.extend(entry.fingerprint.0.to_le_bytes());
             output.extend(entry.blob.0);
             write_varint(&mut output, encode_mode(entry.mode).into());
-            output.push(u8::from(entry.is_forced) | u8::from(entry.converts_crlf) << 1);
+            let flags = if entry.is_forced { FORCED_FLAG } else { 0 };
+            if entry.disk_digest == IndexEntry::from_blob(entry.blob, entry.mode).disk_digest {
+                output.push(flags);
+            } else {
+                output.push(flags | CONVERTED_FLAG);
+                output.extend(entry.disk_digest.to_le_bytes());
+            }
         }
         write_strings(&mut output, self.subdirectories.iter());
         write_strings(&mut output, self.ignore_texts.iter());
@@ -122,12 +144,13 @@ fn read_file(reader: &mut Reader<'_>) -> Result<(String, IndexEntry), DecodeErro
     let blob = BlobId(reader.read_array()?);
     let mode = decode_mode(reader.read_u32()?).ok_or(DecodeError::Invalid("file mode"))?;
     let flags = reader.read_u8()?;
-    let entry = IndexEntry {
-        fingerprint,
-        blob,
-        mode,
-        is_forced: flags & 1 != 0,
-        converts_crlf: flags & 2 != 0,
-    };
+    let mut entry = IndexEntry::from_blob(blob, mode);
+    entry.is_forced = flags & FORCED_FLAG != 0;
+    if flags & STALE_FLAG == 0 {
+        entry.fingerprint = fingerprint;
+    }
+    if flags & CONVERTED_FLAG != 0 {
+        entry.disk_digest = u64::from_le_bytes(reader.read_array()?);
+    }
     Ok((name, entry))
 }

@@ -64,3 +64,8 @@ pub fn is_reserved_name(name: &str) -> bool {
     let name = fold_name(name);
     name == ".git" || name == STATE_DIRECTORY_NAME || name.starts_with(TEMPORARY_PREFIX)
 }
+
+/// Returns whether `path` is valid in a thread, and has no reserved component.
+pub fn is_recordable_path(path: &str) -> bool {
+    cdg_delta::validate_path(path).is_ok() && !path.split('/').any(is_reserved_name)
+}

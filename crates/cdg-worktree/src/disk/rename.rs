@@ -14,6 +14,7 @@ use rustix::io::{Errno, Result};
 
 use super::TEMPORARY_PREFIX;
 use super::handle::DirectoryHandle;
+use crate::platform::rename_with_flags;
 
 const SPARE_SUFFIX: &str = "-spare";
 
@@ -24,7 +25,7 @@ impl DirectoryHandle {
 
     /// Fails with [`Errno::EXIST`] if `to` exists.
     pub fn rename_to_free_name(&self, from: &str, to: &str) -> Result<()> {
-        match rustix::fs::renameat_with(self, from, self, to, RenameFlags::NOREPLACE) {
+        match rename_with_flags(self, from, to, RenameFlags::NOREPLACE) {
             Err(error) if is_unsupported(error) => self.rename_by_link(from, to),
             result => result,
         }
@@ -32,7 +33,7 @@ impl DirectoryHandle {
 
     /// Swaps two files. Fails with [`Errno::EXIST`] if a new file takes `name` meanwhile.
     pub fn exchange_children(&self, temporary_name: &str, name: &str) -> Result<()> {
-        match rustix::fs::renameat_with(self, temporary_name, self, name, RenameFlags::EXCHANGE) {
+        match rename_with_flags(self, temporary_name, name, RenameFlags::EXCHANGE) {
             Err(error) if is_unsupported(error) => self
                 .list_exchange_steps(temporary_name, name)
                 .collect::<Result<()>>()

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::aliases::{Alias, classify_aliases};
-use super::content::FileChange;
+use super::content::FileContent;
 use super::handle::{DirectoryHandle, Fingerprint, Metadata};
 use super::ignore_rules::{IgnoreRules, update_ignore_texts};
 use super::index::{DirectoryRecord, IndexEntry};
@@ -57,20 +57,41 @@ impl Scope {
     }
 }
 
+/// A file whose form on disk differs from its index entry.
+pub struct DiskChange {
+    pub path: String,
+    pub old_entry: Option<IndexEntry>,
+    /// The content, and the metadata from before it was read. `None` for a removal.
+    pub file: Option<(FileContent, Metadata)>,
+}
+
 #[derive(Default)]
 pub struct Scan {
     /// Sorted by path.
-    pub changes: Vec<FileChange>,
+    pub changes: Vec<DiskChange>,
     /// The records that differ from the stored ones.
     pub records: HashMap<String, DirectoryRecord>,
     /// `(path, reason)` for each file that could not be recorded.
     pub skipped: Vec<(String, String)>,
-    /// Whether a file was created or removed.
-    pub has_tree_changes: bool,
+    /// The unrecorded files and directories in the directories that were listed.
+    pub ignored_paths: Vec<String>,
+    /// When a name last changed in a directory that was listed.
+    pub rename_time_ms: u64,
+}
+
+/// What a scan leaves out when it finds a new name.
+pub struct Exclusions {
+    pub ignore_rules: Arc<IgnoreRules>,
+    pub paths: BTreeSet<String>,
 }
 
 /// Scans `scope`. `records` holds the encoded record of each directory in it.
-pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>) -> Result<Scan> {
+pub fn scan_tree(
+    root: &Path,
+    scope: &Scope,
+    records: &HashMap<String, Vec<u8>>,
+    exclusions: &Exclusions,
+) -> Result<Scan> {
     let index_bytes: usize = records.values().map(Vec::len).sum();
     let mut thread_count = index_bytes / INDEX_BYTES_PER_THREAD;
     if thread_count > 1 {
@@ -89,10 +110,11 @@ pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>)
         is_parallel: pool.is_some(),
         scope,
         records,
+        excluded_paths: &exclusions.paths,
         time_ms: get_time_ms(),
         scan: Mutex::default(),
     };
-    let scan_root = || scanner.scan_directory("", &handle, &IgnoreRules::create_base(root));
+    let scan_root = || scanner.scan_directory("", &handle, &exclusions.ignore_rules);
     pool.map_or_else(scan_root, |pool| pool.install(scan_root))?;
     let mut scan = scanner.scan.into_inner();
     scan.changes
@@ -104,6 +126,7 @@ pub fn scan_tree(root: &Path, scope: &Scope, records: &HashMap<String, Vec<u8>>)
 struct Scanner<'a> {
     scope: &'a Scope,
     records: &'a HashMap<String, Vec<u8>>,
+    excluded_paths: &'a BTreeSet<String>,
     time_ms: u64,
     is_parallel: bool,
     scan: Mutex<Scan>,
@@ -147,6 +170,8 @@ impl Scanner<'_> {
         } else if should_list || has_new_rules {
             record.fingerprint = metadata.get_stable_fingerprint(self.time_ms);
             directory.check_names(&mut record)?;
+            let mut scan = self.scan.lock();
+            scan.rename_time_ms = scan.rename_time_ms.max(metadata.get_change_time_ms());
         }
 
         let scan_child = |name: &String| {
@@ -174,8 +199,8 @@ impl Scanner<'_> {
 
     fn remove_directory(&self, path: &str) -> Result<()> {
         let record = self.decode_record(path)?;
-        for name in record.files.keys() {
-            self.add_removal(join_path(path, name));
+        for (name, entry) in &record.files {
+            self.add_change(join_path(path, name), Some(*entry), None);
         }
         for name in &record.subdirectories {
             self.remove_directory(&join_path(path, name))?;
@@ -188,20 +213,17 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    fn add_removal(&self, path: String) {
-        self.add_change(
-            FileChange {
-                path,
-                content: None,
-            },
-            true,
-        );
-    }
-
-    fn add_change(&self, change: FileChange, is_tree_change: bool) {
-        let mut scan = self.scan.lock();
-        scan.changes.push(change);
-        scan.has_tree_changes |= is_tree_change;
+    fn add_change(
+        &self,
+        path: String,
+        old_entry: Option<IndexEntry>,
+        file: Option<(FileContent, Metadata)>,
+    ) {
+        self.scan.lock().changes.push(DiskChange {
+            path,
+            old_entry,
+            file,
+        });
     }
 
     fn skip_path(&self, path: String, reason: impl ToString) {
@@ -225,7 +247,7 @@ impl DirectoryScanner<'_> {
         let result = match self.handle.get_child_metadata(name) {
             Ok(Some(metadata)) if metadata.get_fingerprint() == entry.fingerprint => Ok(()),
             Ok(Some(metadata)) if !metadata.is_directory() => {
-                self.read_known_file(name, &metadata, entry)
+                self.read_known_file(name, metadata, entry)
             }
             // Until an interrupted checkout is recovered, its file may be under a temporary name.
             Ok(None)
@@ -237,7 +259,8 @@ impl DirectoryScanner<'_> {
             }
             Ok(_) => {
                 self.is_modified = true;
-                self.scanner.add_removal(join_path(self.path, name));
+                self.scanner
+                    .add_change(join_path(self.path, name), Some(*entry), None);
                 return false;
             }
             Err(error) => Err(error),
@@ -251,31 +274,27 @@ impl DirectoryScanner<'_> {
     fn read_known_file(
         &mut self,
         name: &str,
-        metadata: &Metadata,
+        metadata: Metadata,
         entry: &mut IndexEntry,
     ) -> io::Result<()> {
-        let mut content = self.handle.read_file(name, metadata)?;
-        if entry.converts_crlf {
-            content.convert_to_lf();
-        }
-        let current = IndexEntry::new(&content);
-        if !entry.has_same_content(&current) {
+        let content = self.handle.read_file(name, &metadata)?;
+        let fingerprint = metadata.get_stable_fingerprint(self.scanner.time_ms);
+        let current = IndexEntry {
+            is_forced: entry.is_forced,
+            ..IndexEntry::new(&content)
+        };
+        if entry.disk_digest != current.disk_digest {
             let path = join_path(self.path, name);
             if !entry.is_forced && self.rules.is_ignored(&path, false) {
                 return Err(io::Error::other(
                     "it is modified, but matches an ignore rule; `cdg add` records it",
                 ));
             }
-            self.scanner.add_change(
-                FileChange {
-                    path,
-                    content: Some(content),
-                },
-                false,
-            );
+            self.scanner
+                .add_change(path, Some(*entry), Some((content, metadata)));
+            *entry = current;
         }
-        (entry.blob, entry.mode) = (current.blob, current.mode);
-        entry.fingerprint = metadata.get_stable_fingerprint(self.scanner.time_ms);
+        entry.fingerprint = fingerprint;
         self.is_modified = true;
         Ok(())
     }
@@ -340,6 +359,13 @@ impl DirectoryScanner<'_> {
             match alias {
                 Alias::Respelled(listed_name) => drop(names.remove(&listed_name)),
                 Alias::Shadowed => {
+                    // Reading it gave the content of the other file.
+                    let path = join_path(self.path, &name);
+                    self.scanner
+                        .scan
+                        .lock()
+                        .changes
+                        .retain(|change| change.path != path);
                     record.files.remove(&name);
                     record.subdirectories.remove(&name);
                 }
@@ -348,8 +374,9 @@ impl DirectoryScanner<'_> {
                         .remove_directory(&join_path(self.path, &name))?;
                 }
                 Alias::Renamed => {
-                    record.files.remove(&name);
-                    self.scanner.add_removal(join_path(self.path, &name));
+                    let entry = record.files.remove(&name);
+                    self.scanner
+                        .add_change(join_path(self.path, &name), entry, None);
                 }
             }
         }
@@ -361,7 +388,9 @@ impl DirectoryScanner<'_> {
         let Some(metadata) = self.handle.get_child_metadata(name)? else {
             return Ok(());
         };
-        if self.rules.is_ignored(&path, metadata.is_directory()) {
+        let is_excluded = !metadata.is_directory() && self.scanner.excluded_paths.contains(&path);
+        if is_excluded || self.rules.is_ignored(&path, metadata.is_directory()) {
+            self.scanner.scan.lock().ignored_paths.push(path);
             return Ok(());
         }
         cdg_delta::validate_path(&path).map_err(io::Error::other)?;
@@ -372,13 +401,8 @@ impl DirectoryScanner<'_> {
             let mut entry = IndexEntry::new(&content);
             entry.fingerprint = metadata.get_stable_fingerprint(self.scanner.time_ms);
             record.files.insert(name.to_owned(), entry);
-            self.scanner.add_change(
-                FileChange {
-                    path,
-                    content: Some(content),
-                },
-                true,
-            );
+            self.scanner
+                .add_change(path, None, Some((content, metadata)));
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use super::content::FileContent;
 use super::displaced::{FileSwap, compute_content_digest};
 use super::handle::DirectoryHandle;
 use super::index::IndexEntry;
-use super::{TEMPORARY_PREFIX, is_reserved_name, list_ancestors, split_path};
+use super::{TEMPORARY_PREFIX, is_recordable_path, list_ancestors, split_path};
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -36,6 +36,10 @@ pub enum WriteError {
          and put it back without the redacted text"
     )]
     ForeignErasure,
+    #[error("a running tool call names the file, or may have changed it")]
+    InUse,
+    #[error("{0}")]
+    Conversion(String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -58,47 +62,88 @@ pub struct StagedFile<'a> {
     pub entry: Option<IndexEntry>,
 }
 
+/// New content for one path.
+pub struct FileWrite<'a> {
+    pub path: &'a str,
+    /// The entry of the file to replace; `None` for a new file.
+    pub expected: Option<IndexEntry>,
+    /// The entry of the stored form.
+    pub entry: IndexEntry,
+    /// The stored form, until the caller converts it to the form on disk.
+    pub content: FileContent,
+    /// The permissions that a moved file had at its previous path.
+    pub permissions: Option<u32>,
+}
+
+impl<'a> FileWrite<'a> {
+    pub fn new(path: &'a str, expected: Option<IndexEntry>, content: FileContent) -> Self {
+        Self {
+            path,
+            expected,
+            entry: create_entry(&content, expected),
+            content,
+            permissions: None,
+        }
+    }
+
+    /// Returns the entry of the file at `path`, if it already has `content`.
+    pub fn find_equal_file(&self, root: &DirectoryHandle) -> Option<IndexEntry> {
+        let (directory, metadata) = root.find_file(self.path)?;
+        let content = directory
+            .read_file(split_path(self.path).1, &metadata)
+            .ok()?;
+        (content == self.content).then(|| self.get_written_entry())
+    }
+
+    fn get_written_entry(&self) -> IndexEntry {
+        IndexEntry {
+            disk_digest: compute_content_digest(&self.content),
+            ..self.entry
+        }
+    }
+}
+
 /// Returns the index entry of a file whose entry was `old_entry` before `content` replaced it.
 pub fn create_entry(content: &FileContent, old_entry: Option<IndexEntry>) -> IndexEntry {
     IndexEntry {
         is_forced: old_entry.is_some_and(|old| old.is_forced),
-        converts_crlf: old_entry.is_some_and(|old| old.converts_crlf && content.is_convertible()),
         ..IndexEntry::new(content)
     }
 }
 
 impl<'a> StagedFile<'a> {
-    /// Stages `content` as the replacement of `expected`, or as a new file.
     pub fn create(
         root: &'a DirectoryHandle,
-        path: &str,
-        expected: Option<IndexEntry>,
-        content: &FileContent,
+        write: &FileWrite<'_>,
         should_sync: bool,
     ) -> Result<Self, WriteError> {
+        let FileWrite {
+            path,
+            expected,
+            ref content,
+            ..
+        } = *write;
         let (directory, name) = open_parent(root, path, true)?;
         if expected.is_none() {
             remove_empty_directory(&directory, name)?;
         }
         let current = read_expected(&directory, name, expected.as_ref())?;
-        let entry = create_entry(content, expected);
-        let mut content = content.clone();
-        if entry.converts_crlf && current.as_ref().is_some_and(|(old, _)| old.has_crlf()) {
-            content.convert_to_crlf();
-        }
+        let entry = write.get_written_entry();
         let swap = FileSwap {
             id: rand::random(),
             path: path.to_owned(),
             old_digest: current.as_ref().map(|(old, _)| compute_content_digest(old)),
-            new_digest: Some(compute_content_digest(&content)),
+            new_digest: Some(entry.disk_digest),
         };
         let temporary_name = swap.format_temporary_name();
         let current = current.filter(|(old, _)| old.mode != FileMode::Symlink);
-        let permissions = current.map(|(_, permissions)| permissions);
+        let permissions = current
+            .map(|(_, permissions)| permissions)
+            .or(write.permissions);
         write_new_file(
             &directory,
             &temporary_name,
-            &content,
+            content,
             permissions,
             should_sync,
         )
@@ -204,7 +249,7 @@ fn write_new_file(
     }
     file.write_all(&content.bytes)?;
     if should_sync {
-        rustix::fs::fsync(&file)?;
+        file.sync_all()?;
     }
     Ok(())
 }
@@ -256,18 +301,9 @@ pub fn remove_temporary_files(
 /// Makes the names in `directory` durable, if it still exists.
 pub fn sync_directory(root: &DirectoryHandle, directory: &str) -> io::Result<()> {
     if let Some(handle) = root.open_descendant(directory, false)? {
-        rustix::fs::fsync(handle)?;
+        handle.sync_names()?;
     }
     Ok(())
-}
-
-/// Makes every write to the file system of `root` durable.
-pub fn sync_file_system(root: &DirectoryHandle) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::fs::syncfs(root)?;
-    #[cfg(not(target_os = "linux"))]
-    rustix::fs::sync();
-    Ok(rustix::fs::fsync(root)?)
 }
 
 fn open_parent<'a>(
@@ -275,7 +311,7 @@ fn open_parent<'a>(
     path: &'a str,
     should_create: bool,
 ) -> Result<(DirectoryHandle, &'a str), WriteError> {
-    if cdg_delta::validate_path(path).is_err() || path.split('/').any(is_reserved_name) {
+    if !is_recordable_path(path) {
         return Err(WriteError::ReservedPath);
     }
     let (directory, name) = split_path(path);
@@ -327,7 +363,12 @@ mod tests {
             }
             let root = DirectoryHandle::open_root(directory.path()).unwrap();
             let content = create_content("remote");
-            let staged = StagedFile::create(&root, "a.txt", expected, &content, true).unwrap();
+            let staged = StagedFile::create(
+                &root,
+                &FileWrite::new("a.txt", expected, content.clone()),
+                true,
+            )
+            .unwrap();
             std::fs::write(&path, "unrecorded").unwrap();
 
             assert!(staged.install().is_err());
@@ -356,9 +397,7 @@ mod tests {
                 true => StagedFile::create_removal(&root, "a.txt", expected),
                 false => StagedFile::create(
                     &root,
-                    "a.txt",
-                    Some(expected),
-                    &create_content("remote"),
+                    &FileWrite::new("a.txt", Some(expected), create_content("remote")),
                     false,
                 ),
             };
@@ -407,7 +446,11 @@ mod tests {
             ".g\u{200c}it/config",
             "a/.Cdg/b",
         ] {
-            let result = StagedFile::create(&root, path, None, &create_content(""), false);
+            let result = StagedFile::create(
+                &root,
+                &FileWrite::new(path, None, create_content("")),
+                false,
+            );
             assert!(matches!(result, Err(WriteError::ReservedPath)), "{path}");
         }
     }

@@ -3,6 +3,9 @@
 use std::io::{self, BufWriter, Write};
 use std::process::{Child, ChildStdin};
 
+use bytes::Bytes;
+
+use super::conversion::create_private_directory;
 use super::{Repository, check_status, create_error};
 use crate::disk::content::{FileContent, encode_mode};
 use crate::error::{IoContext, Result};
@@ -95,6 +98,56 @@ impl CommitBuilder {
             let result = self.input.write_all(line.as_ref());
             self.write_result = result.and_then(|()| self.input.write_all(b"\n"));
         }
+    }
+}
+
+impl Repository {
+    /// Merges the changes from `base` to `first` and to `second`. Returns `None` if they conflict.
+    pub(crate) fn merge_contents(
+        &self,
+        base: &[u8],
+        first: &[u8],
+        second: &[u8],
+    ) -> Result<Option<Bytes>> {
+        let directory = create_private_directory()
+            .add_context("create a directory in", std::env::temp_dir())?;
+        let mut paths = Vec::new();
+        for (index, bytes) in [first, base, second].into_iter().enumerate() {
+            let path = directory.path().join(index.to_string());
+            std::fs::write(&path, bytes).add_context("write", &path)?;
+            paths.push(path.display().to_string());
+        }
+        let output = self.capture_output(
+            &["merge-file", "--stdout", &paths[0], &paths[1], &paths[2]],
+            b"",
+        )?;
+        Ok(output.status.success().then(|| output.stdout.into()))
+    }
+
+    /// Lists the values of the trailer `key` in `commit` and its latest ancestors, newest first.
+    pub(crate) fn list_trailers(&self, commit: &str, key: &str) -> Result<Vec<String>> {
+        let format = format!("--format=%(trailers:key={key},valueonly)");
+        let output = self
+            .query(&[
+                "log",
+                "-n1000",
+                "--no-show-signature",
+                &format,
+                commit,
+                "--",
+            ])?
+            .unwrap_or_default();
+        Ok(output
+            .lines()
+            .filter(|line| !line.is_empty())
+            .map(str::to_owned)
+            .collect())
+    }
+
+    /// Returns `None` if a commit is unknown or the two have no common ancestor.
+    pub(crate) fn find_merge_base(&self, first: &str, second: &str) -> Option<String> {
+        self.query(&["merge-base", "--end-of-options", first, second])
+            .ok()?
     }
 }
 

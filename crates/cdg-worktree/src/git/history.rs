@@ -1,106 +1,242 @@
-//! Finds out which files git itself has written, from the movements of `HEAD`.
+//! What git has done since the last scan: the movements of `HEAD`, and the content that it could
+//! have written.
 
-use std::time::Duration;
+use std::collections::HashSet;
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use super::{Repository, TreeEntry, split_fields};
-use crate::disk::handle::DirectoryHandle;
-use crate::error::{IoContext, Result};
+use serde::{Deserialize, Serialize};
+
+use super::objects::MAX_PATH_ARGUMENT_COUNT;
+use super::{Repository, TreeEntry, compute_fingerprint, split_fields};
+use crate::clock::get_time_ms;
+use crate::digest::compute_digest;
+use crate::error::Result;
 
 /// Files in the git directory of which at least one changes when git writes to the working tree.
 const ACTIVITY_FILES: [&str; 4] = ["HEAD", "index", "logs/HEAD", "reftable/tables.list"];
 
 /// A checkout writes the files, then the index, and moves `HEAD` within about this time.
 const HEAD_UPDATE_DELAY: Duration = Duration::from_millis(500);
+/// An older `index.lock` belongs to a crashed command, or to one that waits for an editor.
+const MAX_LOCK_AGE: Duration = Duration::from_secs(30);
+/// File timestamps lag the system clock by up to one timer tick.
+const TIMESTAMP_LAG: Duration = Duration::from_millis(20);
 
-/// Bounds the length of an import's message.
-const MAX_EARLIER_COMMIT_COUNT: usize = 10_000;
-const ABBREVIATED_COMMIT_LENGTH: usize = 12;
+const MAX_REFLOG_ENTRIES_OPTION: &str = "-n200";
+const MAX_RECENT_COMMITS_OPTION: &str = "-n300";
+/// Reflog entries have no ID and can repeat, so a position is the digests of this many.
+const REFLOG_POSITION_LENGTH: usize = 8;
 
-pub fn abbreviate_commit(commit: &str) -> &str {
-    commit.get(..ABBREVIATED_COMMIT_LENGTH).unwrap_or(commit)
+/// The name in [`GitState::branch`] while `HEAD` is detached.
+pub const DETACHED_HEAD: &str = "HEAD";
+
+/// The repository at the time of a scan.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GitState {
+    fingerprint: u64,
+    /// When a scan first saw this state.
+    time_ms: u64,
+    pub head: Option<String>,
+    /// `None` if it is unknown.
+    pub branch: Option<String>,
+    pub stashes: Vec<String>,
+    reflog_position: Vec<String>,
+}
+
+impl GitState {
+    /// The state of a checkout of `commit` that no scan has seen.
+    pub fn from_commit(commit: Option<&str>) -> Self {
+        Self {
+            head: commit.map(str::to_owned),
+            ..Self::default()
+        }
+    }
+}
+
+/// Consecutive movements of `HEAD` of one kind.
+#[derive(Debug, PartialEq)]
+pub struct Movement {
+    pub from: Option<String>,
+    pub to: String,
+    /// `false` for commits, `true` for checkouts, pulls, merges, rebases and resets.
+    pub writes_files: bool,
 }
 
 impl Repository {
-    /// Returns a value that changes when git moves `HEAD` or writes files. Starts no process.
-    pub(crate) fn get_activity_fingerprint(&self) -> Result<u64> {
-        let directory = DirectoryHandle::open_root(&self.git_directory)
-            .add_context("open", &self.git_directory)?;
-        let files = ACTIVITY_FILES.iter();
-        let found = files.filter_map(|name| directory.get_child_metadata(name).ok()?);
-        Ok(found.fold(0, |sum, metadata| sum ^ metadata.get_fingerprint().0))
+    fn get_activity_fingerprint(&self) -> u64 {
+        compute_fingerprint(ACTIVITY_FILES.map(|name| self.git_directory.join(name)))
+    }
+
+    /// Starts no process.
+    pub(crate) fn is_in_state(&self, state: &GitState) -> bool {
+        self.get_activity_fingerprint() == state.fingerprint
+    }
+
+    /// Runs git only if the repository has changed since `known`.
+    pub(crate) fn refresh_state(&self, known: &GitState) -> Result<GitState> {
+        let time_ms = get_time_ms();
+        let fingerprint = self.get_activity_fingerprint();
+        if fingerprint == known.fingerprint {
+            return Ok(known.clone());
+        }
+        let head = self.resolve_commit("HEAD")?;
+        let reflog = if head.is_some() {
+            self.read_reflog(&format!("-n{REFLOG_POSITION_LENGTH}"))?
+        } else {
+            String::new()
+        };
+        let stashes = self
+            .query(&["stash", "list", "-n20", "--format=%H"])?
+            .unwrap_or_default();
+        Ok(GitState {
+            fingerprint,
+            time_ms,
+            head,
+            branch: Some(self.get_branch()?),
+            stashes: stashes.lines().map(str::to_owned).collect(),
+            reflog_position: reflog.lines().map(compute_digest).collect(),
+        })
+    }
+
+    /// A rebase detaches `HEAD`, but stays on its branch.
+    fn get_branch(&self) -> Result<String> {
+        let read_rebased_branch =
+            |name| std::fs::read_to_string(self.git_directory.join(name)).ok();
+        let reference = self
+            .query(&["symbolic-ref", "--quiet", "HEAD"])?
+            .or_else(|| {
+                ["rebase-merge/head-name", "rebase-apply/head-name"]
+                    .into_iter()
+                    .find_map(read_rebased_branch)
+            });
+        let name = reference
+            .as_deref()
+            .and_then(|reference| reference.trim().strip_prefix("refs/heads/"));
+        Ok(name.unwrap_or(DETACHED_HEAD).to_owned())
+    }
+
+    fn read_reflog(&self, count_option: &str) -> Result<String> {
+        let arguments = [
+            "log",
+            "-g",
+            count_option,
+            "--no-show-signature",
+            "--date=unix",
+            "--format=%H %gs %gd",
+            "HEAD",
+            "--",
+        ];
+        Ok(self.query(&arguments)?.unwrap_or_default())
+    }
+
+    fn is_newer_than(&self, name: &str, age: Duration) -> bool {
+        get_modification_time(&self.git_directory.join(name))
+            .is_some_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed < age))
+    }
+
+    pub(crate) fn is_index_locked(&self) -> bool {
+        self.is_newer_than("index.lock", MAX_LOCK_AGE)
     }
 
     /// Returns whether a git command may be in the middle of writing the working tree.
     pub(crate) fn is_busy(&self) -> bool {
-        let is_locked = |name: &str| self.git_directory.join(name).exists();
-        let get_index_age = || {
-            self.git_directory
-                .join("index")
-                .metadata()
-                .ok()?
-                .modified()
-                .ok()?
-                .elapsed()
-                .ok()
-        };
-        is_locked("index.lock")
-            || is_locked("HEAD.lock")
-            || get_index_age().is_some_and(|age| age < HEAD_UPDATE_DELAY)
+        self.is_index_locked()
+            || self.is_newer_than("HEAD.lock", MAX_LOCK_AGE)
+            || self.is_newer_than("index", HEAD_UPDATE_DELAY)
     }
 
-    /// Returns the commit that an unfinished `git merge` is merging.
-    pub(crate) fn get_merge_head(&self) -> Result<Option<String>> {
-        if self.git_directory.join("MERGE_HEAD").exists() {
-            return self.resolve_commit("MERGE_HEAD");
+    /// Git replaces a file instead of writing into it, so it has not written one that is older than `state`.
+    pub(crate) fn is_created_since(&self, path: &str, state: &GitState) -> bool {
+        let creation_time = self
+            .root
+            .join(path)
+            .symlink_metadata()
+            .and_then(|metadata| metadata.created());
+        creation_time.ok().is_none_or(|time| {
+            time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(state.time_ms)
+        })
+    }
+
+    /// Git holds `index.lock` while it writes files, and releasing it modifies the git directory.
+    pub(crate) fn has_run_since_write(&self, path: &str) -> bool {
+        get_modification_time(&self.root.join(path)) <= get_modification_time(&self.git_directory)
+            || self.is_index_locked()
+    }
+
+    /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
+    pub(crate) fn had_loose_object(&self, object: &str, path: &str) -> bool {
+        let (prefix, rest) = object.split_at(2);
+        let object_time = get_modification_time(
+            &self
+                .get_common_directory()
+                .join(format!("objects/{prefix}/{rest}")),
+        );
+        object_time.is_some() && object_time < get_modification_time(&self.root.join(path))
+    }
+
+    /// Lists the movements of `HEAD` between two states, oldest first.
+    pub(crate) fn list_movements(&self, old: &GitState, new: &GitState) -> Result<Vec<Movement>> {
+        match &new.head {
+            Some(head)
+                if (&old.head, &old.reflog_position) != (&new.head, &new.reflog_position) =>
+            {
+                Ok(parse_movements(
+                    &self.read_reflog(MAX_REFLOG_ENTRIES_OPTION)?,
+                    old,
+                    head,
+                ))
+            }
+            _ => Ok(Vec::new()),
         }
-        Ok(None)
     }
 
-    /// Lists the checkouts, pulls, rebases and resets that moved `HEAD` from `old_head` to
-    /// `new_head`, as `(from, to)` commits. A commit is left out, because it writes no files.
-    pub(crate) fn list_checkouts(
+    /// Lists `(path, object)` for each content that `paths` have, before or after a change, in the
+    /// latest commits of all references and of `revisions`.
+    pub(crate) fn list_recent_objects(
         &self,
-        old_head: Option<&str>,
-        new_head: &str,
-    ) -> Result<Vec<(Option<String>, String)>> {
-        let arguments = [
-            "log",
-            "-g",
-            "-n1000",
-            "--no-show-signature",
-            "--format=%H %gs",
-            "HEAD",
-            "--",
-        ];
-        let output = self.run(&arguments, b"")?;
-        Ok(parse_checkouts(
-            &String::from_utf8_lossy(&output),
-            old_head,
-            new_head,
-        ))
-    }
-
-    /// Lists the commits that a checkout from `from` to `to` passes over, newest first, and then
-    /// `from`. They are abbreviated.
-    pub(crate) fn list_earlier_commits(&self, from: &str, to: &str) -> Result<Vec<String>> {
-        let (limit, excluded) = (format!("-n{MAX_EARLIER_COMMIT_COUNT}"), format!("^{from}"));
+        revisions: &[&str],
+        paths: &[&str],
+    ) -> Result<HashSet<(String, String)>> {
+        let mut objects = HashSet::new();
+        if paths.is_empty() {
+            return Ok(objects);
+        }
         let arguments = [
             "rev-list",
             "--ignore-missing",
-            "--topo-order",
-            "--skip=1",
-            &limit,
-            to,
-            &excluded,
+            "--all",
+            MAX_RECENT_COMMITS_OPTION,
+        ];
+        let commits = self.run(&[&arguments, revisions, &["--"]].concat(), b"")?;
+        let mut arguments = vec![
+            "diff-tree",
+            "--stdin",
+            "-r",
+            "-m",
+            "-z",
+            "--root",
+            "--no-renames",
+            "--no-commit-id",
             "--",
         ];
-        let output = self.run(&arguments, b"")?;
-        let text = String::from_utf8_lossy(&output);
-        Ok(text
-            .lines()
-            .chain([from])
-            .map(|commit| abbreviate_commit(commit).to_owned())
-            .collect())
+        if paths.len() <= MAX_PATH_ARGUMENT_COUNT {
+            arguments.extend(paths);
+        }
+        for fields in split_fields(&self.run(&arguments, &commits)?).chunks_exact(2) {
+            if let [Some(description), Some(path)] = fields {
+                let sides = description.split(' ').skip(2).take(2);
+                objects.extend(sides.map(|object| ((*path).to_owned(), object.to_owned())));
+            }
+        }
+        Ok(objects)
+    }
+
+    /// Returns the tree, with its conflict markers, that the last merge, rebase step, cherry-pick
+    /// or `git stash apply` wrote.
+    pub(crate) fn get_merge_tree(&self) -> Result<Option<String>> {
+        self.query(&["rev-parse", "--quiet", "--verify", "AUTO_MERGE^{tree}"])
     }
 
     /// Lists the entries of `to` that differ from `from`, removals included.
@@ -124,53 +260,96 @@ impl Repository {
     }
 }
 
+fn get_modification_time(path: &Path) -> Option<SystemTime> {
+    path.symlink_metadata().ok()?.modified().ok()
+}
+
 /// `reflog` has one "COMMIT SUBJECT" line for each movement, newest first.
-fn parse_checkouts(
-    reflog: &str,
-    old_head: Option<&str>,
-    new_head: &str,
-) -> Vec<(Option<String>, String)> {
-    let mut entries: Vec<_> = reflog
-        .lines()
-        .filter_map(|line| line.split_once(' '))
-        .collect();
-    match entries
-        .iter()
-        .position(|(commit, _)| Some(*commit) == old_head)
-    {
-        Some(index) if entries[0].0 == new_head => entries.truncate(index),
+fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement> {
+    let old_head = old.head.as_deref();
+    let digests = Vec::from_iter(reflog.lines().map(compute_digest));
+    let mut entries = Vec::from_iter(reflog.lines().filter_map(|line| line.split_once(' ')));
+    let start_index = (0..digests.len())
+        .find(|index| {
+            !old.reflog_position.is_empty()
+                && digests[*index..]
+                    .iter()
+                    .take(REFLOG_POSITION_LENGTH)
+                    .eq(&old.reflog_position)
+        })
+        .or_else(|| {
+            entries
+                .iter()
+                .position(|(commit, _)| Some(*commit) == old_head)
+        });
+    match start_index {
+        Some(index)
+            if entries
+                .first()
+                .is_some_and(|(commit, _)| *commit == new_head) =>
+        {
+            entries.truncate(index)
+        }
         None if old_head.is_none() && !entries.is_empty() => {}
         _ => entries = vec![(new_head, "")],
     }
-    let mut checkouts: Vec<(Option<String>, String)> = Vec::new();
-    let (mut previous, mut follows_checkout) = (old_head, false);
+    let (mut movements, mut previous) = (Vec::<Movement>::new(), old_head);
     for (commit, subject) in entries.into_iter().rev() {
-        let is_checkout = !subject.starts_with("commit");
-        match checkouts.last_mut() {
-            Some((_, to)) if is_checkout && follows_checkout => *to = commit.to_owned(),
-            _ if is_checkout => checkouts.push((previous.map(str::to_owned), commit.to_owned())),
-            _ => {}
+        let writes_files = !["commit:", "commit (amend)", "commit (initial)"]
+            .iter()
+            .any(|prefix| subject.starts_with(prefix));
+        match movements.last_mut() {
+            Some(last) if last.writes_files == writes_files => commit.clone_into(&mut last.to),
+            _ => movements.push(Movement {
+                from: previous.map(str::to_owned),
+                to: commit.to_owned(),
+                writes_files,
+            }),
         }
-        (previous, follows_checkout) = (Some(commit), is_checkout);
+        previous = Some(commit);
     }
-    checkouts
+    movements
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_movement(from: &str, to: &str, writes_files: bool) -> Movement {
+        Movement {
+            from: Some(from.to_owned()),
+            to: to.to_owned(),
+            writes_files,
+        }
+    }
+
     #[test]
-    fn joins_adjacent_checkouts_and_skips_commits() {
+    fn joins_adjacent_movements_of_one_kind() {
         let reflog =
             "e rebase (finish)\nd rebase (start)\nc commit: fix\nb pull: Fast-forward\na clone\n";
-        let create_pair = |from: &str, to: &str| (Some(from.to_owned()), to.to_owned());
-        let expected = [create_pair("a", "b"), create_pair("c", "e")];
-        assert_eq!(parse_checkouts(reflog, Some("a"), "e"), expected);
-        assert_eq!(parse_checkouts("", Some("a"), "e"), [create_pair("a", "e")]);
+        let old = GitState::from_commit(Some("a"));
+        let expected = [
+            create_movement("a", "b", true),
+            create_movement("b", "c", false),
+            create_movement("c", "e", true),
+        ];
+        assert_eq!(parse_movements(reflog, &old, "e"), expected);
         assert_eq!(
-            parse_checkouts("a commit (initial): start\n", None, "a"),
-            []
+            parse_movements("", &old, "e"),
+            [create_movement("a", "e", true)]
+        );
+    }
+
+    #[test]
+    fn finds_a_reset_that_repeats_the_previous_entry() {
+        let old = GitState {
+            reflog_position: ["a reset", "a clone"].map(compute_digest).into(),
+            ..GitState::from_commit(Some("a"))
+        };
+        assert_eq!(parse_movements("a reset\na clone", &old, "a"), []);
+        assert_eq!(
+            parse_movements("a reset\na reset\na clone", &old, "a"),
+            [create_movement("a", "a", true)]
         );
     }
 }

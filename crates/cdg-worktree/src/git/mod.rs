@@ -1,27 +1,47 @@
 //! Reads and writes a git repository through the user's own `git` program, which supports every
 //! repository format and configuration that the user has. No command here uses the network.
 
+mod conversion;
 mod export;
 mod history;
 mod objects;
+mod settings;
 
-use std::ffi::OsString;
 use std::fs;
 use std::io::Write;
-use std::os::unix::ffi::OsStringExt;
+
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
+pub(crate) use conversion::{Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
-pub(crate) use history::abbreviate_commit;
-pub(crate) use objects::TreeEntry;
+pub(crate) use history::{DETACHED_HEAD, GitState};
+pub(crate) use objects::{TreeEntry, compute_object_id};
+pub(crate) use settings::Settings;
 
+use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
 
-#[derive(Clone)]
+/// With a temporary index, git must neither run the user's hooks nor write into the git directory.
+const SCRATCH_SETTINGS: [&str; 6] = [
+    "core.hooksPath=/dev/null",
+    "core.fsmonitor=",
+    "core.splitIndex=false",
+    "core.sparseCheckout=false",
+    "core.safecrlf=false",
+    "core.looseCompression=0",
+];
+
+#[derive(Clone, Default)]
 pub struct Repository {
     root: PathBuf,
     git_directory: PathBuf,
+    /// `root` is not a checkout of this repository, but follows its rules.
+    is_borrowed: bool,
+    /// Replaces the repository's index.
+    index_path: Option<PathBuf>,
+    /// Receives new objects instead of the repository.
+    object_directory: Option<PathBuf>,
 }
 
 impl Repository {
@@ -36,7 +56,22 @@ impl Repository {
         Some(Self {
             root: root.to_owned(),
             git_directory,
+            ..Self::default()
         })
+    }
+
+    /// Applies the repository in `git_directory` to the files in `root`.
+    pub(crate) fn borrow(git_directory: &Path, root: &Path) -> Self {
+        Self {
+            root: root.to_owned(),
+            git_directory: git_directory.to_owned(),
+            is_borrowed: true,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn is_borrowed(&self) -> bool {
+        self.is_borrowed
     }
 
     pub(crate) fn get_git_directory(&self) -> &Path {
@@ -48,9 +83,8 @@ impl Repository {
         self.get_common_directory().join("info/exclude")
     }
 
-    fn get_common_directory(&self) -> PathBuf {
-        let common = fs::read_to_string(self.git_directory.join("commondir")).unwrap_or_default();
-        self.git_directory.join(common.trim())
+    pub(crate) fn get_common_directory(&self) -> PathBuf {
+        get_common_directory(&self.git_directory)
     }
 
     /// Returns whether both are worktrees of one repository.
@@ -58,19 +92,6 @@ impl Repository {
         let [own, other] =
             [self, other].map(|repository| repository.get_common_directory().canonicalize().ok());
         own.is_some() && own == other
-    }
-
-    /// Lists the ignore files outside the tree, lowest priority first.
-    pub(crate) fn list_exclude_files(&self, default_file: Option<PathBuf>) -> Vec<PathBuf> {
-        let output = self
-            .run(&["config", "--path", "core.excludesFile"], b"")
-            .ok();
-        let configured = output.map(|path| OsString::from_vec(path.trim_ascii().to_vec()));
-        let user_file = configured.map(|path| self.root.join(path)).or(default_file);
-        user_file
-            .into_iter()
-            .chain([self.get_exclude_path()])
-            .collect()
     }
 
     /// Returns the commit that `revision` names, or `None` if there is none, as for an unborn `HEAD`.
@@ -116,6 +137,20 @@ impl Repository {
 
     fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("git");
+        if self.index_path.is_some() {
+            command.args(SCRATCH_SETTINGS.iter().flat_map(|setting| ["-c", setting]));
+        }
+        for (name, path) in [
+            ("GIT_DIR", self.is_borrowed.then_some(&self.git_directory)),
+            ("GIT_WORK_TREE", self.is_borrowed.then_some(&self.root)),
+            ("GIT_INDEX_FILE", self.index_path.as_ref()),
+            ("GIT_OBJECT_DIRECTORY", self.object_directory.as_ref()),
+        ] {
+            match path {
+                Some(path) => command.env(name, path),
+                None => command.env_remove(name),
+            };
+        }
         command
             .arg("-C")
             .arg(&self.root)
@@ -124,14 +159,32 @@ impl Repository {
             .env("GIT_NO_LAZY_FETCH", "1")
             .env("GIT_OPTIONAL_LOCKS", "0")
             .env("GIT_FLUSH", "0")
-            .env_remove("GIT_DIR")
-            .env_remove("GIT_INDEX_FILE")
-            .env_remove("GIT_WORK_TREE")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
         command
     }
+}
+
+/// Returns the directory that all worktrees of a repository share.
+pub(crate) fn get_common_directory(git_directory: &Path) -> PathBuf {
+    let common = fs::read_to_string(git_directory.join("commondir")).unwrap_or_default();
+    git_directory.join(common.trim())
+}
+
+/// Returns a value that changes when one of the files is written, created or removed.
+fn compute_fingerprint(paths: impl IntoIterator<Item = PathBuf>) -> u64 {
+    let found = paths
+        .into_iter()
+        .filter_map(|path| Metadata::read(&path).ok());
+    found.fold(1, |sum, metadata| {
+        sum.rotate_left(1) ^ metadata.get_fingerprint().0
+    })
+}
+
+/// Builds the input of a command that is run with `-z`.
+fn join_fields<'a>(fields: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
+    String::from_iter(fields.into_iter().flat_map(|field| [field, "\0"])).into_bytes()
 }
 
 fn check_status(arguments: &[&str], output: Output) -> Result<Vec<u8>> {

@@ -1,16 +1,17 @@
-//! Reads trees, blobs and the attributes that change how they are checked out.
+//! Reads trees and blobs.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
+use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 
 use super::{Repository, create_error, split_fields};
 use crate::disk::content::{FileContent, decode_mode};
 use crate::error::Result;
 
 /// Keeps a command line below the operating system's limit.
-const MAX_PATH_ARGUMENT_COUNT: usize = 100;
+pub(super) const MAX_PATH_ARGUMENT_COUNT: usize = 100;
 
 #[derive(Clone)]
 pub struct TreeEntry {
@@ -75,64 +76,42 @@ impl Repository {
         entries.iter().map(read_entry).collect()
     }
 
-    /// Returns `None` unless this repository has `commit`, with a file at `path`.
-    pub(crate) fn read_file(&self, commit: &str, path: &str) -> Result<Option<FileContent>> {
-        // Another replica supplies `commit`, so it must not be taken for a revision expression.
-        if !commit.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            return Ok(None);
-        }
-        let Some(commit) = self.resolve_commit(commit)? else {
-            return Ok(None);
-        };
-        let mut entries = self.list_tree(&commit, &[path])?;
-        entries.retain(|entry| entry.path == path);
-        Ok(self.read_files(&entries)?.pop().flatten())
-    }
-
-    pub(crate) fn has_sparse_patterns(&self) -> bool {
-        self.git_directory.join("info/sparse-checkout").exists()
-    }
-
-    /// Lists the paths that a sparse checkout leaves off the disk.
-    pub(crate) fn list_sparse_paths(&self) -> Result<HashSet<String>> {
-        let output = self.run(&["ls-files", "-t", "-z"], b"")?;
-        let fields = split_fields(&output).into_iter();
-        let skipped = fields.filter_map(|field| field?.strip_prefix("S "));
-        let is_absent = |path: &&str| self.root.join(path).symlink_metadata().is_err();
-        Ok(skipped.filter(is_absent).map(str::to_owned).collect())
-    }
-
-    /// Selects the entries whose line endings git converts, by `core.autocrlf` or by attribute.
-    pub(crate) fn list_converted_paths(&self, entries: &[TreeEntry]) -> Result<HashSet<String>> {
-        let setting = self
-            .query(&["config", "core.autocrlf"])?
-            .map(|value| value.to_lowercase());
-        let has_autocrlf = !matches!(
-            setting.as_deref(),
-            None | Some("false" | "no" | "off" | "0")
-        );
-        let input: String = entries
-            .iter()
-            .flat_map(|entry| [&entry.path, "\0"])
-            .collect();
-        let output = self.run(
-            &["check-attr", "-z", "--stdin", "text", "eol"],
-            input.as_bytes(),
-        )?;
-        // Each path gives six fields: PATH "text" VALUE PATH "eol" VALUE.
-        let select_path = |fields: &[Option<&str>]| {
-            let is_converted = match (fields[2]?, fields[5]?) {
-                ("unset", _) => false,
-                ("unspecified", "unspecified") => has_autocrlf,
-                _ => true,
+    /// Reads the content that each of `paths` has in `commit`. A file that cannot be read is left out.
+    pub(crate) fn read_paths(
+        &self,
+        commit: &str,
+        paths: &BTreeSet<String>,
+    ) -> Result<BTreeMap<String, Option<FileContent>>> {
+        let mut entries =
+            self.list_tree(commit, &Vec::from_iter(paths.iter().map(String::as_str)))?;
+        entries.retain(|entry| paths.contains(&entry.path));
+        let mut files = BTreeMap::from_iter(paths.iter().map(|path| (path.clone(), None)));
+        for (entry, content) in entries.iter().zip(self.read_files(&entries)?) {
+            match content {
+                Some(_) => files.insert(entry.path.clone(), content),
+                None => files.remove(&entry.path),
             };
-            fields[0].filter(|_| is_converted).map(str::to_owned)
-        };
-        Ok(split_fields(&output)
-            .chunks_exact(6)
-            .filter_map(select_path)
-            .collect())
+        }
+        Ok(files)
     }
+}
+
+/// Returns git's ID of a blob, in a repository whose IDs have `digit_count` hexadecimal digits.
+pub fn compute_object_id(bytes: &[u8], digit_count: usize) -> String {
+    let is_sha256 = digit_count == 2 * SHA256.output_len();
+    let mut context = Context::new(if is_sha256 {
+        &SHA256
+    } else {
+        &SHA1_FOR_LEGACY_USE_ONLY
+    });
+    context.update(format!("blob {}\0", bytes.len()).as_bytes());
+    context.update(bytes);
+    context
+        .finish()
+        .as_ref()
+        .iter()
+        .map(|byte| format!("{byte:02x}"))
+        .collect()
 }
 
 /// Consumes "OBJECT blob SIZE\nBYTES\n", or "OBJECT missing\n", which gives `Some(None)`.

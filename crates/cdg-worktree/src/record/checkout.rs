@@ -12,6 +12,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_core::Unit;
+use cdg_delta::FileMode;
 use cdg_graph::Frontier;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -21,12 +23,15 @@ use super::state::PendingCheckout;
 use super::{Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
-use crate::disk::content::FileContent;
+
 use crate::disk::handle::DirectoryHandle;
-use crate::disk::index::IndexEntry;
-use crate::disk::list_ancestors;
-use crate::disk::write::{StagedFile, WriteError, sync_directory, sync_file_system};
+
+use crate::capture::database::Observation;
+use crate::disk::scan::Scope;
+use crate::disk::write::{FileWrite, StagedFile, WriteError, sync_directory};
+use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
+use crate::git::{Conversion, Settings};
 use crate::layout::LockKind;
 
 const RESULT_KEY: &str = "checkout";
@@ -46,6 +51,8 @@ pub struct BlockedFile {
 pub struct CheckoutReport {
     pub updated_paths: Vec<String>,
     pub blocked_files: Vec<BlockedFile>,
+    /// The updated files that have conflicts.
+    pub conflicted_paths: Vec<String>,
     /// Whether recording the disk and checking out again would update more files.
     #[serde(skip)]
     pub(crate) has_unrecorded_changes: bool,
@@ -54,6 +61,9 @@ pub struct CheckoutReport {
 impl CheckoutReport {
     /// Adds the result of a later checkout.
     pub fn append_report(&mut self, mut later: Self) {
+        self.conflicted_paths
+            .retain(|path| !later.updated_paths.contains(path));
+        later.conflicted_paths.append(&mut self.conflicted_paths);
         later.updated_paths.append(&mut self.updated_paths);
         later.updated_paths.sort_unstable();
         later.updated_paths.dedup();
@@ -77,12 +87,6 @@ struct CheckoutResult {
     blocked_files: Vec<BlockedFile>,
 }
 
-struct FileWrite<'a> {
-    path: &'a str,
-    expected: Option<IndexEntry>,
-    content: FileContent,
-}
-
 /// The effects of a running checkout.
 struct CheckoutProgress<'a> {
     checkout: &'a PendingCheckout,
@@ -94,24 +98,33 @@ struct CheckoutProgress<'a> {
 }
 
 impl Recorder<'_> {
-    pub fn check_out_head(&mut self) -> Result<CheckoutReport> {
+    /// `is_requested` says that the user asked for the changes, as by a merge, and so knows of them.
+    pub fn check_out_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
         self.collect_displaced_files(BatchFilter::Expired)?;
-        self.remove_duplicate_imports()?;
         let mut report = CheckoutReport::default();
-        let target = self.replica.get_head()?;
+        let Some(target) = self.prepare_target()? else {
+            return Ok(report);
+        };
         let mut redaction_count = self.replica.get_document().get_redaction_count();
-        let paths = self.list_outdated_paths(&target)?;
+        let mut paths = self.list_outdated_paths(&target)?;
         if paths.is_empty() {
             if self.state.base != target {
-                self.update_state(|state| state.base = target)?;
+                self.update_state(|state| {
+                    state.base = target;
+                    state.unverified_paths.clear();
+                })?;
             }
             return Ok(report);
         }
         let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
         let database = self.capture.get_database();
-        if !database.list_spooled_paths()?.is_empty() {
+        let Some(paths_in_use) = self.list_paths_in_use(&paths)? else {
             report.has_unrecorded_changes = true;
             return Ok(report);
+        };
+        for path in &paths_in_use {
+            paths.remove(path);
+            report.block_file(path, &WriteError::InUse);
         }
         let checkout = PendingCheckout {
             nonce: rand::random(),
@@ -132,7 +145,7 @@ impl Recorder<'_> {
         let CheckoutProgress {
             index,
             mut journal,
-            report,
+            mut report,
             ..
         } = progress;
         let updated_paths = BTreeSet::from_iter(&report.updated_paths);
@@ -150,7 +163,7 @@ impl Recorder<'_> {
         }
 
         let blocked_paths = report.blocked_files.iter().map(|file| &file.path);
-        if report.has_unrecorded_changes {
+        if report.has_unrecorded_changes || !paths_in_use.is_empty() {
             // A modified file may still hold redacted text.
             redaction_count = self.state.redaction_count;
         }
@@ -167,9 +180,62 @@ impl Recorder<'_> {
             self.save_journal(&journal)?;
             index.save()
         })?;
+        if !self.state.base.is_empty() {
+            report.conflicted_paths =
+                self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
+        }
+        self.note_older_bases(&report.updated_paths, is_requested);
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
         Ok(report)
+    }
+
+    fn list_conflicted_paths(
+        &mut self,
+        version: &Frontier,
+        paths: &[String],
+    ) -> Result<Vec<String>> {
+        let (document, mut conflicted_paths) = (self.replica.get_document(), Vec::new());
+        for path in paths {
+            if document.find_file(version, path)?.is_some()
+                && !document
+                    .list_conflicts(version, Some(path), Some(1), Unit::Scalar)?
+                    .is_empty()
+            {
+                conflicted_paths.push(path.clone());
+            }
+        }
+        Ok(conflicted_paths)
+    }
+
+    /// Lists the files that must keep their base, because of an open call or a spooled change.
+    /// Returns `None` if git may have changed the directory's branch.
+    fn list_paths_in_use(
+        &self,
+        outdated_paths: &BTreeSet<String>,
+    ) -> Result<Option<BTreeSet<String>>> {
+        let database = self.capture.get_database();
+        let mut paths =
+            BTreeSet::from_iter(self.state.list_open_call_paths(get_time_ms()).cloned());
+        for entry in database.list_entries()? {
+            match entry.observation {
+                Observation::Git(_) => return Ok(None),
+                Observation::Hook(event) if let Some(Scope::Paths(named)) = event.get_scope() => {
+                    paths.extend(named)
+                }
+                _ => {}
+            }
+        }
+        paths.retain(|path| outdated_paths.contains(path));
+        let spooled_paths = database.list_spooled_paths()?;
+        // Both halves of a spooled move must have one base.
+        if spooled_paths
+            .iter()
+            .any(|path| outdated_paths.contains(path))
+        {
+            paths.extend(spooled_paths);
+        }
+        Ok((!self.capture.has_unscanned_git_activity()?).then_some(paths))
     }
 
     /// Lists the paths at which the disk may differ from `target`.
@@ -201,7 +267,21 @@ impl Recorder<'_> {
         paths: &BTreeSet<String>,
         progress: &mut CheckoutProgress<'_>,
     ) -> Result<()> {
-        let (root, target, is_bulk) = (progress.root, &progress.checkout.target, progress.is_bulk);
+        let (root, target) = (progress.root, &progress.checkout.target);
+        let mut moved_permissions = BTreeMap::new();
+        for diff in self
+            .replica
+            .get_document()
+            .list_changed_files(&self.state.base, target)?
+        {
+            if let (Some(old), Some(new)) = (diff.old, diff.new)
+                && old.path != new.path
+                && old.mode != FileMode::Symlink
+                && let Some((_, metadata)) = root.find_file(&old.path)
+            {
+                moved_permissions.insert(new.path, metadata.get_permissions());
+            }
+        }
         // Removals come first, because a file can replace a directory, and the reverse.
         let mut removals = Vec::new();
         for path in paths {
@@ -219,49 +299,88 @@ impl Recorder<'_> {
             }
         }
         self.install_batch(removals, progress)?;
-        let mut remaining_paths = paths.iter().peekable();
-        while remaining_paths.peek().is_some() {
-            let (mut writes, mut byte_count) = (Vec::new(), 0);
-            while let Some(path) = remaining_paths.next_if(|_| byte_count < MAX_BATCH_BYTES) {
-                let expected = progress.index.get_entry(path)?;
-                if let Some(content) = read_content(self.replica.get_document(), target, path)?
-                    && !expected
-                        .is_some_and(|entry| entry.has_same_content(&IndexEntry::new(&content)))
-                {
-                    if expected.is_some()
-                        && self
-                            .replica
-                            .get_document()
-                            .has_foreign_erasure(target, path)?
-                    {
-                        progress
-                            .report
-                            .block_file(path, &WriteError::ForeignErasure);
-                        continue;
-                    }
-                    byte_count += content.bytes.len();
-                    writes.push(FileWrite {
-                        path,
-                        expected,
-                        content,
-                    });
+        let settings = self.capture.get_settings()?;
+        // Attributes come before the files whose conversion they select.
+        let (attribute_paths, other_paths): (Vec<_>, Vec<_>) = paths
+            .iter()
+            .partition(|path| split_path(path).1 == ".gitattributes");
+        for paths in [attribute_paths, other_paths] {
+            let mut remaining_paths = &paths[..];
+            while !remaining_paths.is_empty() {
+                let mut writes = self.read_batch(&mut remaining_paths, progress)?;
+                for write in &mut writes {
+                    write.permissions = moved_permissions.get(write.path).copied();
                 }
+                self.write_batch(writes, &settings, progress)?;
             }
-            let staged_files = writes.par_iter().map(
-                |FileWrite {
-                     path,
-                     expected,
-                     content,
-                 }| {
-                    (
-                        *path,
-                        StagedFile::create(root, path, *expected, content, !is_bulk),
-                    )
-                },
-            );
-            self.install_batch(staged_files.collect(), progress)?;
         }
         Ok(())
+    }
+
+    /// Consumes the first of `paths`, and returns the content of those that differ from the disk.
+    fn read_batch<'a>(
+        &mut self,
+        paths: &mut &[&'a String],
+        progress: &mut CheckoutProgress<'_>,
+    ) -> Result<Vec<FileWrite<'a>>> {
+        let (document, target) = (self.replica.get_document(), &progress.checkout.target);
+        let (mut writes, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_BATCH_BYTES
+            && let Some(path) = paths.split_off_first()
+        {
+            let Some(content) = read_content(document, target, path)? else {
+                continue;
+            };
+            let write = FileWrite::new(path, progress.index.get_entry(path)?, content);
+            match write.expected {
+                Some(expected) if expected.has_same_content(&write.entry) => {}
+                Some(_) if document.has_foreign_erasure(target, path)? => progress
+                    .report
+                    .block_file(path, &WriteError::ForeignErasure),
+                _ => {
+                    byte_count += write.content.bytes.len();
+                    writes.push(write);
+                }
+            }
+        }
+        Ok(writes)
+    }
+
+    fn write_batch(
+        &self,
+        mut writes: Vec<FileWrite<'_>>,
+        settings: &Settings,
+        progress: &mut CheckoutProgress<'_>,
+    ) -> Result<()> {
+        let files = writes
+            .iter_mut()
+            .map(|write| (write.path, &mut write.content));
+        let mut failures = self
+            .capture
+            .convert_files(settings, Conversion::Smudge, files.collect())?
+            .failures;
+        let (root, should_sync) = (progress.root, !progress.is_bulk);
+        let mut needed_writes = Vec::new();
+        for mut write in writes {
+            if settings.lacks_symlinks && write.content.mode == FileMode::Symlink {
+                write.content.mode = FileMode::Regular;
+            }
+            if let Some(reason) = failures.remove(write.path) {
+                progress
+                    .report
+                    .block_file(write.path, &WriteError::Conversion(reason));
+            } else if write.expected.is_none()
+                && let Some(entry) = write.find_equal_file(root)
+            {
+                progress.index.insert_entry(write.path, entry)?;
+            } else {
+                needed_writes.push(write);
+            }
+        }
+        let staged_files = needed_writes
+            .par_iter()
+            .map(|write| (write.path, StagedFile::create(root, write, should_sync)));
+        self.install_batch(staged_files.collect(), progress)
     }
 
     fn install_batch(
@@ -341,6 +460,9 @@ impl Recorder<'_> {
                 state.path_bases = result.path_bases;
                 state.redaction_count = result.redaction_count;
                 state.pending_checkout = None;
+                state
+                    .unverified_paths
+                    .retain(|path| state.path_bases.contains_key(path));
             })?;
         }
         Ok(())
@@ -353,7 +475,7 @@ fn sync_names(
     is_bulk: bool,
 ) -> std::io::Result<()> {
     if is_bulk {
-        return sync_file_system(root);
+        return root.sync_file_system();
     }
     let directories: BTreeSet<&str> = files
         .iter()

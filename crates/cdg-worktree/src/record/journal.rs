@@ -117,18 +117,15 @@ impl Recorder<'_> {
         &mut self,
         swap: &FileSwap,
         base: &Frontier,
-        mut content: FileContent,
+        content: FileContent,
     ) -> Result<()> {
-        let entry = IndexEditor::new(self.capture.get_database()).get_entry(&swap.path)?;
-        if entry.is_some_and(|entry| entry.converts_crlf) {
-            content.convert_to_lf();
-        }
         let base = self
             .state
             .displaced_bases
             .get(&swap.id)
             .unwrap_or(base)
             .clone();
+        let base = self.restrict_to_branch(base)?;
         let change = FileChange {
             path: swap.path.clone(),
             content: Some(content),
@@ -160,7 +157,8 @@ impl Recorder<'_> {
                 let is_recorded = match displaced_files.inspect_file(&swap) {
                     DisplacedState::Unmodified => true,
                     DisplacedState::Modified(content)
-                        if !self.capture.is_ignored(&swap.path)? =>
+                        if let Some(content) =
+                            self.capture.clean_content(&swap.path, content.clone())? =>
                     {
                         self.record_displaced_file(&swap, base, content)?;
                         true

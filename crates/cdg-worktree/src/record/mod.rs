@@ -7,8 +7,9 @@
 //! process may be killed at any point.
 
 mod attribution;
+mod bases;
+mod branches;
 mod checkout;
-mod duplicates;
 mod files;
 mod journal;
 mod messages;
@@ -20,10 +21,13 @@ use std::collections::BTreeMap;
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
+use cdg_delta::GitRecord;
 use cdg_graph::Frontier;
 
+pub use branches::{
+    BranchStatus, Departure, append_import_message, find_first_import, list_git_changes,
+};
 pub use checkout::{BlockedFile, CheckoutReport};
-pub use duplicates::imports::{ImportKind, append_import_message, list_diff_imports};
 pub use files::{Cause, FileUpdate, list_suffixed_paths, read_content, write_updates};
 pub use journal::BatchFilter;
 
@@ -70,10 +74,7 @@ impl Timeouts {
 
 /// What explains the files of one spool entry.
 enum Origin<'a> {
-    Import {
-        commit: &'a str,
-        earlier_commits: &'a [String],
-    },
+    Git(&'a GitRecord),
     Disk(&'a Attribution),
 }
 
@@ -107,6 +108,7 @@ impl<'a> Recorder<'a> {
             state,
             _lock: lock,
         };
+        recorder.select_branch()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
         Ok(recorder)
@@ -156,16 +158,7 @@ impl<'a> Recorder<'a> {
                 }
                 self.record_event(entry, event, later)?;
             }
-            Observation::Import {
-                commit,
-                earlier_commits,
-            } => self.record_files(
-                entry,
-                &Origin::Import {
-                    commit,
-                    earlier_commits,
-                },
-            )?,
+            Observation::Git(change) => self.record_git_change(entry, change)?,
             Observation::Changes { precedes_hook } => {
                 let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 if age_ms < timeouts.open_call_ms {
@@ -177,14 +170,21 @@ impl<'a> Recorder<'a> {
                         return Ok(false);
                     }
                 }
-                self.record_files(entry, &Origin::Disk(&attribution))?;
+                let changes = self.capture.get_database().read_changes(entry.sequence)?;
+                self.select_bases(&changes)?;
+                self.record_changes(changes, &Origin::Disk(&attribution), entry.time_ms)?;
+                self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
             }
         }
         Ok(true)
     }
 
-    fn record_files(&mut self, entry: &SpoolEntry, origin: &Origin<'_>) -> Result<()> {
-        let changes = self.capture.get_database().read_changes(entry.sequence)?;
+    fn record_changes(
+        &mut self,
+        changes: Vec<FileChange>,
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<()> {
         let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
         for change in changes {
             let path_base = self.state.path_bases.get(&change.path).cloned();
@@ -192,12 +192,12 @@ impl<'a> Recorder<'a> {
         }
         for (path_base, changes) in groups {
             let (kind, base) = match path_base {
-                Some(base) => (BaseKind::Paths, base),
+                Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
                 None => (BaseKind::Directory, self.state.base.clone()),
             };
-            self.record_group(kind, base, &changes, origin, entry.time_ms)?;
+            self.record_group(kind, base, &changes, origin, time_ms)?;
         }
-        self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
+        Ok(())
     }
 
     /// Lists how `changes` differ from `base`, apart from those that may hold redacted text.
@@ -257,10 +257,7 @@ impl<'a> Recorder<'a> {
                     if updates.iter().any(|update| update.cause.is_none()) {
                         let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
                         let cause = match origin {
-                            Origin::Import {
-                                commit,
-                                earlier_commits,
-                            } => append_import_message(transaction, commit, earlier_commits)?,
+                            Origin::Git(record) => branches::begin_git_change(transaction, record)?,
                             Origin::Disk(_) => append_disk_message(
                                 transaction,
                                 author,
@@ -272,10 +269,8 @@ impl<'a> Recorder<'a> {
                         }
                     }
                     let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
-                    if let Origin::Import { commit, .. } = origin {
-                        transaction.import_tree(commit, Vec::new())?;
-                    }
                     let version = transaction.get_version();
+                    state.branches.note_change(origin, version);
                     match kind {
                         BaseKind::Displaced(id) => {
                             drop(state.displaced_bases.insert(id, version.clone()))

@@ -1,29 +1,35 @@
 //! The recorder's state. It is store metadata, so it commits atomically with the deltas it describes.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cdg_client::{Batch, Store};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Error, Result};
-use crate::hooks::event::{Conversation, ToolCall};
+use super::branches::BranchState;
+use crate::error::Result;
+use crate::hooks::event::{Conversation, ToolCall, ToolEffect};
 use crate::json::{decode_json, encode_json};
-use crate::layout::{Layout, resolve_path};
+use crate::layout::Layout;
 
 const KEY_PREFIX: &str = "worktree/";
 /// Each list of recent calls, prompts and subagents drops its oldest item beyond this length.
 const MAX_RECENT_COUNT: usize = 128;
+/// A call that has been open for longer no longer delays remote changes to its files.
+const MAX_CALL_DURATION_MS: u64 = 15 * 60 * 1000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct RecorderState {
-    /// Where the directory was when it was last recorded.
-    root: String,
+    pub branches: BranchState,
     /// The version that the disk shows, apart from the spool and `path_bases`.
     pub base: Frontier,
     /// The version of each path that a checkout could not update.
     pub path_bases: BTreeMap<String, Frontier>,
+    /// The versions that each file showed before recent remote changes, with the time of each change.
+    pub older_bases: BTreeMap<String, Vec<(u64, Frontier)>>,
+    /// The files of a copied or rolled-back directory that may show a version after `base`.
+    pub unverified_paths: BTreeSet<String>,
     /// The version of each displaced file that has a recorded edit, by the ID of its swap.
     pub displaced_bases: BTreeMap<u64, Frontier>,
     /// Set from before a checkout writes its first file until its result is saved.
@@ -66,17 +72,29 @@ impl RecorderState {
         let Some(bytes) = store.get_metadata(&key)? else {
             return Ok(Self::default());
         };
-        let state: Self = decode_json(&bytes, key)?;
-        // Two directories with one state would record each other's edits as reverted.
-        if Path::new(&state.root) != layout.get_root()
-            && let Some(original) = Layout::load(&resolve_path(state.root.as_ref())?)?
-            && original.get_root() != layout.get_root()
-            && original.get_id() == layout.get_id()
-            && original.get_store_directory() == layout.get_store_directory()
-        {
-            return Err(Error::CopiedFork(state.root.into()));
-        }
-        Ok(state)
+        decode_json(&bytes, key)
+    }
+
+    /// Format 1 state has a base, but no branch.
+    pub fn has_joined(&self) -> bool {
+        self.branches.current.is_some() || !self.base.is_empty()
+    }
+
+    /// Takes what links the messages of a subagent in a nested worktree to the call that started it.
+    pub fn inherit_conversations(&mut self, parent: &RecorderState) {
+        self.prompts.clone_from(&parent.prompts);
+        self.subagents.clone_from(&parent.subagents);
+        self.open_calls.clone_from(&parent.open_calls);
+        self.open_calls
+            .retain(|open_call| open_call.call.effect == ToolEffect::SpawnsSubagent);
+    }
+
+    /// Lists the files that a tool call names, and may have read without having written them yet.
+    pub fn list_open_call_paths(&self, time_ms: u64) -> impl Iterator<Item = &String> {
+        let recent = self.open_calls.iter().filter(move |open_call| {
+            time_ms.abs_diff(open_call.start_time_ms) < MAX_CALL_DURATION_MS
+        });
+        recent.flat_map(|open_call| &open_call.call.paths)
     }
 
     /// Returns the version that the file at `path` shows.
@@ -84,8 +102,7 @@ impl RecorderState {
         self.path_bases.get(path).unwrap_or(&self.base)
     }
 
-    pub fn add_to_batch(&mut self, layout: &Layout, batch: &mut Batch) {
-        self.root = layout.get_root().to_string_lossy().into_owned();
+    pub fn add_to_batch(&self, layout: &Layout, batch: &mut Batch) {
         batch
             .metadata
             .push((format_key(layout), Some(encode_json(self))));
@@ -94,18 +111,6 @@ impl RecorderState {
 
 fn format_key(layout: &Layout) -> String {
     format!("{KEY_PREFIX}{}", layout.get_id())
-}
-
-/// Lists the last known root of every working directory that uses `store`.
-pub fn list_roots(store: &Store) -> Result<Vec<PathBuf>> {
-    let read_root = |(key, bytes): (String, Vec<u8>)| {
-        Ok(decode_json::<RecorderState>(&bytes, key)?.root.into())
-    };
-    store
-        .list_metadata(KEY_PREFIX)?
-        .into_iter()
-        .map(read_root)
-        .collect()
 }
 
 pub fn push_recent<T>(items: &mut VecDeque<T>, item: T) {

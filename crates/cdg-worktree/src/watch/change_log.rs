@@ -113,7 +113,8 @@ pub fn query_changed_paths(layout: &Layout) -> Option<ChangedPaths> {
     // A unique name keeps the late answer to an earlier query from reaching this one.
     let path = directory.join(format!("{:016x}", rand::random::<u64>()));
     let staged_path = directory.with_extension("fifo");
-    create_fifo(&staged_path);
+    // A FIFO that a killed hook left behind serves as well.
+    crate::platform::create_fifo(&staged_path).ok();
     let mut fifo = File::options()
         .read(true)
         .write(true)
@@ -129,15 +130,4 @@ pub fn query_changed_paths(layout: &Layout) -> Option<ChangedPaths> {
     let mut answer = vec![0; MAX_ANSWER_BYTES];
     let length = fifo.read(&mut answer).ok()?;
     serde_json::from_slice(&answer[..length]).ok()
-}
-
-/// A failure shows when the FIFO is opened. Only a watcher on Linux accepts queries.
-fn create_fifo(_path: &Path) {
-    #[cfg(target_os = "linux")]
-    rustix::fs::mkfifoat(
-        rustix::fs::CWD,
-        _path,
-        rustix::fs::Mode::from_raw_mode(0o600),
-    )
-    .ok();
 }

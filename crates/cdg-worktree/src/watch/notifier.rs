@@ -184,13 +184,17 @@ fn add_event(
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use crate::layout::LockKind;
+    use crate::layout::{Directory, LockKind};
+    use crate::threads::LocalThread;
     use crate::watch::change_log::query_changed_paths;
 
     #[test]
     fn an_answer_has_every_earlier_write_and_a_new_directory_prevents_one() {
         let directory = tempfile::tempdir().unwrap();
-        let layout = Layout::prepare(directory.path(), "shop/tax", "main", None).unwrap();
+        let working_directory = Directory::prepare(directory.path()).unwrap();
+        let thread =
+            LocalThread::start(&working_directory.repository_directory, "shop/tax").unwrap();
+        let layout = working_directory.join_thread(thread, "main", None).unwrap();
         let _lock = layout.acquire_lock(LockKind::Watch).unwrap();
         let mut notifier = Notifier::start(&layout).unwrap();
         notifier

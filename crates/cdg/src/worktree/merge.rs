@@ -103,21 +103,20 @@ fn print_dry_run(
 
 /// Records the pending changes in the source's directory, if it has one here. Returns its branch.
 fn record_source_branch(worktree: &mut Worktree, argument: String) -> Result<String> {
-    let mut layouts = worktree.list_linked_worktrees()?;
-    let mut branch = argument;
-    if worktree.get_document().get_head(&branch).is_err()
-        && Path::new(&branch).is_dir()
-        && let Ok(layout) = Layout::discover(branch.as_ref())
+    if worktree.get_document().get_head(&argument).is_err()
+        && Path::new(&argument).is_dir()
+        && let Ok(layout) = Layout::discover(argument.as_ref())
         && worktree.get_layout().is_linked_to(&layout)
     {
-        branch = layout.get_branch().to_owned();
-        layouts = vec![layout];
+        let mut source = Worktree::open(layout)?;
+        source.record_changes()?;
+        return Ok(source.get_branch().to_owned());
     }
-    for layout in layouts
-        .into_iter()
-        .filter(|layout| layout.get_branch() == branch)
-    {
-        Worktree::open(layout)?.record_changes()?;
+    for layout in worktree.list_linked_worktrees()? {
+        let mut source = Worktree::open(layout)?;
+        if source.get_branch() == argument {
+            source.record_changes()?;
+        }
     }
-    Ok(branch)
+    Ok(argument)
 }

@@ -51,10 +51,12 @@ pub enum Command {
     Restore(diff::RestoreArguments),
     /// Add a comment to a range of text, or list comments
     Comment(comment::CommentArguments),
-    /// Record files that ignore rules exclude
+    /// Record files that are ignored, or that are untracked and predate the thread
     Add(setup::AddArguments),
     /// Create a branch in its own directory, for a subagent
     Fork(setup::ForkArguments),
+    /// Make this directory follow another branch, and write its files
+    Switch(setup::SwitchArguments),
     /// Merge a branch into this directory's branch
     Merge(merge::MergeArguments),
     /// List conflicts, with the messages behind each side
@@ -92,6 +94,7 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Comment(arguments) => comment::run_comment(arguments),
         Command::Add(arguments) => setup::run_add(arguments),
         Command::Fork(arguments) => setup::run_fork(arguments),
+        Command::Switch(arguments) => setup::run_switch(arguments),
         Command::Merge(arguments) => return merge::run_merge(arguments),
         Command::Conflicts(arguments) => conflicts::run_conflicts(arguments),
         Command::Resolve(arguments) => conflicts::run_resolve(arguments),

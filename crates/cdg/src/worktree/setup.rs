@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::arguments::{PathFilter, resolve_revision};
 use super::output::{FormatArguments, format_count};
-use super::sync::{TransferArguments, print_checkout};
+use super::sync::{TransferArguments, format_rename_notice, print_checkout};
 
 const INIT_HINT: &str = "Next: `cdg hook install` links an agent's edits to its messages; \
                          `cdg watch` records and syncs.";
@@ -53,8 +53,16 @@ pub struct ForkArguments {
 }
 
 #[derive(clap::Args)]
+pub struct SwitchArguments {
+    /// An existing branch. The current one keeps this directory's edits
+    branch: String,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+#[derive(clap::Args)]
 pub struct AddArguments {
-    /// Files to record from now on. Files that no rule ignores are recorded without this command
+    /// Files to record from now on. New files that no rule ignores are recorded without this command
     #[arg(value_name = "FILE", required_unless_present = "reset_ignore_rules")]
     paths: Vec<PathBuf>,
     /// Stop applying the rules that have been removed from .gitignore files
@@ -65,12 +73,16 @@ pub struct AddArguments {
 }
 
 pub fn run_init(arguments: InitArguments) -> Result<()> {
-    let thread = &arguments.thread;
-    let (mut worktree, outcome) = init_worktree(Path::new("."), thread)?;
+    let (mut worktree, outcome) = init_worktree(Path::new("."), &arguments.thread)?;
+    let local_thread = worktree.get_layout().get_local_thread().clone();
+    let (thread, unrecorded_count) = (
+        local_thread.get_name(),
+        worktree.list_preexisting_paths()?.len(),
+    );
     let warnings = worktree.list_warnings()?;
     let mut result = serde_json::to_value(&outcome)?;
     result["thread"] = json!(thread);
-    result["version"] = json!(worktree.get_head()?);
+    result["version"] = json!(worktree.get_recorded_head()?);
     arguments.format.print_result(&result, |printer| {
         let files = format_count(outcome.imported_count, "file");
         printer.print_line(match &outcome.commit {
@@ -82,6 +94,15 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
             printer.print_line(format!(
                 "Recorded changes to {}.",
                 format_count(outcome.changed_count, "file")
+            ))?;
+        }
+        if let Some(notice) = format_rename_notice(&local_thread) {
+            printer.print_line(notice)?;
+        }
+        if unrecorded_count > 0 {
+            printer.print_line(format!(
+                "Left out {} (use `cdg add FILE`).",
+                format_count(unrecorded_count, "untracked file")
             ))?;
         }
         if !warnings.is_empty() {
@@ -133,7 +154,7 @@ fn print_new_worktree(
     let layout = worktree.get_layout();
     let (thread, branch, directory) = (
         layout.get_thread(),
-        layout.get_branch(),
+        worktree.get_branch(),
         layout.get_root().to_string_lossy(),
     );
     let result = json!({
@@ -144,6 +165,19 @@ fn print_new_worktree(
             "{verb} branch {branch} of {thread} into {directory}."
         ))?;
         print_checkout(printer, report)
+    })
+}
+
+pub fn run_switch(arguments: SwitchArguments) -> Result<()> {
+    let (mut worktree, branch) = (
+        Worktree::open(super::discover_layout()?)?,
+        &arguments.branch,
+    );
+    let report = worktree.switch_branch(branch)?;
+    let result = json!({ "branch": branch, "version": worktree.get_head()?, "checkout": report });
+    arguments.format.print_result(&result, |printer| {
+        printer.print_line(format!("Switched to branch {branch}."))?;
+        print_checkout(printer, &report)
     })
 }
 

@@ -4,11 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
+use cdg_core::Unit;
 use cdg_graph::Frontier;
-use cdg_worktree::{BlockedFile, Warning};
+use cdg_worktree::{BlockedFile, BranchStatus, LocalThread, Warning};
 use serde::Serialize;
 
-use super::conflicts::list_conflicts;
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;
@@ -25,17 +25,25 @@ pub struct StatusArguments {
 #[derive(Serialize)]
 struct Status {
     thread: String,
-    branch: String,
+    #[serde(skip)]
+    rename_notice: Option<String>,
+    #[serde(flatten)]
+    branch: BranchStatus,
     version: Frontier,
     store: String,
     /// The last imported git commit.
     commit: Option<Arc<str>>,
     delta_count: u64,
+    /// In all threads of the repository.
     unacknowledged_count: u64,
+    /// The other threads of which the host may lack deltas.
+    unsynced_threads: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
     conflicted_paths: Vec<Arc<str>>,
     pending_paths: Vec<String>,
+    /// Untracked files that predate the thread.
+    unrecorded_paths: Vec<String>,
     outdated_paths: Vec<String>,
     blocked_files: Vec<BlockedFile>,
     warnings: Vec<Warning>,
@@ -44,7 +52,10 @@ struct Status {
 pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let mut worktree = super::open_settled_worktree()?;
     let layout = worktree.get_layout().clone();
-    let (version, conflicts) = list_conflicts(&mut worktree, &[])?;
+    let version = worktree.get_recorded_head()?;
+    let conflicts = worktree
+        .get_document()
+        .list_conflicts(&version, None, None, Unit::Scalar)?;
     let mut conflicted_paths: Vec<_> = conflicts
         .into_iter()
         .map(|conflict| conflict.path)
@@ -58,20 +69,32 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
             unmerged_branches.push(branch);
         }
     }
-    let commit = document.get_import_commit(&version)?;
+    let commit = worktree.find_last_commit(&version)?;
+    let unsynced = LocalThread::list_unsynced(layout.get_repository_directory())?;
+    let unsynced_names = unsynced
+        .iter()
+        .map(|unsynced| unsynced.thread.get_name().to_owned());
     let counts = worktree.get_store().get_counts()?;
     let status = Status {
         thread: layout.get_thread().to_owned(),
-        branch: layout.get_branch().to_owned(),
+        rename_notice: super::sync::format_rename_notice(layout.get_local_thread()),
+        branch: worktree.get_branch_status()?,
         version,
         store: layout.get_store_directory().display().to_string(),
         commit,
         delta_count: counts.delta_count,
-        unacknowledged_count: counts.unacknowledged_count,
+        unacknowledged_count: unsynced
+            .iter()
+            .filter_map(|thread| thread.unacknowledged_count)
+            .sum(),
+        unsynced_threads: unsynced_names
+            .filter(|name| name != layout.get_thread())
+            .collect(),
         watching: layout.is_watched()?,
         unmerged_branches,
         conflicted_paths,
         pending_paths: worktree.list_spooled_paths()?,
+        unrecorded_paths: worktree.list_preexisting_paths()?,
         outdated_paths: worktree.list_outdated_paths()?,
         blocked_files: worktree.list_blocked_files()?,
         warnings: worktree.list_warnings()?,
@@ -86,12 +109,28 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
 
 fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     printer.print_line(format!(
-        "On thread {}, branch {}",
-        status.thread, status.branch
+        "On thread {}, branch {}{}",
+        status.thread,
+        status.branch.branch,
+        if status.branch.owner {
+            ""
+        } else {
+            ", as a guest"
+        }
     ))?;
+    for notice in status
+        .branch
+        .departure
+        .iter()
+        .map(ToString::to_string)
+        .chain(status.rename_notice.clone())
+    {
+        printer.print_styled(Style::Yellow, notice)?;
+    }
     let saved = format_count(status.delta_count, "delta");
     printer.print_line(match status.unacknowledged_count {
-        0 => format!("{saved} saved, all acknowledged"),
+        0 if status.unsynced_threads.is_empty() => format!("{saved} saved, all acknowledged"),
+        0 => format!("{saved} saved"),
         count => format!("{saved} saved, {count} not acknowledged (use `cdg sync`)"),
     })?;
     printer.print_line(format!(
@@ -102,6 +141,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
             "not running"
         }
     ))?;
+    print_section(
+        printer,
+        "Other threads that are not uploaded (use `cdg sync`)",
+        status.unsynced_threads.iter(),
+    )?;
     print_section(
         printer,
         "Unmerged branches (use `cdg merge BRANCH`)",
@@ -121,6 +165,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Changes that are not on disk yet (use `cdg sync`)",
         status.outdated_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        "Untracked files that predate the thread (use `cdg add FILE`)",
+        status.unrecorded_paths.iter(),
     )?;
     let blocked_files = status
         .blocked_files

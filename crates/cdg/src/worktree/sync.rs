@@ -4,14 +4,14 @@ use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cdg_client::Store;
 use cdg_client::sync::{ServerConfig, SyncReport};
-use cdg_worktree::{CheckoutReport, Layout, Worktree, start_sync_driver};
+use cdg_worktree::{CheckoutReport, Layout, LocalThread, Worktree, start_sync_driver};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
-use super::output::{FormatArguments, Printer, Style, format_count};
+use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +33,7 @@ pub struct TransferArguments {
 
 #[derive(clap::Args)]
 pub struct SyncArguments {
-    /// Delete the local copies of this directory's previous threads, once the host has all of them
+    /// Delete the local copies of the threads that no directory is on, once the host has all of them
     #[arg(long)]
     prune: bool,
     #[command(flatten)]
@@ -59,10 +59,7 @@ impl TransferArguments {
             }
             let status = driver.get_status();
             progress.set_message(match status.last_error.filter(|_| !status.is_connected) {
-                Some(error) => format!(
-                    "Retrying: {}",
-                    super::output::escape_controls(&error.to_string())
-                ),
+                Some(error) => format!("Retrying: {}", escape_controls(&error.to_string())),
                 None => format!(
                     "Uploaded {} ({}), downloaded {} ({})",
                     format_count(status.uploaded_count, "delta"),
@@ -77,14 +74,39 @@ impl TransferArguments {
 }
 
 pub fn run_sync(arguments: SyncArguments) -> Result<()> {
-    let mut worktree = super::open_recorded_worktree()?;
-    let result = arguments.transfer.sync_store(worktree.get_store());
+    let mut worktree = Worktree::open(super::discover_layout()?)?;
+    let sync_store = |store: &Store| arguments.transfer.sync_store(store);
+    let (old_name, old_branch) = (
+        worktree.get_layout().get_thread().to_owned(),
+        worktree.get_branch_status()?,
+    );
+    if worktree.is_copy()? {
+        // The second sync reports a failure, after the changes are saved.
+        worktree.sync_thread(sync_store).ok();
+    }
+    worktree.record_changes()?;
+    for layout in worktree.list_other_worktrees()? {
+        let root = layout.get_root().to_owned();
+        if let Err(error) =
+            Worktree::open(layout).and_then(|mut other| other.record_settled_changes())
+        {
+            eprintln!(
+                "{}",
+                escape_controls(&format!(
+                    "warning: cannot record {}: {}",
+                    root.display(),
+                    error.format_chain()
+                ))
+            );
+        }
+    }
+    let result = worktree.sync_thread(sync_store);
     // A failed sync may have downloaded deltas, and a fork's sync shares this store.
     let mut checkout = worktree.update_files()?;
     let context = "cannot sync; all changes are saved locally";
     let mut report = result.context(context)?;
     if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
-        // Updating the files has saved deltas, such as the repair of a concurrent import.
+        // Updating the files has saved deltas, such as the deletion of a duplicate change.
         let second = arguments
             .transfer
             .sync_store(worktree.get_store())
@@ -96,7 +118,13 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         checkout.append_report(worktree.update_files()?);
     }
     let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
+    let (thread, branch) = (
+        worktree.get_layout().get_local_thread().clone(),
+        worktree.get_branch_status()?,
+    );
     let mut result = serde_json::to_value(report)?;
+    result["thread"] = json!(thread.get_name());
+    result["branch"] = json!(branch.branch);
     result["checkout"] = json!(checkout);
     result["previous_threads"] = json!(previous_threads);
     arguments.format.print_result(&result, |printer| {
@@ -106,6 +134,11 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
             report.downloaded_count
         ))?;
         print_checkout(printer, &checkout)?;
+        let rename_notice = format_rename_notice(&thread).filter(|_| thread.get_name() != old_name);
+        let departure = branch.departure.iter().filter(|_| branch != old_branch);
+        for notice in departure.map(ToString::to_string).chain(rename_notice) {
+            printer.print_styled(Style::Yellow, notice)?;
+        }
         for PreviousThread {
             thread,
             pruned,
@@ -114,17 +147,27 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         {
             printer.print_line(match error {
                 Some(error) => {
-                    format!("warning: cannot sync the previous thread {thread}: {error}")
+                    format!("warning: cannot sync thread {thread}: {error}")
                 }
                 None if *pruned => {
-                    format!("Deleted the local copy of the previous thread {thread}.")
+                    format!("Deleted the local copy of thread {thread}.")
                 }
-                None => format!("Synced the previous thread {thread}."),
+                None => format!("Synced thread {thread}."),
             })?;
         }
         Ok(())
     })?;
-    Ok(worktree.save_snapshots()?)
+    worktree.save_snapshots()?;
+    let failure_count = previous_threads
+        .iter()
+        .filter(|thread| thread.error.is_some())
+        .count();
+    ensure!(
+        failure_count == 0,
+        "cannot sync {}; all changes are saved locally",
+        format_count(failure_count, "other thread")
+    );
+    Ok(())
 }
 
 #[derive(serde::Serialize)]
@@ -134,33 +177,43 @@ struct PreviousThread {
     error: Option<String>,
 }
 
-/// Uploads what the directory saved to other threads before `cdg init` moved it to this one.
+/// Syncs the repository's other threads of which the host may lack deltas, and deletes idle ones.
 fn sync_previous_threads(
     current: &Layout,
     arguments: &SyncArguments,
 ) -> Result<Vec<PreviousThread>> {
+    let unsynced = LocalThread::list_unsynced(current.get_repository_directory())?;
+    let sync_store = |store: &Store| arguments.transfer.sync_store(store).map(drop);
     let mut threads = Vec::new();
-    for layout in current.list_previous_threads()? {
-        let store = Store::open_existing(&layout.get_store_directory())?;
+    for thread in current
+        .list_threads()?
+        .iter()
+        .filter(|thread| *thread != current.get_local_thread())
+    {
+        let should_prune = arguments.prune || current.is_thread_idle(thread)?;
         // Before pruning, a sync also confirms that a restored host has not lost any delta.
-        if arguments.prune || store.get_counts()?.unacknowledged_count > 0 {
-            let thread = layout.get_thread().to_owned();
-            let error = arguments
-                .transfer
-                .sync_store(&store)
-                .err()
-                .map(|error| error.format_chain());
-            drop(store);
-            let pruned =
-                arguments.prune && error.is_none() && Worktree::open(layout)?.prune_thread()?;
+        if should_prune || unsynced.iter().any(|unsynced| unsynced.thread == *thread) {
+            let mut name = thread.get_name().to_owned();
+            let result = thread.claim_name(sync_store).and_then(|thread| {
+                thread.get_name().clone_into(&mut name);
+                sync_store(&thread.open_store()?)?;
+                Ok(should_prune && current.prune_thread(&thread)?)
+            });
             threads.push(PreviousThread {
-                thread,
-                pruned,
-                error,
+                thread: name,
+                pruned: matches!(result, Ok(true)),
+                error: result.err().map(|error| error.format_chain()),
             });
         }
     }
     Ok(threads)
+}
+
+pub fn format_rename_notice(thread: &LocalThread) -> Option<String> {
+    let (requested, name) = (thread.get_requested_name()?, thread.get_name());
+    Some(format!(
+        "An unrelated thread is named {requested}, so this one is {name}."
+    ))
 }
 
 pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Result<()> {
@@ -168,6 +221,12 @@ pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Res
         "Updated {}.",
         format_count(report.updated_paths.len(), "file")
     ))?;
+    for path in &report.conflicted_paths {
+        printer.print_styled(
+            Style::Red,
+            format!("CONFLICT in {path} (use `cdg conflicts`)"),
+        )?;
+    }
     for file in &report.blocked_files {
         printer.print_styled(
             Style::Yellow,

@@ -1,17 +1,22 @@
 //! `cdg watch`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use cdg_client::sync::ServerConfig;
-use cdg_worktree::{WatchEvent, watch_worktree};
-use serde_json::json;
+use cdg_worktree::{Layout, WatchEvent, watch_repository};
+use serde_json::{Value, json};
 
 use super::output::{FormatArguments, format_count};
-use super::sync::ServerArguments;
+use super::sync::{ServerArguments, format_rename_notice};
 
 #[derive(clap::Args)]
 pub struct WatchArguments {
     #[command(flatten)]
     server: ServerArguments,
+    /// Exit after this many seconds with nothing to record or upload
+    #[arg(long, value_name = "SECONDS")]
+    idle_timeout: Option<u64>,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -24,51 +29,101 @@ pub fn run_watch(arguments: WatchArguments) -> Result<()> {
     let server = addresses
         .map(|addresses| ServerConfig::from_environment(Some(&addresses)))
         .transpose()?;
-    let format_paths = |paths: &[String]| match paths {
-        [_, _, _, _, ..] => format_count(paths.len(), "file"),
-        _ => paths.join(", "),
-    };
+    let layout = super::discover_layout()?;
     let mut report_event = |event: WatchEvent<'_>| {
-        let (value, line) = match event {
-            WatchEvent::Started(layout) => {
-                let (root, thread) = (layout.get_root().display(), layout.get_thread());
-                let note = if server.is_some() {
-                    ""
-                } else {
-                    ", offline because CDG_SERVER is not set"
-                };
-                (
-                    json!({ "event": "started", "thread": thread }),
-                    format!("Watching {root} on thread {thread}{note}"),
-                )
+        let (directory, mut value, mut line) = describe_event(event, server.is_some());
+        if let Some(root) = directory.map(Layout::get_root) {
+            value["directory"] = json!(root.to_string_lossy());
+            if root != layout.get_root() {
+                line = format!("{}: {line}", root.display());
             }
-            WatchEvent::Recorded(paths) => (
-                json!({ "event": "recorded", "paths": paths }),
-                format!("Recorded {}", format_paths(paths)),
-            ),
-            WatchEvent::Updated(paths) => (
-                json!({ "event": "updated", "paths": paths }),
-                format!("Updated {}", format_paths(paths)),
-            ),
-            WatchEvent::Blocked(file) => (
-                json!({ "event": "blocked", "path": file.path, "reason": file.reason }),
-                format!("warning: did not write {}: {}", file.path, file.reason),
-            ),
-            WatchEvent::Connected => (json!({ "event": "connected" }), "Connected".to_owned()),
-            WatchEvent::Failed(message) => (
-                json!({ "event": "failed", "message": message }),
-                format!("warning: {message}"),
-            ),
-        };
+        }
         // Recording continues if standard output is closed.
         arguments
             .format
             .print_result(&value, |printer| printer.print_line(line))
             .ok();
     };
-    match watch_worktree(
-        super::discover_layout()?,
+    let idle_timeout = arguments.idle_timeout.map(Duration::from_secs);
+    Ok(watch_repository(
+        &layout,
         server.as_ref(),
+        idle_timeout,
         &mut report_event,
-    )? {}
+    )?)
+}
+
+/// Returns the directory of `event`, and its JSON and text forms.
+fn describe_event(event: WatchEvent<'_>, has_server: bool) -> (Option<&Layout>, Value, String) {
+    let describe_paths = |layout, name: &str, prefix: &str, paths: &[String]| {
+        let list = match paths {
+            [_, _, _, _, ..] => format_count(paths.len(), "file"),
+            _ => paths.join(", "),
+        };
+        (
+            Some(layout),
+            json!({ "event": name, "paths": paths }),
+            format!("{prefix} {list}"),
+        )
+    };
+    match event {
+        WatchEvent::Waiting => (
+            None,
+            json!({ "event": "waiting" }),
+            "Another watcher covers this repository; this one takes over when it ends".to_owned(),
+        ),
+        WatchEvent::Started(layout) => {
+            let (thread, note) = (
+                layout.get_thread(),
+                if has_server {
+                    ""
+                } else {
+                    ", offline because no server is configured"
+                },
+            );
+            (
+                Some(layout),
+                json!({ "event": "started", "thread": thread }),
+                format!("Watching thread {thread}{note}"),
+            )
+        }
+        WatchEvent::Recorded(layout, paths) => {
+            describe_paths(layout, "recorded", "Recorded", paths)
+        }
+        WatchEvent::Updated(layout, paths) => describe_paths(layout, "updated", "Updated", paths),
+        WatchEvent::Conflicted(layout, paths) => {
+            describe_paths(layout, "conflicted", "CONFLICT in", paths)
+        }
+        WatchEvent::Blocked(layout, file) => (
+            Some(layout),
+            json!({ "event": "blocked", "path": file.path, "reason": file.reason }),
+            format!("warning: did not write {}: {}", file.path, file.reason),
+        ),
+        WatchEvent::BranchChanged(layout, status) => {
+            let reason = status
+                .departure
+                .as_ref()
+                .map_or(String::new(), |departure| format!(". {departure}"));
+            (
+                Some(layout),
+                json!({ "event": "branch_changed", "branch": status.branch, "departure": status.departure }),
+                format!("On branch {}{reason}", status.branch),
+            )
+        }
+        WatchEvent::Renamed(thread) => (
+            None,
+            json!({ "event": "renamed", "thread": thread.get_name() }),
+            format_rename_notice(thread).unwrap_or_default(),
+        ),
+        WatchEvent::Connected(thread) => (
+            None,
+            json!({ "event": "connected", "thread": thread.get_name() }),
+            format!("Connected to thread {}", thread.get_name()),
+        ),
+        WatchEvent::Failed(message) => (
+            None,
+            json!({ "event": "failed", "message": message }),
+            format!("warning: {message}"),
+        ),
+    }
 }

@@ -203,14 +203,8 @@ fn recording_continues_after_the_capture_database_is_deleted() {
     checkout
         .start_agent("claude")
         .run_edit("t1", "tax.py", "7", "9");
-    let store = checkout
-        .open_replica()
-        .get_store()
-        .get_directory()
-        .to_owned();
-    for suffix in ["", "-wal", "-shm"] {
-        fs::remove_file(store.with_file_name(format!("capture.sqlite{suffix}"))).unwrap();
-    }
+    checkout.run_cdg("status");
+    checkout.run_shell("rm .git/cdg/directories/*/threads/*/capture.sqlite*");
     checkout.replace_text("tax.py", "add_tax", "apply_tax");
     checkout.assert_unexplained("tax.py:3:5");
     assert_eq!(checkout.list_causes("tax.py:1:8"), ["tool: Edit"]);

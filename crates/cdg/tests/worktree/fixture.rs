@@ -102,6 +102,11 @@ impl Checkout {
         run_command(&mut self.create_command("git", arguments)).unwrap()
     }
 
+    #[track_caller]
+    pub fn run_shell(&self, script: &str) -> String {
+        run_command(self.create_command("sh", "-ec").arg(script)).unwrap()
+    }
+
     pub fn commit_all(&self) -> String {
         self.run_git("add -A");
         self.run_git("commit -q -m change");

@@ -191,16 +191,18 @@ fn a_killed_checkout_neither_duplicates_nor_reverts_edits() {
 }
 
 #[test]
-fn a_fork_can_be_moved_but_a_copy_of_it_is_refused() {
+fn a_fork_can_be_moved_and_a_copy_of_it_is_a_guest() {
     let checkout = Checkout::create_thread();
-    checkout.create_fork("subagent");
-    cdg_testkit::run_command(&mut checkout.create_command("cp", "-R ../subagent ../copy")).unwrap();
-    assert!(
-        checkout
-            .get_sibling("copy")
-            .run_failing("status")
-            .contains("copy of the fork")
-    );
+    let fork = checkout.create_fork("subagent");
+    fork.write_file("notes.txt", "first\n");
+    fork.run_cdg("status");
+    checkout.run_shell("cp -R ../subagent ../copy");
+    fork.write_file("notes.txt", "first\nsecond\n");
+    assert_eq!(fork.run_json("status")["owner"], true);
+    let copy = checkout.get_sibling("copy");
+    assert_eq!(copy.run_json("status")["owner"], false);
+    copy.run_cdg("merge subagent");
+    assert_eq!(copy.read_file("notes.txt"), "first\nsecond\n");
 
     checkout.rename_file("../subagent", "../moved");
     checkout

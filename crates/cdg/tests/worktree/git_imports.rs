@@ -48,6 +48,7 @@ fn init_works_in_linked_sparse_and_unborn_checkouts() {
     );
     unborn.run_git("init -q");
     unborn.init_thread();
+    unborn.run_git("add a.txt");
     unborn.assert_unexplained("a.txt:1:1");
 }
 

@@ -1,7 +1,7 @@
 //! The working directory commands, through the real `cdg` and `git` programs.
 
 mod commands;
-mod concurrent_imports;
+
 mod editing;
 mod fixture;
 mod forks;

@@ -49,7 +49,8 @@ fn ignored_files_stay_out_after_checking_out_a_commit_from_before_the_rule() {
     );
     checkout.write_file("keys/other", "sibling of a forced file");
     assert_not_stored(&checkout, "sibling of a forced file");
-    let expected = json!(["config/local.ini", "keys/other", "secrets.yaml"]);
+    // The other two files predate the second thread.
+    let expected = json!(["keys/other"]);
     assert_eq!(
         checkout.run_json("add --reset-ignore-rules")["paths"],
         expected

@@ -208,7 +208,7 @@ fn prune_deletes_previous_threads_that_are_acknowledged_and_have_no_forks() {
     assert_eq!(
         checkout
             .root
-            .join(".git/cdg/threads")
+            .join(".git/cdg/stores")
             .read_dir()
             .unwrap()
             .count(),

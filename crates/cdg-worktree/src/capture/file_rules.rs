@@ -1,0 +1,332 @@
+//! Which files are recorded, and in what form. Git decides; this module caches its answers.
+//!
+//! Invariant: what git would not commit in clear text is not spooled in clear text.
+
+use std::collections::BTreeSet;
+use std::io::{Error, ErrorKind};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Capture;
+use super::index_editor::IndexEditor;
+use crate::disk::content::FileContent;
+use crate::disk::ignore_rules::{IgnoreRules, is_ignored_by_default, update_ignore_texts};
+use crate::disk::index::IndexEntry;
+use crate::disk::{is_recordable_path, list_ancestors, split_path};
+use crate::error::{IoContext, Result};
+use crate::git::{Conversion, ConversionReport, Settings};
+use crate::layout::LockKind;
+
+const RULES_KEY: &str = "file_rules";
+const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct FileRules {
+    fingerprint: u64,
+    pub settings: Settings,
+    /// The files on disk whose changes git hides, by `skip-worktree` or `assume-unchanged`.
+    pub hidden_paths: BTreeSet<String>,
+}
+
+/// The other results of reading git's index.
+#[derive(Default)]
+struct IndexListing {
+    visible_paths: BTreeSet<String>,
+    /// The hidden files that are not on disk, such as those outside a sparse checkout.
+    absent_paths: BTreeSet<String>,
+}
+
+impl Capture {
+    /// Returns the current rules, and a listing if they are not the cached ones.
+    fn load_rules(&self) -> Result<(FileRules, Option<IndexListing>)> {
+        let repository = self.repository.as_ref();
+        let fingerprint = Settings::get_fingerprint(repository);
+        let cached: Option<FileRules> = self.database.get_value(RULES_KEY)?;
+        if let Some(rules) = cached.filter(|rules| rules.fingerprint == fingerprint) {
+            return Ok((rules, None));
+        }
+        let settings = Settings::read(repository)?;
+        let (mut hidden_paths, mut listing) = (BTreeSet::new(), IndexListing::default());
+        if let Some(repository) = repository {
+            let mut tracked = repository.list_tracked_paths()?;
+            if repository.is_borrowed() && settings.is_sparse {
+                // A fork has all files of the thread.
+                tracked.skip_worktree.clear();
+            }
+            let hidden = tracked
+                .skip_worktree
+                .into_iter()
+                .chain(tracked.assume_unchanged);
+            (hidden_paths, listing.absent_paths) =
+                hidden.partition(|path| repository.is_borrowed() || self.has_file(path));
+            listing.visible_paths = tracked.visible;
+        }
+        Ok((
+            FileRules {
+                fingerprint,
+                settings,
+                hidden_paths,
+            },
+            Some(listing),
+        ))
+    }
+
+    pub fn get_settings(&self) -> Result<Settings> {
+        Ok(self.load_rules()?.0.settings)
+    }
+
+    /// Returns the current rules, and applies changes of git's index to the file index. The caller
+    /// holds the scan lock.
+    pub(super) fn refresh_rules(&self) -> Result<FileRules> {
+        let (rules, listing) = self.load_rules()?;
+        let Some(listing) = listing else {
+            return Ok(rules);
+        };
+        let mut index = IndexEditor::new(&self.database);
+        for path in &listing.absent_paths {
+            if index.get_entry(path)?.is_some() {
+                index.remove_entry(path)?;
+            }
+        }
+        let mut added_paths = self.list_preexisting_paths()?;
+        if let Some(repository) = self.get_checkout() {
+            added_paths.append(&mut repository.list_forced_paths()?);
+        }
+        added_paths
+            .retain(|path| listing.visible_paths.contains(path) && !is_ignored_by_default(path));
+        self.database.run_transaction(|| {
+            self.force_paths(&mut index, &added_paths)?;
+            self.database.set_value(RULES_KEY, &rules)?;
+            index.save()
+        })?;
+        Ok(rules)
+    }
+
+    /// Exempts `paths` from the ignore rules, and makes the next scan read those that are new.
+    fn force_paths(&self, index: &mut IndexEditor<'_>, paths: &BTreeSet<String>) -> Result<()> {
+        let mut new_paths = Vec::new();
+        for path in paths
+            .iter()
+            .filter(|path| is_recordable_path(path) && self.has_file(path))
+        {
+            let entry = index.get_entry(path)?.unwrap_or(IndexEntry::UNREAD);
+            if !entry.is_forced {
+                index.insert_entry(
+                    path,
+                    IndexEntry {
+                        is_forced: true,
+                        ..entry
+                    },
+                )?;
+                new_paths.push(path.clone());
+            }
+        }
+        self.request_scan(new_paths)?;
+        self.admit_preexisting_paths(index, paths)
+    }
+
+    fn has_file(&self, path: &str) -> bool {
+        self.layout
+            .get_root()
+            .join(path)
+            .symlink_metadata()
+            .is_ok_and(|metadata| !metadata.is_dir())
+    }
+
+    /// Lists the untracked files that predate the thread. They are not recorded until an agent
+    /// edits them, git adds them, or `cdg add` names them.
+    pub fn list_preexisting_paths(&self) -> Result<BTreeSet<String>> {
+        Ok(self
+            .database
+            .get_value(PREEXISTING_PATHS_KEY)?
+            .unwrap_or_default())
+    }
+
+    /// Notes the untracked files, apart from those that the directory's `previous` thread recorded.
+    pub fn note_preexisting_paths(&self, previous: Option<&Capture>) -> Result<()> {
+        let Some(repository) = self.get_checkout() else {
+            return Ok(());
+        };
+        let mut index = IndexEditor::new(&previous.unwrap_or(self).database);
+        let mut paths = BTreeSet::new();
+        for path in repository.list_untracked_paths()? {
+            if index.get_entry(&path)?.is_none() && !is_ignored_by_default(&path) {
+                paths.insert(path);
+            }
+        }
+        self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
+    }
+
+    /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
+    pub fn inherit_preexisting_paths(&self, parent: &Capture) -> Result<()> {
+        self.database
+            .set_value(PREEXISTING_PATHS_KEY, &parent.list_preexisting_paths()?)
+    }
+
+    /// Makes the next scan read git's configuration and index again.
+    pub fn invalidate_rules(&self) -> Result<()> {
+        self.database.set_value(RULES_KEY, &FileRules::default())
+    }
+
+    /// Lets the next scan find those of `paths` that predate the thread.
+    pub(super) fn admit_preexisting_paths<'a>(
+        &self,
+        index: &mut IndexEditor<'_>,
+        paths: impl IntoIterator<Item = &'a String>,
+    ) -> Result<()> {
+        let mut preexisting_paths = self.list_preexisting_paths()?;
+        for path in paths
+            .into_iter()
+            .filter(|path| preexisting_paths.remove(*path))
+        {
+            index.get_directory(split_path(path).0)?.fingerprint = Default::default();
+        }
+        self.database
+            .set_value(PREEXISTING_PATHS_KEY, &preexisting_paths)
+    }
+
+    pub(super) fn create_ignore_rules(&self, settings: &Settings) -> Arc<IgnoreRules> {
+        let user_file = settings
+            .excludes_file
+            .iter()
+            .map(|path| self.layout.get_root().join(path));
+        let repository_file = self
+            .repository
+            .iter()
+            .map(|repository| repository.get_exclude_path());
+        IgnoreRules::create_base(
+            user_file.chain(repository_file).collect(),
+            settings.ignores_case,
+        )
+    }
+
+    /// Returns whether the text of the file at `path`, which need not exist, stays out of the thread:
+    /// a scan skips the file, or records only the output of its filter.
+    pub fn is_ignored(&self, path: &str) -> Result<bool> {
+        let (rules, _) = self.load_rules()?;
+        if self.is_skipped(&rules, path)? {
+            return Ok(true);
+        }
+        match &self.repository {
+            Some(repository) if rules.settings.has_filters => repository.has_filter(path),
+            _ => Ok(false),
+        }
+    }
+
+    fn is_skipped(&self, rules: &FileRules, path: &str) -> Result<bool> {
+        if !is_recordable_path(path) || rules.hidden_paths.contains(path) {
+            return Ok(true);
+        }
+        let mut index = IndexEditor::new(&self.database);
+        if index.get_entry(path)?.is_some_and(|entry| entry.is_forced) {
+            return Ok(false);
+        }
+        let root = self.open_root()?;
+        let mut ignore_rules = self.create_ignore_rules(&rules.settings);
+        for directory in list_ancestors(path) {
+            let texts = &mut index.get_directory(directory)?.ignore_texts;
+            if let Ok(Some(handle)) = root.open_descendant(directory, false) {
+                update_ignore_texts(&handle, texts);
+            }
+            ignore_rules = ignore_rules.enter_directory(directory, texts);
+        }
+        Ok(ignore_rules.is_ignored(path, false))
+    }
+
+    /// Converts `files` in place.
+    pub fn convert_files(
+        &self,
+        settings: &Settings,
+        conversion: Conversion,
+        files: Vec<(&str, &mut FileContent)>,
+    ) -> Result<ConversionReport> {
+        match &self.repository {
+            Some(repository) => repository.convert_files(settings, conversion, files),
+            None => Ok(ConversionReport::default()),
+        }
+    }
+
+    /// Returns the stored form of `content`, which was at `path`, unless it may not be recorded.
+    pub fn clean_content(
+        &self,
+        path: &str,
+        mut content: FileContent,
+    ) -> Result<Option<FileContent>> {
+        let (rules, _) = self.load_rules()?;
+        if self.is_skipped(&rules, path)? {
+            return Ok(None);
+        }
+        let entry = IndexEditor::new(&self.database).get_entry(path)?;
+        content.mode = rules
+            .settings
+            .get_stored_mode(content.mode, entry.map(|entry| entry.mode));
+        let report = self.convert_files(
+            &rules.settings,
+            Conversion::CleanDetached,
+            vec![(path, &mut content)],
+        )?;
+        Ok(report.failures.is_empty().then_some(content))
+    }
+
+    /// Makes scans record the file at `path`, even if an ignore rule matches it or it predates the thread.
+    pub fn force_file(&mut self, path: &str) -> Result<()> {
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let (root, rules) = (self.open_root()?, self.refresh_rules()?);
+        let check_file = || {
+            if !is_recordable_path(path) {
+                return Err(Error::other("the path is reserved"));
+            }
+            if rules.hidden_paths.contains(path) {
+                return Err(Error::other(
+                    "git hides its changes, by skip-worktree or assume-unchanged",
+                ));
+            }
+            let (directory, name) = split_path(path);
+            let handle = root
+                .open_descendant(directory, false)?
+                .ok_or(ErrorKind::NotFound)?;
+            handle.read_file(
+                name,
+                &handle
+                    .get_child_metadata(name)?
+                    .ok_or(ErrorKind::NotFound)?,
+            )
+        };
+        check_file().add_context("add", path)?;
+        let mut index = IndexEditor::new(&self.database);
+        self.database.run_transaction(|| {
+            self.force_paths(&mut index, &[path.to_owned()].into())?;
+            index.save()
+        })
+    }
+
+    /// Drops the ignore rules that are no longer in any `.gitignore`.
+    pub fn reset_ignore_rules(&mut self) -> Result<()> {
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let mut index = IndexEditor::new(&self.database);
+        for path in self.database.list_directories()? {
+            let record = index.get_directory(&path)?;
+            record.ignore_texts.clear();
+            record.fingerprint = Default::default();
+        }
+        self.database.run_transaction(|| index.save())
+    }
+
+    /// Adds the ignore rules that `other` has retained.
+    pub fn inherit_ignore_rules(&self, other: &Capture) -> Result<()> {
+        let (mut index, mut other_index) = (
+            IndexEditor::new(&self.database),
+            IndexEditor::new(&other.database),
+        );
+        for path in other.database.list_directories_with_ignore_rules()? {
+            for text in &other_index.get_directory(&path)?.ignore_texts {
+                let texts = &mut index.get_directory(&path)?.ignore_texts;
+                if !texts.contains(text) {
+                    texts.push(text.clone());
+                }
+            }
+        }
+        self.database.run_transaction(|| index.save())
+    }
+}

@@ -1,0 +1,246 @@
+//! Separates the files that git wrote from the other changes of a scan.
+//!
+//! Git wrote a file if the file was replaced, git has run since, and the repository already had
+//! that content for that path. Content that was first committed since the last scan is an edit.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use cdg_delta::GitRecord;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::content::FileChange;
+use crate::error::Result;
+use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
+
+/// What git did between two scans. Its files are in the same spool entry.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GitChange {
+    /// Empty on a branch without commits.
+    pub commit: String,
+    pub previous_commit: Option<String>,
+    pub git_branch: Option<String>,
+    /// The git branch that `HEAD` has left, if any.
+    pub left_git_branch: Option<String>,
+    /// Whether each of the files has the content that it has in `commit`.
+    pub matches_commit: bool,
+}
+
+impl GitChange {
+    pub fn create_record(&self) -> GitRecord {
+        GitRecord {
+            commit: self.commit.as_str().into(),
+            previous_commit: self.previous_commit.as_deref().map(Into::into),
+            git_branch: self
+                .git_branch
+                .as_deref()
+                .filter(|name| *name != DETACHED_HEAD)
+                .map(Into::into),
+        }
+    }
+}
+
+/// Moves the changes that git made between `old` and `new` from `changes` to the result.
+/// `created_paths` are the files that the index did not have.
+///
+/// A file that was checked out and then edited is in both: the result has the commit's content,
+/// and the remaining change has the disk's.
+pub fn extract_git_change(
+    repository: &Repository,
+    [old, new]: [&GitState; 2],
+    changes: &mut Vec<FileChange>,
+    created_paths: &HashSet<String>,
+) -> Result<Option<(GitChange, Vec<FileChange>)>> {
+    let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
+    let is_candidate = |change: &&FileChange| match change.content {
+        Some(_) => {
+            repository.is_created_since(&change.path, old)
+                && (old != new || repository.has_run_since_write(&change.path))
+        }
+        None => old != new,
+    };
+    let candidates = Vec::from_iter(changes.iter().filter(is_candidate));
+    let (files, matches_commit) = match &new.head {
+        _ if candidates.is_empty() => (Vec::new(), true),
+        Some(head) => Evidence::collect(repository, [old, new], head, &candidates)?
+            .select_files(&candidates, created_paths)?,
+        // `git switch --orphan` removes the tracked files.
+        None => {
+            let removals = candidates
+                .into_iter()
+                .filter(|change| old.head.is_some() && change.content.is_none());
+            (removals.cloned().collect(), false)
+        }
+    };
+    if files.is_empty() && left_git_branch.is_none() {
+        return Ok(None);
+    }
+    let contents: HashMap<_, _> = files
+        .iter()
+        .map(|file| (&file.path, &file.content))
+        .collect();
+    changes.retain(|change| contents.get(&change.path) != Some(&&change.content));
+    let change = GitChange {
+        commit: new.head.clone().unwrap_or_default(),
+        previous_commit: old.head.clone(),
+        git_branch: new.branch.clone(),
+        left_git_branch,
+        matches_commit,
+    };
+    Ok(Some((change, files)))
+}
+
+type Entries = BTreeMap<String, TreeEntry>;
+
+fn index_entries(entries: Vec<TreeEntry>) -> Entries {
+    entries
+        .into_iter()
+        .map(|entry| (entry.path.clone(), entry))
+        .collect()
+}
+
+struct Evidence<'a> {
+    repository: &'a Repository,
+    old: &'a GitState,
+    head: &'a str,
+    head_entries: Entries,
+    /// How the tree of the last merge differs from `head`.
+    merged_entries: Entries,
+    /// What the checkouts since the last scan wrote last.
+    checked_out_entries: Entries,
+    /// What the commits since the last scan changed.
+    committed_entries: Entries,
+    /// Whether a command ran that can remove files which no commit has, such as a stash or a reset.
+    has_reset: bool,
+}
+
+impl<'a> Evidence<'a> {
+    fn collect(
+        repository: &'a Repository,
+        [old, new]: [&'a GitState; 2],
+        head: &'a str,
+        candidates: &[&FileChange],
+    ) -> Result<Self> {
+        let paths = Vec::from_iter(candidates.iter().map(|change| change.path.as_str()));
+        let merged_entries = repository
+            .get_merge_tree()?
+            .map(|tree| repository.diff_commits(Some(head), &tree));
+        let mut evidence = Self {
+            repository,
+            old,
+            head,
+            head_entries: index_entries(repository.list_tree(head, &paths)?),
+            merged_entries: index_entries(merged_entries.transpose()?.unwrap_or_default()),
+            checked_out_entries: Entries::new(),
+            committed_entries: Entries::new(),
+            has_reset: new
+                .stashes
+                .first()
+                .is_some_and(|stash| !old.stashes.contains(stash)),
+        };
+        for movement in repository.list_movements(old, new)? {
+            let mut entries =
+                index_entries(repository.diff_commits(movement.from.as_deref(), &movement.to)?);
+            evidence.has_reset |= movement.writes_files;
+            match movement.writes_files {
+                true => evidence.checked_out_entries.append(&mut entries),
+                false => evidence.committed_entries.append(&mut entries),
+            }
+        }
+        Ok(evidence)
+    }
+
+    /// Returns git's files, and whether all of them match `head`.
+    fn select_files(
+        &self,
+        candidates: &[&FileChange],
+        created_paths: &HashSet<String>,
+    ) -> Result<(Vec<FileChange>, bool)> {
+        let (mut files, mut undecided) = (Vec::new(), Vec::new());
+        for &change in candidates {
+            let (path, object) = (&change.path, self.compute_object(change));
+            let has_content = |entries: &Entries| {
+                entries
+                    .get(path)
+                    .is_some_and(|entry| get_object(entry) == object.as_ref())
+            };
+            let is_restored = || match &object {
+                Some(object) => {
+                    self.repository.has_run_since_write(path)
+                        && (has_content(&self.head_entries)
+                            || (!created_paths.contains(path)
+                                && self.repository.had_loose_object(object, path)))
+                }
+                None => self.has_reset && !self.head_entries.contains_key(path),
+            };
+            if has_content(&self.checked_out_entries)
+                || has_content(&self.merged_entries)
+                || (!self.committed_entries.contains_key(path) && is_restored())
+            {
+                files.push(change.clone());
+            } else {
+                undecided.push((change, object));
+            }
+        }
+        let known_objects = self.list_known_objects(&undecided)?;
+        let mut edited_entries = Vec::new();
+        for (change, object) in undecided {
+            if object.is_some_and(|object| known_objects.contains(&(change.path.clone(), object))) {
+                files.push(change.clone());
+            } else {
+                edited_entries.extend(self.checked_out_entries.get(&change.path).cloned());
+            }
+        }
+        for (entry, content) in edited_entries
+            .iter()
+            .zip(self.repository.read_files(&edited_entries)?)
+        {
+            if entry.mode.is_some() == content.is_some() {
+                files.push(FileChange {
+                    path: entry.path.clone(),
+                    content,
+                });
+            }
+        }
+        let matches_head = files.iter().all(|file| {
+            let entry = self.head_entries.get(&file.path);
+            entry.and_then(|entry| entry.mode) == file.content.as_ref().map(|content| content.mode)
+                && entry.and_then(get_object) == self.compute_object(file).as_ref()
+        });
+        Ok((files, matches_head))
+    }
+
+    /// Searches the recent commits and the stashes. For a path that was just committed, it searches
+    /// only other branches, which is where a squash merge takes content from.
+    fn list_known_objects(
+        &self,
+        changes: &[(&FileChange, Option<String>)],
+    ) -> Result<HashSet<(String, String)>> {
+        let written = changes.iter().filter(|(change, object)| {
+            object.is_some() && self.repository.has_run_since_write(&change.path)
+        });
+        let (committed_paths, other_paths): (Vec<_>, Vec<_>) = written
+            .map(|(change, _)| change.path.as_str())
+            .partition(|path| self.committed_entries.contains_key(*path));
+        let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
+        let mut objects = self
+            .repository
+            .list_recent_objects(&stashes, &other_paths)?;
+        objects.extend(
+            self.repository
+                .list_recent_objects(&["--not", self.head], &committed_paths)?,
+        );
+        Ok(objects)
+    }
+
+    fn compute_object(&self, change: &FileChange) -> Option<String> {
+        Some(compute_object_id(
+            &change.content.as_ref()?.bytes,
+            self.head.len(),
+        ))
+    }
+}
+
+fn get_object(entry: &TreeEntry) -> Option<&String> {
+    entry.mode.map(|_| &entry.object)
+}

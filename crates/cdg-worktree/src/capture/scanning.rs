@@ -1,0 +1,344 @@
+//! Turns a scan of the disk into the changes that may be spooled: complete files, in the form that
+//! git would commit, together with the state of the repository at the same moment.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::time::Duration;
+
+use super::Capture;
+use super::file_rules::FileRules;
+use super::git_changes::{GitChange, extract_git_change};
+use super::index_editor::IndexEditor;
+use crate::clock::get_time_ms;
+use crate::disk::content::FileChange;
+use crate::disk::handle::DirectoryHandle;
+use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
+use crate::disk::split_path;
+use crate::error::Result;
+use crate::git::{Conversion, GitState, Repository};
+use crate::watch::change_log::query_changed_paths;
+
+const GIT_STATE_KEY: &str = "git";
+const SKIPPED_PATHS_KEY: &str = "skipped_paths";
+/// The paths that the next complete scan inspects, although no notification may name them.
+const REQUESTED_PATHS_KEY: &str = "requested_paths";
+const MAX_SCAN_ATTEMPT_COUNT: usize = 3;
+/// A creation or removal is recorded only if it lasts this long. `sed -i` and editors pass through
+/// both while they save, and their temporary file may hold the text of an ignored one.
+const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
+/// A file that stays open for writing, such as a log, is recorded after this long without a write.
+const OPEN_FILE_IDLE_MS: u64 = 5_000;
+
+/// A scan, and the repository at the previous scan and at this one.
+#[derive(Default)]
+pub struct DiskState {
+    /// In stored form, sorted by path.
+    pub changes: Vec<FileChange>,
+    /// The files that are being written, and that a later scan must read again.
+    pub unsettled_paths: BTreeSet<String>,
+    /// Files and directories whose text stays out of the thread, and that may have changed.
+    pub ignored_paths: Vec<String>,
+    created_paths: HashSet<String>,
+    records: HashMap<String, DirectoryRecord>,
+    skipped: Vec<(String, String)>,
+    /// Whether the scan covered every changed file.
+    is_complete: bool,
+    /// Whether it also covered the unchanged files.
+    is_exhaustive: bool,
+    /// `None` in a new database.
+    old_git: Option<GitState>,
+    new_git: GitState,
+}
+
+impl DiskState {
+    /// Returns whether a file was created or removed.
+    pub fn has_tree_changes(&self) -> bool {
+        !self.created_paths.is_empty() || self.changes.iter().any(|change| change.content.is_none())
+    }
+}
+
+impl DiskChange {
+    fn is_tree_change(&self) -> bool {
+        self.old_entry.is_none() || self.file.is_none()
+    }
+
+    /// Returns whether the disk still has the state that the scan found, and no write is in progress.
+    fn is_settled(&self, root: &DirectoryHandle) -> bool {
+        let name = split_path(&self.path).1;
+        match (&self.file, root.find_file(&self.path)) {
+            (Some((_, before)), Some((directory, _))) => {
+                let is_idle =
+                    get_time_ms().abs_diff(before.get_change_time_ms()) >= OPEN_FILE_IDLE_MS;
+                // In this order, a writer is either still open or has already changed the metadata.
+                (is_idle || !directory.is_open_for_writing(name))
+                    && directory
+                        .get_child_metadata(name)
+                        .ok()
+                        .flatten()
+                        .is_some_and(|after| after.get_fingerprint() == before.get_fingerprint())
+            }
+            // After a rename that changes only the case, the old name may still open the file.
+            (None, Some((directory, _))) => directory
+                .list_names()
+                .is_ok_and(|names| names.iter().all(|listed| listed != name.as_bytes())),
+            (file, None) => file.is_none(),
+        }
+    }
+}
+
+impl Capture {
+    /// Fills the index with the files that git checked out from `commit`.
+    pub fn seed_index(&self, commit: Option<&str>, entries: &[(&str, IndexEntry)]) -> Result<()> {
+        let mut index = IndexEditor::new(&self.database);
+        entries
+            .iter()
+            .try_for_each(|(path, entry)| index.insert_entry(path, *entry))?;
+        self.database.run_transaction(|| {
+            self.database
+                .set_value(GIT_STATE_KEY, &GitState::from_commit(commit))?;
+            index.save()
+        })
+    }
+
+    /// After [`Self::seed_index`], notes that git has changed nothing, if `HEAD` is that commit.
+    pub fn confirm_seeded_head(&self) -> Result<()> {
+        let seeded: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
+        let current = self.refresh_git_state(&seeded)?;
+        if current.head == seeded.head {
+            self.database.set_value(GIT_STATE_KEY, &current)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether git has changed its index or `HEAD` since the last complete scan.
+    pub fn has_unscanned_git_activity(&self) -> Result<bool> {
+        let known: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
+        Ok(self
+            .get_checkout()
+            .is_some_and(|repository| !repository.is_in_state(&known)))
+    }
+
+    fn refresh_git_state(&self, known: &GitState) -> Result<GitState> {
+        self.get_checkout().map_or_else(
+            || Ok(known.clone()),
+            |repository| repository.refresh_state(known),
+        )
+    }
+
+    /// `written_paths` are the files that a closing tool call names.
+    ///
+    /// A creation or removal of any other file may be half of a move, and git may have written
+    /// any file, so both widen a partial scope.
+    pub(super) fn scan_disk(
+        &self,
+        scope: &Scope,
+        written_paths: Option<&[String]>,
+    ) -> Result<DiskState> {
+        let written_paths = written_paths.unwrap_or_default();
+        let preexisting_paths = self.list_preexisting_paths()?;
+        if written_paths
+            .iter()
+            .any(|path| preexisting_paths.contains(path))
+        {
+            let mut index = IndexEditor::new(&self.database);
+            self.database.run_transaction(|| {
+                self.admit_preexisting_paths(&mut index, written_paths)?;
+                index.save()
+            })?;
+        }
+        let old_git: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
+        let known_git = old_git.clone().unwrap_or_default();
+        let mut new_git = self.refresh_git_state(&known_git)?;
+        let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
+        for attempt_count in 1.. {
+            let rules = self.refresh_rules()?;
+            let scope = if is_complete {
+                self.widen_scope(scope)?
+            } else {
+                scope.clone()
+            };
+            let exclusions = Exclusions {
+                ignore_rules: self.create_ignore_rules(&rules.settings),
+                paths: self.list_preexisting_paths()?,
+            };
+            let scan = scan_tree(
+                self.layout.get_root(),
+                &scope,
+                &self.database.read_directories(&scope)?,
+                &exclusions,
+            )?;
+            if scan
+                .changes
+                .iter()
+                .any(|change| change.is_tree_change() && !written_paths.contains(&change.path))
+            {
+                if !std::mem::replace(&mut is_complete, true) {
+                    continue;
+                }
+                let age_ms = get_time_ms().abs_diff(scan.rename_time_ms);
+                std::thread::sleep(Duration::from_millis(
+                    MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
+                ));
+            }
+            let state = self.select_changes(scan, &rules)?;
+            // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
+            let latest_git = self.refresh_git_state(&new_git)?;
+            if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
+                let is_exhaustive = matches!(scope, Scope::All);
+                return Ok(DiskState {
+                    is_complete,
+                    is_exhaustive,
+                    old_git,
+                    new_git,
+                    ..state
+                });
+            }
+            (new_git, is_complete) = (latest_git, true);
+        }
+        unreachable!("the last attempt returns")
+    }
+
+    /// Returns a scope that has `scope` and every changed file.
+    fn widen_scope(&self, scope: &Scope) -> Result<Scope> {
+        if !matches!(scope, Scope::All)
+            && let Some(mut changed) = query_changed_paths(&self.layout)
+            && changed.watched_directory_count == self.database.get_directory_count()? as usize
+        {
+            if let Scope::Paths(paths) = scope {
+                changed.paths.extend(paths.iter().cloned());
+            }
+            changed.paths.extend(self.list_requested_paths()?);
+            return Ok(Scope::from_paths(&changed.paths));
+        }
+        Ok(Scope::All)
+    }
+
+    /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
+    /// yet, keeps its old index entry, so no checkout overwrites the file.
+    fn select_changes(&self, mut scan: Scan, rules: &FileRules) -> Result<DiskState> {
+        let mut index = IndexEditor::with_records(&self.database, scan.records);
+        let mut state = DiskState {
+            skipped: scan.skipped,
+            ignored_paths: scan.ignored_paths,
+            ..DiskState::default()
+        };
+        let disk_contents = Vec::from_iter(
+            scan.changes
+                .iter()
+                .map(|change| Some(change.file.as_ref()?.0.clone())),
+        );
+        let visible = scan
+            .changes
+            .iter_mut()
+            .filter(|change| !rules.hidden_paths.contains(&change.path));
+        let files =
+            visible.filter_map(|change| Some((change.path.as_str(), &mut change.file.as_mut()?.0)));
+        let mut report = self.convert_files(&rules.settings, Conversion::Clean, files.collect())?;
+        state.ignored_paths.append(&mut report.filtered_paths);
+        let root = self.open_root()?;
+        // Git removes files before it writes the index that explains why.
+        let is_git_running = self.get_checkout().is_some_and(Repository::is_index_locked);
+        for (change, disk_content) in scan.changes.into_iter().zip(disk_contents) {
+            let path = change.path.clone();
+            if rules.hidden_paths.contains(&path) {
+                state.ignored_paths.push(path);
+            } else if !change.is_settled(&root) || (is_git_running && change.file.is_none()) {
+                state.unsettled_paths.insert(path);
+            } else if let Some(reason) = report.failures.remove(&path) {
+                state.skipped.push((path, reason));
+            } else {
+                let mut content = change.file.map(|(content, _)| content);
+                if let (Some(content), Some(mut entry)) = (&mut content, index.get_entry(&path)?) {
+                    if disk_content.as_ref() != Some(content) {
+                        entry.blob = IndexEntry::new(content).blob;
+                    }
+                    content.mode = rules
+                        .settings
+                        .get_stored_mode(content.mode, change.old_entry.map(|old| old.mode));
+                    entry.mode = content.mode;
+                    index.insert_entry(&path, entry)?;
+                    if change
+                        .old_entry
+                        .is_some_and(|old| old.has_same_content(&entry))
+                    {
+                        continue;
+                    }
+                }
+                if change.old_entry.is_none() {
+                    state.created_paths.insert(path.clone());
+                }
+                state.changes.push(FileChange { path, content });
+                continue;
+            }
+            match change.old_entry {
+                Some(old) => index.insert_entry(
+                    &change.path,
+                    IndexEntry {
+                        fingerprint: Default::default(),
+                        ..old
+                    },
+                )?,
+                None => index.remove_entry(&change.path)?,
+            }
+        }
+        Ok(DiskState {
+            records: index.into_records(),
+            ..state
+        })
+    }
+
+    /// Removes from `state` what git has changed, and returns it.
+    pub(super) fn extract_git_change(
+        &self,
+        state: &mut DiskState,
+    ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
+        let (Some(repository), Some(old_git)) = (self.get_checkout(), &state.old_git) else {
+            return Ok(None);
+        };
+        extract_git_change(
+            repository,
+            [old_git, &state.new_git],
+            &mut state.changes,
+            &state.created_paths,
+        )
+    }
+
+    /// Call this inside the database transaction that spools the changes of `state`.
+    pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
+        if state.is_complete {
+            self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
+        } else {
+            state
+                .unsettled_paths
+                .append(&mut self.list_requested_paths()?);
+        }
+        self.database
+            .set_value(REQUESTED_PATHS_KEY, &state.unsettled_paths)?;
+        if state.is_exhaustive {
+            self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
+        }
+        IndexEditor::with_records(&self.database, state.records).save()
+    }
+
+    fn list_requested_paths(&self) -> Result<BTreeSet<String>> {
+        Ok(self
+            .database
+            .get_value(REQUESTED_PATHS_KEY)?
+            .unwrap_or_default())
+    }
+
+    pub(super) fn request_scan(&self, paths: Vec<String>) -> Result<()> {
+        let mut requested_paths = self.list_requested_paths()?;
+        requested_paths.extend(paths);
+        self.database
+            .set_value(REQUESTED_PATHS_KEY, &requested_paths)
+    }
+
+    /// Lists `(path, reason)` for the files that the last complete scan could not record.
+    pub fn list_skipped_paths(&self) -> Result<Vec<(String, String)>> {
+        Ok(self
+            .database
+            .get_value(SKIPPED_PATHS_KEY)?
+            .unwrap_or_default())
+    }
+}

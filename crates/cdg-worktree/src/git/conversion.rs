@@ -1,0 +1,272 @@
+//! Converts a file between its form on disk and the form that git commits, which the thread stores.
+//!
+//! Git does the conversion itself, in a temporary index and object directory, so filters, line
+//! endings, `ident` and `working-tree-encoding` behave as in `git add` and `git checkout`.
+
+use std::collections::HashMap;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use cdg_delta::FileMode;
+use tempfile::TempDir;
+
+use super::{Repository, Settings, TreeEntry, create_error, join_fields, split_fields};
+use crate::disk::content::FileContent;
+use crate::error::{IoContext, Result};
+
+const ATTRIBUTE_NAMES: [&str; 6] = [
+    "filter",
+    "ident",
+    "working-tree-encoding",
+    "text",
+    "crlf",
+    "eol",
+];
+
+#[derive(Clone, Copy)]
+struct Attributes {
+    has_filter: bool,
+    /// A filter, `ident` or an encoding applies.
+    is_transformed: bool,
+    may_be_text: bool,
+    has_crlf_on_disk: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Conversion {
+    /// From the file that is on disk at its path to the stored form.
+    Clean,
+    /// The same for content that is no longer at its path.
+    CleanDetached,
+    /// From the stored form to the form on disk.
+    Smudge,
+}
+
+#[derive(Default)]
+pub struct ConversionReport {
+    pub filtered_paths: Vec<String>,
+    /// The reason for each path at which git failed.
+    pub failures: HashMap<String, String>,
+}
+
+type NamedContent<'a> = (&'a str, &'a mut FileContent);
+
+impl Repository {
+    pub(crate) fn has_filter(&self, path: &str) -> Result<bool> {
+        Ok(self
+            .list_attributes([path])?
+            .iter()
+            .any(|attributes| attributes.has_filter))
+    }
+
+    /// Converts the bytes of `files` in place.
+    pub(crate) fn convert_files(
+        &self,
+        settings: &Settings,
+        conversion: Conversion,
+        mut files: Vec<NamedContent<'_>>,
+    ) -> Result<ConversionReport> {
+        let mut report = ConversionReport::default();
+        files.retain(|(_, content)| content.mode != FileMode::Symlink);
+        let mut attributes = self
+            .list_attributes(files.iter().map(|(path, _)| *path))?
+            .into_iter();
+        files.retain(|(path, content)| {
+            attributes.next().is_none_or(|attributes| {
+                report
+                    .filtered_paths
+                    .extend(attributes.has_filter.then(|| (*path).to_owned()));
+                attributes.is_transformed
+                    || match conversion {
+                        Conversion::Smudge => {
+                            attributes.has_crlf_on_disk || settings.converts_line_endings
+                        }
+                        _ => {
+                            (attributes.may_be_text || settings.converts_line_endings)
+                                && content.bytes.contains(&b'\r')
+                        }
+                    }
+            })
+        });
+        self.convert_or_bisect(conversion, &mut files, &mut report.failures);
+        Ok(report)
+    }
+
+    /// Git stops at the first file that it cannot convert, so a failed batch is split.
+    fn convert_or_bisect(
+        &self,
+        conversion: Conversion,
+        files: &mut [NamedContent<'_>],
+        failures: &mut HashMap<String, String>,
+    ) {
+        if files.is_empty() {
+            return;
+        }
+        match (self.convert_batch(conversion, files), files) {
+            (Ok(()), _) => {}
+            (Err(error), [(path, _)]) => {
+                drop(failures.insert((*path).to_owned(), error.format_chain()))
+            }
+            (Err(_), files) => {
+                let (first, second) = files.split_at_mut(files.len() / 2);
+                self.convert_or_bisect(conversion, first, failures);
+                self.convert_or_bisect(conversion, second, failures);
+            }
+        }
+    }
+
+    fn convert_batch(&self, conversion: Conversion, files: &mut [NamedContent<'_>]) -> Result<()> {
+        let (scratch, directory) = self.create_scratch()?;
+        let entries = match conversion {
+            Conversion::Smudge => return scratch.smudge_files(&directory, files),
+            Conversion::Clean => scratch.add_files(&directory, files)?,
+            Conversion::CleanDetached => files
+                .iter()
+                .map(|file| scratch.add_content(file))
+                .collect::<Result<_>>()?,
+        };
+        for ((_, content), cleaned) in files.iter_mut().zip(scratch.read_files(&entries)?) {
+            content.bytes = cleaned
+                .ok_or_else(|| create_error("cat-file", "the converted file is too large"))?
+                .bytes;
+        }
+        Ok(())
+    }
+
+    /// The copy of the index lets git skip unchanged files, whose filter need not be deterministic.
+    fn add_files(&self, directory: &TempDir, files: &[NamedContent<'_>]) -> Result<Vec<TreeEntry>> {
+        if let (false, Ok(mut index)) = (
+            self.is_borrowed,
+            File::open(self.git_directory.join("index")),
+        ) {
+            let mut copy_index = || {
+                let mut copy = File::create(directory.path().join("index"))?;
+                std::io::copy(&mut index, &mut copy)?;
+                // Git distrusts the entries that are as new as the index file.
+                copy.set_modified(index.metadata()?.modified()?)
+            };
+            copy_index().add_context("copy git's index to", directory)?;
+        }
+        let input = join_fields(files.iter().map(|(path, _)| *path));
+        self.run(
+            &["update-index", "--add", "--replace", "-z", "--stdin"],
+            &input,
+        )?;
+        let output = self.run(&["ls-files", "--stage", "-z"], b"")?;
+        // Each field is "MODE OBJECT STAGE\tPATH".
+        let fields = split_fields(&output)
+            .into_iter()
+            .filter_map(|field| field?.split_once('\t'));
+        let descriptions: HashMap<_, _> = fields
+            .map(|(description, path)| (path, description))
+            .collect();
+        let find_entry = |path: &str| {
+            let mut words = descriptions.get(path)?.split(' ');
+            TreeEntry::parse(path, words.next()?, words.next()?)
+        };
+        let entries: Option<_> = files.iter().map(|(path, _)| find_entry(path)).collect();
+        entries.ok_or_else(|| create_error("update-index", "it skipped the file"))
+    }
+
+    fn add_content(&self, (path, content): &NamedContent<'_>) -> Result<TreeEntry> {
+        let output = self.run(
+            &["hash-object", "-w", "--stdin", "--path", path],
+            &content.bytes,
+        )?;
+        Ok(TreeEntry {
+            path: (*path).to_owned(),
+            mode: Some(content.mode),
+            object: String::from_utf8_lossy(&output).trim().to_owned(),
+        })
+    }
+
+    fn smudge_files(&self, directory: &TempDir, files: &mut [NamedContent<'_>]) -> Result<()> {
+        let mut input_paths = String::new();
+        for (index, (_, content)) in files.iter().enumerate() {
+            let path = directory.path().join(index.to_string());
+            fs::write(&path, &content.bytes).add_context("write", &path)?;
+            input_paths.push_str(&format!("{}\n", path.display()));
+        }
+        let output = self.run(
+            &["hash-object", "-w", "--no-filters", "--stdin-paths"],
+            input_paths.as_bytes(),
+        )?;
+        let objects = String::from_utf8_lossy(&output);
+        let entries = objects.lines().zip(files.iter());
+        let input: String = entries
+            .map(|(object, (path, _))| format!("100644 {object}\t{path}\0"))
+            .collect();
+        self.run(&["update-index", "-z", "--index-info"], input.as_bytes())?;
+        let output_directory = directory.path().join("output");
+        let prefix = format!("--prefix={}/", output_directory.display());
+        self.run(&["checkout-index", "--all", &prefix], b"")?;
+        let paths = files.iter().map(|(path, _)| output_directory.join(path));
+        let outputs = paths
+            .map(|path| fs::read(&path).add_context("read", &path))
+            .collect::<Result<Vec<_>>>()?;
+        for ((_, content), bytes) in files.iter_mut().zip(outputs) {
+            content.bytes = bytes.into();
+        }
+        Ok(())
+    }
+
+    /// Returns this repository with an empty index, and with its new objects in a temporary directory.
+    fn create_scratch(&self) -> Result<(Self, TempDir)> {
+        let create_directory = || {
+            let directory = create_private_directory()?;
+            let info_directory = directory.path().join("objects/info");
+            fs::create_dir_all(&info_directory)?;
+            let objects = self.get_common_directory().join("objects");
+            fs::write(
+                info_directory.join("alternates"),
+                objects.as_os_str().as_encoded_bytes(),
+            )?;
+            std::io::Result::Ok(directory)
+        };
+        let directory =
+            create_directory().add_context("create a directory in", std::env::temp_dir())?;
+        let scratch = Self {
+            index_path: Some(directory.path().join("index")),
+            object_directory: Some(directory.path().join("objects")),
+            ..self.clone()
+        };
+        Ok((scratch, directory))
+    }
+
+    fn list_attributes<'a>(
+        &self,
+        paths: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<Attributes>> {
+        let input = join_fields(paths);
+        if input.is_empty() {
+            return Ok(Vec::new());
+        }
+        let output = self.run(
+            &[&["check-attr", "-z", "--stdin"], &ATTRIBUTE_NAMES[..]].concat(),
+            &input,
+        )?;
+        // Each attribute of each path gives three fields: PATH NAME VALUE.
+        let parse_attributes = |fields: &[Option<&str>]| {
+            let values: [_; ATTRIBUTE_NAMES.len()] =
+                std::array::from_fn(|index| fields[3 * index + 2]);
+            let [filter, ident, encoding, text, crlf, eol] = values
+                .map(|value| value.filter(|value| !matches!(*value, "unspecified" | "unset")));
+            Attributes {
+                has_filter: filter.is_some(),
+                is_transformed: filter.or(ident).or(encoding).is_some(),
+                may_be_text: text.or(crlf).or(eol).is_some(),
+                has_crlf_on_disk: eol == Some("crlf"),
+            }
+        };
+        Ok(split_fields(&output)
+            .chunks_exact(3 * ATTRIBUTE_NAMES.len())
+            .map(parse_attributes)
+            .collect())
+    }
+}
+
+pub(super) fn create_private_directory() -> std::io::Result<TempDir> {
+    tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir()
+}

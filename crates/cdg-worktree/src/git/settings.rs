@@ -1,0 +1,150 @@
+//! The parts of git's configuration and index that decide which files are recorded, and how.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use cdg_delta::FileMode;
+use serde::{Deserialize, Serialize};
+
+use super::{Repository, compute_fingerprint, split_fields};
+use crate::error::Result;
+
+const SETTING_PATTERN: &str = r"^(core\.(ignorecase|filemode|symlinks|autocrlf|eol|sparsecheckout)|filter\..*\.(clean|process))$";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub ignores_case: bool,
+    pub ignores_executable_bit: bool,
+    /// A symlink is checked out as a regular file that holds its target.
+    pub lacks_symlinks: bool,
+    /// Line endings may be converted in a file that has no `eol` attribute.
+    pub converts_line_endings: bool,
+    pub is_sparse: bool,
+    pub has_filters: bool,
+    /// `core.excludesFile`, or its default.
+    pub excludes_file: Option<PathBuf>,
+}
+
+impl Settings {
+    /// Without a repository, reads the user's configuration, if git is installed.
+    pub fn read(repository: Option<&Repository>) -> Result<Self> {
+        let query = |arguments: &[&str]| match repository {
+            Some(repository) => repository.query(&[&["config"], arguments].concat()),
+            None => {
+                let mut command = Command::new("git");
+                let output = command
+                    .args(["config", "--global", "--includes"])
+                    .args(arguments)
+                    .output();
+                let output = output.ok().filter(|output| output.status.success());
+                Ok(output.map(|output| String::from_utf8_lossy(&output.stdout).trim().to_owned()))
+            }
+        };
+        let text = query(&["-z", "--type=bool-or-str", "--get-regexp", SETTING_PATTERN])?
+            .unwrap_or_default();
+        let values: HashMap<_, _> = text
+            .split('\0')
+            .filter_map(|item| item.split_once('\n'))
+            .collect();
+        let has_value = |key, value| values.get(key) == Some(&value);
+        let excludes_file = query(&["--path", "core.excludesFile"])?;
+        Ok(Self {
+            ignores_case: has_value("core.ignorecase", "true"),
+            ignores_executable_bit: has_value("core.filemode", "false"),
+            lacks_symlinks: has_value("core.symlinks", "false"),
+            converts_line_endings: has_value("core.autocrlf", "true")
+                || has_value("core.autocrlf", "input")
+                || has_value("core.eol", "crlf"),
+            is_sparse: has_value("core.sparsecheckout", "true"),
+            has_filters: values.keys().any(|key| key.starts_with("filter.")),
+            excludes_file: excludes_file
+                .map(PathBuf::from)
+                .or_else(|| get_user_file("ignore")),
+        })
+    }
+
+    /// Returns the mode that git commits for a file that has `disk_mode`, and had `stored_mode`.
+    pub fn get_stored_mode(&self, disk_mode: FileMode, stored_mode: Option<FileMode>) -> FileMode {
+        match (disk_mode, stored_mode) {
+            (FileMode::Symlink, _) => disk_mode,
+            (_, Some(FileMode::Symlink)) if self.lacks_symlinks => FileMode::Symlink,
+            (_, Some(FileMode::Executable)) if self.ignores_executable_bit => FileMode::Executable,
+            _ if self.ignores_executable_bit => FileMode::Regular,
+            _ => disk_mode,
+        }
+    }
+
+    /// Returns a value that changes with git's configuration and index. Starts no process.
+    pub fn get_fingerprint(repository: Option<&Repository>) -> u64 {
+        let user_files = [
+            std::env::home_dir().map(|home| home.join(".gitconfig")),
+            get_user_file("config"),
+        ];
+        let repository_files = repository.into_iter().flat_map(|repository| {
+            let own_files =
+                ["index", "config.worktree"].map(|name| repository.git_directory.join(name));
+            own_files
+                .into_iter()
+                .chain([repository.get_common_directory().join("config")])
+        });
+        compute_fingerprint(user_files.into_iter().flatten().chain(repository_files))
+    }
+}
+
+/// Returns `XDG_CONFIG_HOME`, or its default.
+pub fn get_config_directory() -> Option<PathBuf> {
+    let configured = std::env::var_os("XDG_CONFIG_HOME").filter(|path| !path.is_empty());
+    configured
+        .map(PathBuf::from)
+        .or_else(|| Some(std::env::home_dir()?.join(".config")))
+}
+
+fn get_user_file(name: &str) -> Option<PathBuf> {
+    Some(get_config_directory()?.join(Path::new("git").join(name)))
+}
+
+/// The paths in git's index.
+#[derive(Default)]
+pub struct TrackedPaths {
+    /// Those whose changes git reports.
+    pub visible: BTreeSet<String>,
+    pub skip_worktree: BTreeSet<String>,
+    pub assume_unchanged: BTreeSet<String>,
+}
+
+impl Repository {
+    pub(crate) fn list_tracked_paths(&self) -> Result<TrackedPaths> {
+        let mut paths = TrackedPaths::default();
+        for line in self.list_files(&["-v"])? {
+            match line.split_once(' ') {
+                Some(("S", path)) => paths.skip_worktree.insert(path.to_owned()),
+                Some(("h" | "s", path)) => paths.assume_unchanged.insert(path.to_owned()),
+                Some((_, path)) => paths.visible.insert(path.to_owned()),
+                None => continue,
+            };
+        }
+        Ok(paths)
+    }
+
+    /// Lists the files that git tracks although an ignore rule matches them.
+    pub(crate) fn list_forced_paths(&self) -> Result<BTreeSet<String>> {
+        self.list_files(&["--cached", "--ignored", "--exclude-standard"])
+    }
+
+    pub(crate) fn list_untracked_paths(&self) -> Result<BTreeSet<String>> {
+        let mut paths = self.list_files(&["--others", "--exclude-standard"])?;
+        // A nested checkout is listed as a directory.
+        paths.retain(|path| !path.ends_with('/'));
+        Ok(paths)
+    }
+
+    fn list_files(&self, options: &[&str]) -> Result<BTreeSet<String>> {
+        let output = self.run(&[&["ls-files", "-z"], options].concat(), b"")?;
+        Ok(split_fields(&output)
+            .into_iter()
+            .flatten()
+            .map(str::to_owned)
+            .collect())
+    }
+}

@@ -1,0 +1,267 @@
+//! Moves format 1 state, which each working directory kept for itself, into the repository's.
+//!
+//! ```text
+//! STATE/config.json                       STATE is GIT_DIR/cdg or ROOT/.cdg
+//! STATE/threads/HASH/config.json
+//! STATE/threads/HASH/store/               -> REPOSITORY/stores/KEY/store/; absent in a fork
+//! STATE/threads/HASH/nested/ID/           the STATE of a nested git worktree, which links to it
+//! STATE/threads/HASH/                     -> REPOSITORY/directories/ID/threads/KEY/
+//! ```
+//!
+//! Every new name derives from an old one, each step is one rename or one atomic write, and
+//! `STATE/config.json` goes last. So an interrupted migration is completed by the next. Stores and
+//! capture databases migrate their own content when they are opened.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use cdg_client::Store;
+use serde::Deserialize;
+
+use crate::digest::compute_digest;
+use crate::error::{Error, IoContext, Result};
+use crate::git::get_common_directory;
+use crate::json::{decode_json, read_json_file, write_json_file};
+use crate::layout::{
+    Directory, GIT_STATE_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME, Membership, STATE_DIRECTORY_NAME,
+    acquire_setup_lock, create_private_directory, list_names, list_pointer_directories, lock_file,
+    resolve_path,
+};
+use crate::threads::LocalThread;
+
+const CONFIG_FILE_NAME: &str = "config.json";
+
+#[derive(Deserialize)]
+struct Config {
+    id: String,
+    thread: String,
+    branch: String,
+    shared_store: Option<PathBuf>,
+    /// The root of a nested git worktree, relative to its parent's root.
+    nested_path: Option<PathBuf>,
+}
+
+/// Where a format 1 store was, and where it belongs.
+struct StoreLocation {
+    old_directory: PathBuf,
+    repository_directory: PathBuf,
+    key: String,
+}
+
+impl Config {
+    fn read(directory: &Path) -> Result<Option<Self>> {
+        read_json_file(&directory.join(CONFIG_FILE_NAME))
+    }
+
+    fn locate_store(&self, state_directory: &Path) -> Result<StoreLocation> {
+        let old_directory = resolve_path(&match &self.shared_store {
+            // Its absolute path is outdated if the repository has moved.
+            Some(_) if self.nested_path.is_some() => state_directory.join("../../store"),
+            Some(store) => store.clone(),
+            None => state_directory
+                .join("threads")
+                .join(compute_digest(&self.thread))
+                .join("store"),
+        })?;
+        let owner_state = old_directory.ancestors().nth(3).unwrap_or(&old_directory);
+        let repository_directory = match owner_state.parent() {
+            Some(git_directory) if !owner_state.ends_with(STATE_DIRECTORY_NAME) => {
+                resolve_path(&get_common_directory(git_directory))?.join(GIT_STATE_DIRECTORY_NAME)
+            }
+            _ => owner_state.to_owned(),
+        };
+        let relative =
+            pathdiff::diff_paths(&old_directory, &repository_directory).unwrap_or_default();
+        Ok(StoreLocation {
+            key: compute_digest(&relative.to_string_lossy()),
+            old_directory,
+            repository_directory,
+        })
+    }
+
+    fn create_membership(&self, store: &StoreLocation, parent: Option<&Directory>) -> Membership {
+        Membership {
+            id: self.id.clone(),
+            thread_key: store.key.clone(),
+            first_branch: self.branch.clone(),
+            parent_id: parent.map(|parent| parent.id.clone()),
+        }
+    }
+}
+
+/// If `root` has format 1 state, migrates it together with the repository's other directories.
+pub fn migrate_directory(root: &Path) -> Result<()> {
+    for state_directory in list_pointer_directories(root) {
+        let Some(config) = Config::read(&state_directory)? else {
+            continue;
+        };
+        let repository_directory = config.locate_store(&state_directory)?.repository_directory;
+        let Some(parent) = repository_directory
+            .parent()
+            .filter(|parent| parent.exists())
+        else {
+            return Err(Error::MissingState {
+                path: state_directory.join(CONFIG_FILE_NAME),
+                repository: repository_directory,
+            });
+        };
+        let _lock = acquire_setup_lock(&repository_directory)?;
+        // `parent` is git's common directory, or the root of a clone without git.
+        let mut roots = Vec::from_iter(
+            parent
+                .ancestors()
+                .nth(parent.ends_with(".git").into())
+                .map(Path::to_owned),
+        );
+        for name in list_names(&parent.join("worktrees"))? {
+            let git_directory = parent.join("worktrees").join(name);
+            let link = fs::read_to_string(git_directory.join("gitdir")).unwrap_or_default();
+            roots.extend(
+                resolve_path(&git_directory.join(link.trim()))?
+                    .parent()
+                    .map(Path::to_owned),
+            );
+        }
+        roots.push(root.to_owned());
+        roots.iter().try_for_each(|root| migrate_root(root))?;
+        for thread in LocalThread::list_all(&repository_directory)? {
+            // A fork whose store cannot be read is migrated when it is next used.
+            let fork_roots = thread
+                .open_store()
+                .and_then(|store| list_recorded_roots(&store));
+            fork_roots
+                .unwrap_or_default()
+                .iter()
+                .try_for_each(|root| migrate_fork(root, &repository_directory))?;
+        }
+    }
+    Ok(())
+}
+
+fn list_recorded_roots(store: &Store) -> Result<Vec<PathBuf>> {
+    #[derive(Deserialize)]
+    struct RecorderState {
+        root: Option<PathBuf>,
+    }
+    let states = store.list_metadata("worktree/")?.into_iter();
+    states
+        .filter_map(|(key, bytes)| {
+            decode_json(&bytes, key)
+                .map(|state: RecorderState| state.root)
+                .transpose()
+        })
+        .collect()
+}
+
+/// The store of a copied repository also lists the forks of the original.
+fn migrate_fork(root: &Path, repository_directory: &Path) -> Result<()> {
+    let state_directory = root.join(STATE_DIRECTORY_NAME);
+    match Config::read(&state_directory)? {
+        Some(config)
+            if config.locate_store(&state_directory)?.repository_directory
+                == repository_directory =>
+        {
+            migrate_root(root)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn migrate_root(root: &Path) -> Result<()> {
+    let directories = list_pointer_directories(root).into_iter();
+    directories
+        .filter(|directory| !directory.is_symlink())
+        .try_for_each(|directory| migrate_state(root, &directory, None))
+}
+
+fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>) -> Result<()> {
+    let Some(current) = Config::read(state_directory)? else {
+        return Ok(());
+    };
+    // A format 1 watcher finishes its step, and exits when the configuration is gone.
+    let _locks = [
+        lock_file(&state_directory.join("record.lock"))?,
+        lock_file(&state_directory.join("scan.lock"))?,
+    ];
+    let current_store = current.locate_store(state_directory)?;
+    let directory = Directory {
+        root: root.to_owned(),
+        repository_directory: current_store.repository_directory.clone(),
+        id: current.id.clone(),
+    };
+    let threads_directory = state_directory.join("threads");
+    for name in list_names(&threads_directory)? {
+        migrate_thread(
+            &directory,
+            state_directory,
+            &threads_directory.join(name),
+            parent,
+        )?;
+    }
+    write_json_file(
+        &directory.get_state_directory().join(MEMBERSHIP_FILE_NAME),
+        &current.create_membership(&current_store, parent),
+    )?;
+    let link = list_pointer_directories(root).into_iter().find(|link| {
+        link.read_link()
+            .is_ok_and(|target| target.ends_with(&current.id))
+    });
+    if let Some(link) = &link {
+        fs::remove_file(link).add_context("remove", link)?;
+    }
+    // A nested worktree without a link has been removed, or has moved to another thread.
+    if parent.is_none() || link.is_some() {
+        directory.register()?;
+    }
+    let path = state_directory.join(CONFIG_FILE_NAME);
+    fs::remove_file(&path)
+        .and_then(|()| File::open(state_directory)?.sync_all())
+        .add_context("remove", &path)
+}
+
+fn migrate_thread(
+    directory: &Directory,
+    state_directory: &Path,
+    old_directory: &Path,
+    parent: Option<&Directory>,
+) -> Result<()> {
+    let Some(config) = Config::read(old_directory)? else {
+        return Ok(());
+    };
+    let store = config.locate_store(state_directory)?;
+    let thread = LocalThread::create(&store.repository_directory, &store.key, &config.thread)?;
+    move_directory(&store.old_directory, &thread.get_store_directory())?;
+    for id in list_names(&old_directory.join("nested"))? {
+        let nested_state = old_directory.join("nested").join(id);
+        if let Some(path) = Config::read(&nested_state)?.and_then(|nested| nested.nested_path) {
+            migrate_state(&directory.root.join(path), &nested_state, Some(directory))?;
+        }
+    }
+    let membership = config.create_membership(&store, parent);
+    write_json_file(&old_directory.join(MEMBERSHIP_FILE_NAME), &membership)?;
+    for name in list_names(old_directory)?
+        .iter()
+        .filter(|name| name.starts_with("seed-"))
+    {
+        fs::remove_file(old_directory.join(name)).add_context("remove a file in", old_directory)?;
+    }
+    move_directory(
+        old_directory,
+        &directory
+            .create_layout(thread, membership)
+            .get_thread_directory(),
+    )
+}
+
+fn move_directory(from: &Path, to: &Path) -> Result<()> {
+    let parent = to
+        .parent()
+        .expect("the path is inside the repository's state");
+    if from.exists() {
+        create_private_directory(parent)?;
+        fs::rename(from, to)
+            .and_then(|()| File::open(parent)?.sync_all())
+            .add_context("move", from)?;
+    }
+    Ok(())
+}

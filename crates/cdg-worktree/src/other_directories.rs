@@ -1,0 +1,194 @@
+//! The repository's other working directories and threads, which one command covers as well.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::capture::Capture;
+use crate::disk::index::DirectoryRecord;
+use crate::error::{IoContext, Result};
+use crate::layout::{Layout, ListedLayout, LockKind, MEMBERSHIP_FILE_NAME, acquire_setup_lock};
+use crate::record::{BatchFilter, Timeouts};
+use crate::threads::LocalThread;
+use crate::worktree::Worktree;
+
+/// A hook that started before its directory changed threads has finished after this time.
+const MAX_HOOK_DURATION: Duration = Duration::from_secs(60);
+/// Until then, a thread can fill the gap between a backup and a failure of the cluster.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+
+impl Layout {
+    /// This file exists while the directory is not on this thread, and has nothing left to record in it.
+    pub(crate) fn get_retirement_path(&self) -> PathBuf {
+        self.get_thread_directory().join("retired")
+    }
+
+    /// Records the spools that removed directories, and directories' earlier threads, have left.
+    pub(crate) fn retire_inactive(repository_directory: &Path) -> Result<()> {
+        let layouts = Self::list_all(repository_directory)?.into_iter();
+        let inactive = layouts
+            .filter(|listed| !listed.is_active && !listed.layout.get_retirement_path().exists());
+        // A damaged thread must not keep the others from being recorded.
+        let results = Vec::from_iter(inactive.map(|listed| listed.layout.retire()));
+        results.into_iter().collect()
+    }
+
+    fn retire(&self) -> Result<()> {
+        let is_settled = [self.get_state_directory(), &self.get_thread_directory()]
+            .iter()
+            .all(|directory| {
+                is_older_than(&directory.join(MEMBERSHIP_FILE_NAME), MAX_HOOK_DURATION)
+            });
+        if !is_settled && !self.has_spool_entries()? {
+            return Ok(());
+        }
+        let mut worktree = Worktree::open(self.clone())?;
+        if self.has_spool_entries()? {
+            worktree.drain_spool(Timeouts::NONE)?;
+        }
+        if is_settled && worktree.load_state()?.has_joined() {
+            // An absent directory may only have moved, and its next hook needs the index.
+            if self.get_root().exists() || self.is_nested() {
+                worktree.drop_index()?;
+            }
+            let path = self.get_retirement_path();
+            File::create(&path).add_context("create", &path)?;
+        }
+        Ok(())
+    }
+
+    fn has_spool_entries(&self) -> Result<bool> {
+        Ok(Capture::open(self.clone())?
+            .get_database()
+            .get_entry_count()?
+            > 0)
+    }
+
+    /// Returns whether no directory has been on `thread` for 14 days.
+    pub fn is_thread_idle(&self, thread: &LocalThread) -> Result<bool> {
+        if !is_older_than(&thread.get_directory(), MAX_IDLE_DURATION) {
+            return Ok(false);
+        }
+        let is_idle = |listed: &ListedLayout| {
+            !listed.is_active
+                && is_older_than(&listed.layout.get_retirement_path(), MAX_IDLE_DURATION)
+        };
+        Ok(self.list_members(thread)?.iter().all(is_idle))
+    }
+
+    fn list_members(&self, thread: &LocalThread) -> Result<Vec<ListedLayout>> {
+        let mut layouts = Self::list_all(self.get_repository_directory())?;
+        layouts.retain(|listed| listed.layout.get_local_thread().get_key() == thread.get_key());
+        Ok(layouts)
+    }
+
+    /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
+    /// deltas or a directory is on it.
+    pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
+        let repository_directory = self.get_repository_directory();
+        let _lock = acquire_setup_lock(repository_directory)?;
+        let members = self.list_members(thread)?;
+        for listed in &members {
+            if listed.is_active || listed.layout.has_spool_entries()? {
+                return Ok(false);
+            }
+        }
+        if thread.open_store()?.get_counts()?.unacknowledged_count > 0 {
+            return Ok(false);
+        }
+        // After the first rename, an interrupted deletion cannot leave a partial store in use.
+        let trash = tempfile::tempdir_in(repository_directory)
+            .add_context("create a directory in", repository_directory)?;
+        let directories = members
+            .iter()
+            .map(|listed| listed.layout.get_thread_directory());
+        for (index, directory) in [thread.get_directory()]
+            .into_iter()
+            .chain(directories)
+            .enumerate()
+        {
+            fs::rename(&directory, trash.path().join(index.to_string()))
+                .add_context("remove", &directory)?;
+        }
+        Ok(true)
+    }
+}
+
+impl Worktree {
+    /// Lists the other working directories that use this store, such as forks.
+    pub fn list_linked_worktrees(&self) -> Result<Vec<Layout>> {
+        let mut layouts = self.list_other_worktrees()?;
+        layouts.retain(|other| self.get_layout().is_linked_to(other));
+        Ok(layouts)
+    }
+
+    /// Lists the repository's other working directories, on any thread.
+    pub fn list_other_worktrees(&self) -> Result<Vec<Layout>> {
+        let mut layouts = Layout::list_active(self.get_layout().get_repository_directory())?;
+        layouts.retain(|other| other.get_root() != self.get_layout().get_root());
+        Ok(layouts)
+    }
+
+    /// Records what hooks have spooled in the rest of the repository. A failure there is a warning here.
+    pub(crate) fn drain_other_spools(&mut self) -> Result<()> {
+        let mut results = vec![Layout::retire_inactive(
+            self.get_layout().get_repository_directory(),
+        )];
+        for layout in self.list_other_worktrees()? {
+            results.push(layout.has_spool_entries().and_then(|has_entries| {
+                match has_entries {
+                    true => Worktree::open(layout)?
+                        .drain_spool(Timeouts::SETTLED)
+                        .map(drop),
+                    false => Ok(()),
+                }
+            }));
+        }
+        for error in results.into_iter().filter_map(Result::err) {
+            let message = format!(
+                "cannot record another directory or thread: {}",
+                error.format_chain()
+            );
+            self.capture.get_database().add_warning(&message, 1)?;
+        }
+        self.replica.refresh()?;
+        Ok(())
+    }
+
+    /// Frees the space of the file index of a thread that the directory has left. Returning to
+    /// the thread rebuilds it.
+    pub(crate) fn drop_index(&mut self) -> Result<()> {
+        let layout = self.get_layout().clone();
+        let capture = Capture::open(layout.clone())?;
+        let mut recorder = self.open_recorder()?;
+        if layout.get_root().exists() {
+            recorder.collect_displaced_files(BatchFilter::All)?;
+        }
+        let (_lock, database) = (layout.acquire_lock(LockKind::Scan)?, capture.get_database());
+        // The directory may have returned since it was listed.
+        if Layout::list_active(layout.get_repository_directory())?.contains(&layout) {
+            return Ok(());
+        }
+        recorder.save_checkpoint(false)?;
+        // The seed is a cache, and may be absent.
+        fs::remove_file(layout.get_seed_database_path()).ok();
+        database.run_transaction(|| {
+            for (path, bytes) in database.read_directories(&crate::disk::scan::Scope::All)? {
+                let ignore_texts = DirectoryRecord::decode(&bytes)?.ignore_texts;
+                database.write_directory(
+                    &path,
+                    &DirectoryRecord {
+                        ignore_texts,
+                        ..DirectoryRecord::default()
+                    },
+                )?;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn is_older_than(path: &Path, age: Duration) -> bool {
+    let modification_time = path.metadata().and_then(|metadata| metadata.modified());
+    modification_time.is_ok_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed > age))
+}

@@ -1,0 +1,70 @@
+//! The file operations that differ between Linux and macOS.
+//!
+//! Files and directories are synced with [`File::sync_all`], which is `fsync` on Linux and
+//! `F_FULLFSYNC` on macOS. A plain `fsync` there leaves the data in the drive's cache.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use rustix::fs::RenameFlags;
+
+/// `renameat2` on Linux and `renameatx_np` on macOS.
+pub fn rename_with_flags(
+    directory: impl AsFd,
+    from: &str,
+    to: &str,
+    flags: RenameFlags,
+) -> rustix::io::Result<()> {
+    rustix::fs::renameat_with(&directory, from, &directory, to, flags)
+}
+
+/// Returns whether a process has `file` open for writing. Linux refuses a read lease on such a file.
+#[cfg(target_os = "linux")]
+pub fn is_open_for_writing(file: File) -> bool {
+    use std::os::fd::AsRawFd;
+
+    const F_SETSIG: libc::c_int = 10;
+    // NFS and SMB refuse a lease for other reasons too.
+    const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+    if rustix::fs::fstatfs(&file)
+        .is_ok_and(|stat| NETWORK_FILE_SYSTEMS.contains(&(stat.f_type as u32)))
+    {
+        return false;
+    }
+    // SAFETY: the descriptor is open, and both commands take an integer. Closing `file` ends
+    // the lease. If a writer breaks it first, the signal is SIGURG, which is ignored by default.
+    let is_refused = unsafe {
+        libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
+            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
+    };
+    is_refused && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+}
+
+/// Other systems have no file leases.
+#[cfg(not(target_os = "linux"))]
+pub fn is_open_for_writing(_file: File) -> bool {
+    false
+}
+
+/// Makes every write to the file system of `directory` durable.
+pub fn sync_file_system(directory: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::syncfs(directory)?;
+    #[cfg(not(target_os = "linux"))]
+    rustix::fs::sync();
+    directory.sync_all()
+}
+
+#[cfg(target_os = "linux")]
+pub fn create_fifo(path: &Path) -> io::Result<()> {
+    let mode = rustix::fs::Mode::from_raw_mode(0o600);
+    Ok(rustix::fs::mkfifoat(rustix::fs::CWD, path, mode)?)
+}
+
+/// FIFOs carry the watcher's answers, which rely on the event order of inotify.
+#[cfg(not(target_os = "linux"))]
+pub fn create_fifo(_path: &Path) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}

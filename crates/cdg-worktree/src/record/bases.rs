@@ -1,0 +1,383 @@
+//! Finds the version that a saved file was based on, where that may not be the version on record.
+//!
+//! - An editor or a tool can save text that it read before a remote change reached the disk.
+//! - A directory, its state or its store can be copied, or restored from a backup.
+
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::time::SystemTime;
+
+use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use cdg_graph::Frontier;
+use serde::{Deserialize, Serialize};
+
+use super::{Recorder, find_first_import, read_content};
+use crate::capture::index_editor::IndexEditor;
+use crate::clock::get_time_ms;
+use crate::diff::diff_lines;
+use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
+use crate::disk::{is_recordable_path, join_path};
+use crate::error::{Error, IoContext, Result};
+
+const CHECKPOINT_KEY: &str = "checkpoint";
+/// For this long after a remote change, the next save may be based on the text before it.
+const MAX_STALE_SAVE_DELAY_MS: u64 = 60 * 60 * 1000;
+const MAX_OLDER_BASE_COUNT: usize = 8;
+const MAX_OLDER_PATH_COUNT: usize = 64;
+/// How many of a file's latest versions are compared with the disk of a copy.
+const MAX_CANDIDATE_COUNT: usize = 200;
+
+/// What the capture database knows of the store, so that either can be found to be a copy.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    identity: Identity,
+    branch: String,
+    version: Frontier,
+    has_index: bool,
+}
+
+/// The inode number and the creation time of the directories of the database and of the store.
+type Identity = Vec<(u64, Option<SystemTime>)>;
+
+impl Recorder<'_> {
+    fn read_identity(&self) -> Result<Identity> {
+        let layout = self.capture.get_layout();
+        let read_one = |path: std::path::PathBuf| {
+            let metadata = path.metadata().add_context("inspect", &path)?;
+            Ok((metadata.ino(), metadata.created().ok()))
+        };
+        [layout.get_thread_directory(), layout.get_store_directory()]
+            .into_iter()
+            .map(read_one)
+            .collect()
+    }
+
+    /// Notes that the file index describes the store's present state, or that it has been dropped.
+    pub fn save_checkpoint(&self, has_index: bool) -> Result<()> {
+        self.replica.get_store().flush()?;
+        let checkpoint = Checkpoint {
+            identity: self.read_identity()?,
+            branch: self.replica.get_branch().to_owned(),
+            version: self.state.base.clone(),
+            has_index,
+        };
+        self.capture
+            .get_database()
+            .set_value(CHECKPOINT_KEY, &checkpoint)
+    }
+
+    fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        self.capture.get_database().get_value(CHECKPOINT_KEY)
+    }
+
+    /// Returns whether the directory's state or its store has been copied, rolled back or replaced.
+    /// The host may then have deltas that the disk already shows.
+    pub fn is_copy(&mut self) -> Result<bool> {
+        let Some(checkpoint) = self.load_checkpoint()? else {
+            return Ok(false);
+        };
+        let graph = self.replica.get_document().get_graph();
+        Ok(!checkpoint
+            .version
+            .iter()
+            .all(|delta| graph.contains(*delta))
+            || checkpoint.identity != self.read_identity()?)
+    }
+
+    /// Rebuilds the file index from the store, unless it is known to describe it.
+    pub fn verify_index(&mut self) -> Result<()> {
+        let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
+        if self.state.branches.current.is_none() {
+            self.restore_branch(checkpoint.as_ref())?;
+        } else if !is_copy && checkpoint.is_some_and(|checkpoint| checkpoint.has_index) {
+            return Ok(());
+        }
+        if is_copy {
+            self.state.branches.owned.clear();
+        }
+        let head = self.replica.get_head()?;
+        let paths = self.list_outdated_paths(&head)?;
+        self.update_state(|state| state.unverified_paths = paths)?;
+        self.rebuild_index()?;
+        self.save_checkpoint(true)
+    }
+
+    /// Chooses the branch of a directory whose state is from format 1, or is not in the store.
+    fn restore_branch(&mut self, checkpoint: Option<&Checkpoint>) -> Result<()> {
+        let layout = self.capture.get_layout();
+        let document = self.replica.get_document();
+        let branch = checkpoint.map_or(layout.get_first_branch(), |checkpoint| &checkpoint.branch);
+        let branch = if document.get_head(branch).is_ok() {
+            branch
+        } else {
+            MAIN_BRANCH
+        };
+        let head = document.get_head(branch)?;
+        if head.is_empty() && checkpoint.is_some_and(|checkpoint| !checkpoint.version.is_empty()) {
+            return Err(Error::EmptyStore(layout.get_thread().to_owned()));
+        }
+        if self.state.base.is_empty() {
+            let import = find_first_import(document, &head)?;
+            return self.join_branch(
+                branch,
+                import.into_iter().map(|(delta, _)| delta).collect(),
+                false,
+            );
+        }
+        // Format 1 does not say who created a branch. The first checkout whose git changes it keeps it.
+        self.join_branch(branch, self.state.base.clone(), true)
+    }
+
+    /// Gives each file the entry of its base, so that the next scan compares the disk with the store.
+    fn rebuild_index(&mut self) -> Result<()> {
+        let _lock = self
+            .capture
+            .get_layout()
+            .acquire_lock(crate::layout::LockKind::Scan)?;
+        let (database, document) = (self.capture.get_database(), self.replica.get_document());
+        let mut index = IndexEditor::new(database);
+        let mut paths: HashSet<String> = self.state.path_bases.keys().cloned().collect();
+        paths.extend(
+            document
+                .list_files(&self.state.base)?
+                .iter()
+                .map(|file| file.path.to_string()),
+        );
+        for directory in database.list_directories()? {
+            paths.extend(
+                index
+                    .get_directory(&directory)?
+                    .files
+                    .keys()
+                    .map(|name| join_path(&directory, name)),
+            );
+        }
+        // The entry of such a file is ahead of its base.
+        for path in database
+            .list_spooled_paths()?
+            .iter()
+            .chain(self.state.branches.list_deferred_paths())
+        {
+            paths.remove(path);
+        }
+        for path in paths.iter().filter(|path| is_recordable_path(path)) {
+            let base = self.state.get_base(path);
+            let Some(file) = document.find_file(base, path)? else {
+                index.remove_entry(path)?;
+                continue;
+            };
+            let entry = match file.blob.or(file.imported_blob) {
+                Some(blob) => IndexEntry::from_blob(blob, file.mode),
+                None => IndexEntry::new(&FileContent {
+                    mode: file.mode,
+                    bytes: document.read_file_bytes(base, path)?,
+                }),
+            };
+            match index.get_entry(path)? {
+                Some(old) if old.has_same_content(&entry) => {}
+                old => index.insert_entry(
+                    path,
+                    IndexEntry {
+                        is_forced: old.is_none_or(|old| old.is_forced),
+                        ..entry
+                    },
+                )?,
+            }
+        }
+        database.run_transaction(|| {
+            self.capture.invalidate_rules()?;
+            index.save()
+        })
+    }
+
+    /// Remembers the versions that `paths` showed before a checkout, unless the user requested it.
+    pub(super) fn note_older_bases(&mut self, paths: &[String], is_requested: bool) {
+        let time_ms = get_time_ms();
+        for path in paths {
+            if is_requested {
+                self.state.older_bases.remove(path);
+            } else if paths.len() <= MAX_OLDER_PATH_COUNT {
+                let base = self.state.get_base(path).clone();
+                let bases = self.state.older_bases.entry(path.clone()).or_default();
+                bases.push((time_ms, base));
+                if bases.len() > MAX_OLDER_BASE_COUNT {
+                    // The first is the text of the last save here, which an editor still has.
+                    bases.remove(1);
+                }
+            }
+        }
+        let get_age_ms = |bases: &Vec<(u64, Frontier)>| {
+            bases
+                .last()
+                .map_or(u64::MAX, |last| time_ms.abs_diff(last.0))
+        };
+        let mut ages_ms = Vec::from_iter(self.state.older_bases.values().map(get_age_ms));
+        ages_ms.sort_unstable();
+        let max_age_ms = ages_ms
+            .get(MAX_OLDER_PATH_COUNT)
+            .map_or(MAX_STALE_SAVE_DELAY_MS, |age_ms| {
+                MAX_STALE_SAVE_DELAY_MS.min(*age_ms)
+            });
+        self.state
+            .older_bases
+            .retain(|_, bases| get_age_ms(bases) <= max_age_ms);
+    }
+
+    /// Prepares to record the edits in `changes`: gives a file its own base, if it shows another
+    /// version than the one on record.
+    pub(super) fn select_bases(&mut self, changes: &[FileChange]) -> Result<()> {
+        self.create_deferred_branch()?;
+        for FileChange { path, content } in changes {
+            let older_bases = self.state.older_bases.remove(path).unwrap_or_default();
+            let base = match content {
+                Some(content) if self.state.unverified_paths.contains(path) => {
+                    self.find_closest_version(path, content)?
+                }
+                Some(content) if !older_bases.is_empty() => {
+                    self.find_stale_base(path, content, older_bases)?
+                }
+                _ => None,
+            };
+            self.state
+                .path_bases
+                .extend(base.map(|base| (path.clone(), base)));
+        }
+        Ok(())
+    }
+
+    /// Returns the version after the file's base whose content is closest to `saved`, if any is closer.
+    fn find_closest_version(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+    ) -> Result<Option<Frontier>> {
+        let (head, base) = (self.replica.get_head()?, self.state.get_base(path).clone());
+        let document = self.replica.get_document();
+        let Some(file) = document.find_file(&head, path)? else {
+            return Ok(None);
+        };
+        let mut deltas = document.list_history(&head, HistoryFilter::File(file.file))?;
+        deltas.retain(|delta| !document.contains_version(&base, &[*delta]).unwrap_or(true));
+        let mut closest = (
+            LineDiff::new(read_content(document, &base, path)?.as_ref(), saved).get_size(),
+            None,
+        );
+        for delta in deltas.into_iter().rev().take(MAX_CANDIDATE_COUNT) {
+            let version = self.join_versions([&base, &delta.into()]);
+            let content = read_content(self.replica.get_document(), &version, path)?;
+            let size = LineDiff::new(content.as_ref(), saved).get_size();
+            if size < closest.0 {
+                closest = (size, Some(version));
+            }
+        }
+        Ok(closest.1)
+    }
+
+    /// Returns the oldest of `older_bases` after which `saved` has none of the remote changes, if it
+    /// has a change of its own.
+    fn find_stale_base(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+        older_bases: Vec<(u64, Frontier)>,
+    ) -> Result<Option<Frontier>> {
+        let (document, time_ms) = (self.replica.get_document(), get_time_ms());
+        let current = read_content(document, self.state.get_base(path), path)?;
+        let is_recent = older_bases
+            .last()
+            .is_some_and(|last| time_ms.abs_diff(last.0) <= MAX_STALE_SAVE_DELAY_MS);
+        // No remote change is written under an open call, so such a call has read the current text.
+        let is_named = self
+            .state
+            .list_open_call_paths(time_ms)
+            .any(|named| named == path);
+        let Some(current) =
+            current.filter(|current| is_recent && !is_named && current.as_text().is_some())
+        else {
+            return Ok(None);
+        };
+        let total_size = LineDiff::new(Some(&current), saved).get_size();
+        for (_, base) in older_bases {
+            let Some(older) = read_content(document, &base, path)? else {
+                continue;
+            };
+            let (remote, own) = (
+                LineDiff::new(Some(&older), &current),
+                LineDiff::new(Some(&older), saved),
+            );
+            if remote.get_size().min(own.get_size()) > 0
+                && remote.get_size() + own.get_size() == total_size
+                && !own.revises(&remote)
+            {
+                let message = format!(
+                    "{path} was saved without a remote change, which is kept; delete it again if that was intended"
+                );
+                self.capture.get_database().add_warning(&message, 1)?;
+                return Ok(Some(base));
+            }
+        }
+        Ok(None)
+    }
+}
+
+struct LineDiff {
+    deleted_count: usize,
+    inserted_lines: Vec<String>,
+}
+
+impl LineDiff {
+    /// Bounds the pairs of lines that [`Self::revises`] compares.
+    const MAX_COMPARED_LINE_COUNT: usize = 1000;
+
+    fn new(old: Option<&FileContent>, new: &FileContent) -> Self {
+        let texts = [old, Some(new)]
+            .map(|content| String::from_utf8_lossy(content.map_or(&[], |content| &content.bytes)));
+        let [old_lines, new_lines] = texts
+            .each_ref()
+            .map(|text| Vec::from_iter(text.split_inclusive('\n')));
+        let replacements = diff_lines(&old_lines, &new_lines);
+        let inserted = replacements
+            .iter()
+            .flat_map(|replacement| &new_lines[replacement.new.clone()]);
+        Self {
+            deleted_count: replacements
+                .iter()
+                .map(|replacement| replacement.old.len())
+                .sum(),
+            inserted_lines: inserted.map(|line| line.trim().to_owned()).collect(),
+        }
+    }
+
+    fn get_size(&self) -> usize {
+        self.deleted_count + self.inserted_lines.len()
+    }
+
+    /// Returns whether an inserted line starts and ends with two thirds of one that `other` inserts.
+    fn revises(&self, other: &Self) -> bool {
+        let is_revision = |line: &String, original: &String| {
+            let prefix_length = line
+                .bytes()
+                .zip(original.bytes())
+                .take_while(|(left, right)| left == right)
+                .count();
+            let suffix_length = line
+                .bytes()
+                .rev()
+                .zip(original.bytes().rev())
+                .take_while(|(left, right)| left == right)
+                .count();
+            3 * (prefix_length + suffix_length) > 2 * original.len()
+        };
+        let [lines, originals] = [self, other].map(|diff| {
+            diff.inserted_lines
+                .iter()
+                .take(Self::MAX_COMPARED_LINE_COUNT)
+        });
+        lines.into_iter().any(|line| {
+            originals
+                .clone()
+                .any(|original| is_revision(line, original))
+        })
+    }
+}

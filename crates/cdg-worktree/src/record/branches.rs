@@ -1,0 +1,513 @@
+//! Which branch a working directory is on.
+//!
+//! Invariant: nobody's git command changes another person's checkout. Only the directory that
+//! created a branch, its owner, records git's changes in it. A guest moves to a branch of its own
+//! before it records such a change, and before the owner's would reach its disk.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use cdg_client::{Document, Transaction};
+use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use cdg_delta::{GitRecord, Operation};
+use cdg_graph::{DeltaId, Frontier};
+use serde::{Deserialize, Serialize};
+
+use super::{Cause, IMPORT_AUTHOR, Origin, Recorder, read_content};
+use crate::capture::database::SpoolEntry;
+use crate::capture::git_changes::GitChange;
+use crate::clock::get_time_ms;
+use crate::disk::content::{FileChange, FileContent};
+use crate::error::Result;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct BranchState {
+    /// `None` until the directory has joined the thread.
+    pub current: Option<String>,
+    pub(super) owned: BTreeSet<String>,
+    /// The git changes and fork markers in this version are the directory's own, or it chose them.
+    accepted: Frontier,
+    has_edits: bool,
+    /// The branch and the version at which the directory left each git branch.
+    left: BTreeMap<String, (String, Frontier)>,
+    /// Set while the directory is on a git branch that has no branch in the thread yet.
+    deferred: Option<DeferredBranch>,
+    /// The nonce of the spool entry of the last change of git branch.
+    switch_nonce: Option<i64>,
+    departure: Option<Departure>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct DeferredBranch {
+    record: GitRecord,
+    /// The files that differ from the directory's base, by the commit whose content they have.
+    paths: BTreeMap<String, BTreeSet<String>>,
+}
+
+/// Why a guest moved to a branch of its own.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Departure {
+    pub left_branch: String,
+    /// Whether git ran in this directory, rather than in the owner's.
+    pub is_local: bool,
+}
+
+impl fmt::Display for Departure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (branch, location) = (
+            &self.left_branch,
+            if self.is_local {
+                "here"
+            } else {
+                "in its owner's checkout"
+            },
+        );
+        write!(
+            formatter,
+            "Left branch {branch}, because git changed files {location} (use `cdg switch {branch}` to return)"
+        )
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct BranchStatus {
+    pub branch: String,
+    /// Whether this directory records git's changes in the branch.
+    pub owner: bool,
+    pub departure: Option<Departure>,
+}
+
+type Files = BTreeMap<String, Option<FileContent>>;
+
+impl BranchState {
+    pub fn is_deferred(&self) -> bool {
+        self.deferred.is_some()
+    }
+
+    /// Lists the files that git has changed, and whose change no branch has yet.
+    pub fn list_deferred_paths(&self) -> impl Iterator<Item = &String> {
+        self.deferred
+            .iter()
+            .flat_map(|deferred| deferred.paths.values().flatten())
+    }
+
+    /// Notes that the directory has recorded changes up to `version`.
+    pub(super) fn note_change(&mut self, origin: &Origin<'_>, version: &Frontier) {
+        match origin {
+            Origin::Git(_) => {
+                self.accepted = self
+                    .accepted
+                    .iter()
+                    .chain(version.iter())
+                    .copied()
+                    .collect()
+            }
+            Origin::Disk(_) => self.has_edits = true,
+        }
+    }
+}
+
+pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) -> Result<Cause> {
+    let text = format!("Imported from git commit {commit}.");
+    Cause::append_system_message(transaction, IMPORT_AUTHOR, &text, None)
+}
+
+/// Writes `record`, which precedes the changes that it describes. Returns their cause.
+pub(super) fn begin_git_change(
+    transaction: &mut Transaction<'_>,
+    record: &GitRecord,
+) -> Result<Cause> {
+    let cause = append_import_message(transaction, &record.commit)?;
+    transaction.add_git_record(record.clone(), Some(cause.message))?;
+    Ok(cause)
+}
+
+/// Returns the import that starts the thread with all files of a commit, and that commit.
+pub fn find_first_import(
+    document: &mut Document,
+    version: &[DeltaId],
+) -> Result<Option<(DeltaId, String)>> {
+    let first = document.list_imports(version)?.into_iter().next();
+    Ok(first.map(|(delta, commit)| (delta, commit.to_string())))
+}
+
+/// Lists the changes that git made in `version`, each with its commit, ancestors first. In format 1
+/// they are imports without files.
+pub fn list_git_changes(
+    document: &mut Document,
+    version: &[DeltaId],
+) -> Result<Vec<(DeltaId, Arc<str>)>> {
+    let mut changes = document.list_imports(version)?;
+    let first_commit = changes.first().map(|(_, commit)| commit.clone());
+    changes.retain(|(_, commit)| Some(commit) != first_commit.as_ref());
+    changes.extend(
+        document
+            .list_git_records(version)?
+            .into_iter()
+            .map(|(delta, record)| (delta, record.commit.clone())),
+    );
+    Ok(changes)
+}
+
+impl Recorder<'_> {
+    pub(super) fn select_branch(&mut self) -> Result<()> {
+        if let Some(branch) = &self.state.branches.current {
+            self.replica.switch_branch(branch)?;
+        }
+        Ok(())
+    }
+
+    /// Starts following `branch`, whose history so far the directory accepts. The disk shows `base`.
+    pub fn join_branch(&mut self, branch: &str, base: Frontier, is_owner: bool) -> Result<()> {
+        self.state.base = base;
+        self.enter_branch(branch, is_owner)?;
+        self.update_state(|_| {})
+    }
+
+    fn enter_branch(&mut self, branch: &str, is_created: bool) -> Result<()> {
+        let head = self.replica.switch_branch(branch)?;
+        self.state.branches.accepted =
+            self.join_versions([&self.state.branches.accepted.clone(), &head]);
+        self.state.branches.current = Some(branch.to_owned());
+        self.state
+            .branches
+            .owned
+            .extend(is_created.then(|| branch.to_owned()));
+        Ok(())
+    }
+
+    pub(super) fn join_versions<'a>(
+        &mut self,
+        versions: impl IntoIterator<Item = &'a Frontier>,
+    ) -> Frontier {
+        let tips = Vec::from_iter(
+            versions
+                .into_iter()
+                .flat_map(|version| version.iter().copied()),
+        );
+        self.replica
+            .get_document()
+            .get_graph()
+            .reduce_frontier(&tips)
+    }
+
+    fn is_owner(&self) -> bool {
+        let branch = self.replica.get_branch();
+        let is_second_start = branch == MAIN_BRANCH
+            && self
+                .capture
+                .get_layout()
+                .get_local_thread()
+                .is_second_start();
+        self.state.branches.owned.contains(branch) && !is_second_start
+    }
+
+    pub fn get_branch_status(&mut self) -> BranchStatus {
+        match self
+            .state
+            .branches
+            .deferred
+            .as_ref()
+            .map(|deferred| self.format_git_branch_name(&deferred.record))
+        {
+            Some(name) => BranchStatus {
+                branch: self.find_free_name(&name),
+                owner: true,
+                departure: None,
+            },
+            None => BranchStatus {
+                branch: self.replica.get_branch().to_owned(),
+                owner: self.is_owner(),
+                departure: self.state.branches.departure.clone(),
+            },
+        }
+    }
+
+    /// Equal names are one branch, so a name that cdg chooses has a part of the directory's ID.
+    fn format_own_name(&self, prefix: &str) -> String {
+        format!("{prefix:.50}-{:.6}", self.capture.get_layout().get_id())
+    }
+
+    fn format_git_branch_name(&self, record: &GitRecord) -> String {
+        self.format_own_name(record.git_branch.as_deref().unwrap_or("detached"))
+    }
+
+    fn find_free_name(&mut self, name: &str) -> String {
+        let branches = self.replica.get_document().list_branches();
+        let mut names =
+            std::iter::once(name.to_owned()).chain((2..).map(|number| format!("{name}-{number}")));
+        names
+            .find(|name| !branches.contains(&name.as_str().into()))
+            .expect("the sequence of names is unbounded")
+    }
+
+    /// Creates a branch that has `version` and all that the disk shows, and enters it as its owner.
+    /// The caller saves the state.
+    fn fork_branch(&mut self, name: &str, version: &Frontier) -> Result<()> {
+        let state = self.state.clone();
+        let bases = state
+            .path_bases
+            .values()
+            .chain(state.displaced_bases.values());
+        let (branch, version) = (
+            self.find_free_name(name),
+            self.join_versions(bases.chain([&state.base, version])),
+        );
+        let marker = self.replica.create_branch(&branch, Some(&version), None)?;
+        if version == state.base {
+            self.state.base = marker;
+        }
+        self.enter_branch(&branch, true)
+    }
+
+    /// Joins the thread on a new branch. The disk shows `base`, and the caller saves the state.
+    pub fn start_branch(&mut self, name: &str, base: Frontier) -> Result<()> {
+        self.state.base = base;
+        self.fork_branch(name, &Frontier::default())
+    }
+
+    fn leave_branch(&mut self, version: &Frontier, is_local: bool) -> Result<()> {
+        let left_branch = self.replica.get_branch().to_owned();
+        self.fork_branch(&self.format_own_name(&left_branch), version)?;
+        self.state.branches.departure = Some(Departure {
+            left_branch,
+            is_local,
+        });
+        Ok(())
+    }
+
+    pub(super) fn record_git_change(
+        &mut self,
+        entry: &SpoolEntry,
+        change: &GitChange,
+    ) -> Result<()> {
+        let changes = self.capture.get_database().read_changes(entry.sequence)?;
+        let mut files = Files::from_iter(
+            changes
+                .into_iter()
+                .map(|change| (change.path, change.content)),
+        );
+        let record = change.create_record();
+        // An entry is recorded again after a crash, but it must switch only once.
+        if let Some(left_git_branch) = &change.left_git_branch
+            && self.state.branches.switch_nonce != Some(entry.nonce)
+        {
+            self.state.branches.switch_nonce = Some(entry.nonce);
+            self.leave_git_branch(left_git_branch, &record);
+        }
+        let git_branch = change.git_branch.clone().unwrap_or_default();
+        let branches = &mut self.state.branches;
+        match (
+            &mut branches.deferred,
+            branches.left.get(&git_branch).cloned(),
+        ) {
+            (Some(_), Some((branch, version))) => {
+                self.add_deferred_files(&mut files)?;
+                self.return_to_branch(&branch, version, &mut files)?;
+            }
+            (Some(deferred), None) if change.matches_commit => {
+                deferred.record = record.clone();
+                deferred.paths.retain(|_, paths| {
+                    paths.retain(|path| !files.contains_key(path));
+                    !paths.is_empty()
+                });
+                deferred
+                    .paths
+                    .entry(change.commit.clone())
+                    .or_default()
+                    .extend(std::mem::take(&mut files).into_keys());
+            }
+            _ => self.create_deferred_branch()?,
+        }
+        self.record_git_files(files, &record, entry.time_ms)?;
+        self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
+    }
+
+    fn leave_git_branch(&mut self, git_branch: &str, record: &GitRecord) {
+        let branches = &mut self.state.branches;
+        if branches.deferred.is_none() {
+            branches.left.insert(
+                git_branch.to_owned(),
+                (
+                    self.replica.get_branch().to_owned(),
+                    self.state.base.clone(),
+                ),
+            );
+            branches.deferred = Some(DeferredBranch {
+                record: record.clone(),
+                paths: BTreeMap::new(),
+            });
+            branches.departure = None;
+        }
+        self.state.older_bases.clear();
+    }
+
+    /// Continues `branch` at `version`, and adds to `files` where the disk may differ from it, such
+    /// as in the uncommitted changes that git has carried along.
+    fn return_to_branch(
+        &mut self,
+        branch: &str,
+        version: Frontier,
+        files: &mut Files,
+    ) -> Result<()> {
+        for path in self.list_outdated_paths(&version)? {
+            if let Entry::Vacant(file) = files.entry(path) {
+                let base = self.state.get_base(file.key());
+                let content = read_content(self.replica.get_document(), base, file.key())?;
+                file.insert(content);
+            }
+        }
+        self.replica.switch_branch(branch)?;
+        self.state.branches.current = Some(branch.to_owned());
+        self.state.path_bases.clear();
+        self.state.base = version;
+        Ok(())
+    }
+
+    /// Ends the deferral, and adds its files to `files`, which are newer.
+    fn add_deferred_files(&mut self, files: &mut Files) -> Result<()> {
+        let deferred = self.state.branches.deferred.take();
+        let Some((deferred, repository)) =
+            deferred.zip(self.capture.get_layout().open_repository())
+        else {
+            return Ok(());
+        };
+        for (commit, mut paths) in deferred.paths {
+            paths.retain(|path| !files.contains_key(path));
+            if !paths.is_empty() && repository.resolve_commit(&commit)?.is_some() {
+                files.append(&mut repository.read_paths(&commit, &paths)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates the branch for the current git branch, if it has none yet.
+    pub fn create_deferred_branch(&mut self) -> Result<()> {
+        let Some(record) = self
+            .state
+            .branches
+            .deferred
+            .as_ref()
+            .map(|deferred| deferred.record.clone())
+        else {
+            return Ok(());
+        };
+        let mut files = Files::new();
+        self.add_deferred_files(&mut files)?;
+        self.fork_branch(&self.format_git_branch_name(&record), &Frontier::default())?;
+        self.record_git_files(files, &record, get_time_ms())?;
+        self.update_state(|_| {})
+    }
+
+    /// Saves the state together with the first change, so that no crash leaves the base without them.
+    fn record_git_files(&mut self, files: Files, record: &GitRecord, time_ms: u64) -> Result<()> {
+        let mut changes = Vec::new();
+        for (path, content) in files {
+            if read_content(
+                self.replica.get_document(),
+                self.state.get_base(&path),
+                &path,
+            )? != content
+            {
+                self.state.older_bases.remove(&path);
+                changes.push(FileChange { path, content });
+            }
+        }
+        if !changes.is_empty() && !self.is_owner() {
+            self.leave_branch(&Frontier::default(), true)?;
+        }
+        self.record_changes(changes, &Origin::Git(record), time_ms)?;
+        self.state.branches.accepted = self.join_versions([&self.state.branches.accepted.clone()]);
+        Ok(())
+    }
+
+    /// Returns the version that the disk should show, or `None` if it follows no branch.
+    pub(super) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
+        if self.replica.get_document().get_redaction_count() != self.state.redaction_count {
+            self.create_deferred_branch()?;
+        }
+        if self.state.branches.is_deferred() {
+            return Ok(None);
+        }
+        let head = self.replica.get_head()?;
+        let has_own_work = self.capture.get_checkout().is_some() || self.state.branches.has_edits;
+        if head != self.state.base
+            && has_own_work
+            && let Some(version) = self.find_foreign_git_change(&head)?
+        {
+            self.leave_branch(&version, false)?;
+            self.update_state(|_| {})?;
+        }
+        Ok(Some(self.replica.get_head()?))
+    }
+
+    /// If another directory's git has changed this branch, returns the version before that.
+    fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
+        let known = self.join_versions([
+            &self.state.base.clone(),
+            &self.state.branches.accepted.clone(),
+        ]);
+        let (branch, is_checkout) = (
+            self.replica.get_branch().to_owned(),
+            self.capture.get_checkout().is_some(),
+        );
+        let document = self.replica.get_document();
+        let own_commit = find_first_import(document, &known)?.map(|(_, commit)| commit);
+        // Two directories that were offline have started this thread, or this branch, at once.
+        let imports = document.list_imports(head)?.into_iter();
+        let mut deltas = Vec::from_iter(
+            imports
+                .filter(|(_, commit)| Some(&**commit) != own_commit.as_deref())
+                .map(|(delta, _)| delta),
+        );
+        if is_checkout && branch != MAIN_BRANCH {
+            deltas.extend(document.list_history(head, HistoryFilter::ForksAndMerges)?);
+        }
+        let changes = list_git_changes(document, head)?;
+        deltas.extend(changes.into_iter().map(|(delta, _)| delta));
+        for delta in deltas {
+            if document.contains_version(&known, &[delta])? {
+                continue;
+            }
+            let header = document.get_run_structure(delta)?;
+            match header.operation {
+                _ if *header.branch != *branch => {}
+                Operation::Git { .. } => {
+                    return Ok(Some(document.get_run_structure(header.cause)?.parents));
+                }
+                Operation::Import { .. } | Operation::Fork => return Ok(Some(Frontier::default())),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// Follows `branch` from now on. The next checkout writes its files.
+    pub fn switch_branch(&mut self, branch: &str) -> Result<()> {
+        let head = self.replica.get_document().get_head(branch)?;
+        if self.state.branches.list_deferred_paths().next().is_some() {
+            self.create_deferred_branch()?;
+        }
+        for path in self.list_outdated_paths(&head)? {
+            let base = self.state.get_base(&path).clone();
+            self.state.path_bases.insert(path, base);
+        }
+        self.state.older_bases.clear();
+        (self.state.branches.deferred, self.state.branches.departure) = (None, None);
+        self.join_branch(branch, head, false)
+    }
+
+    /// Returns `base`, or the empty version if the directory has left the branch of `base`. An edit
+    /// then creates a second file at its path, which loses nothing.
+    pub(super) fn restrict_to_branch(&mut self, base: Frontier) -> Result<Frontier> {
+        let head = self.replica.get_head()?;
+        let is_on_branch = self.replica.get_document().contains_version(&head, &base);
+        Ok(if is_on_branch.unwrap_or(false) {
+            base
+        } else {
+            Frontier::default()
+        })
+    }
+}

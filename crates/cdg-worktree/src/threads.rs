@@ -1,0 +1,253 @@
+//! The threads that a repository has on disk.
+//!
+//! ```text
+//! stores/KEY/
+//!   thread.json   its name
+//!   unclaimed     exists from `cdg init` until the host has confirmed that the name is free
+//!   store/
+//! ```
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use cdg_client::{Replica, Store};
+use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{IoContext, Result};
+use crate::json::{read_json_file, write_json_file};
+use crate::layout::{create_private_directory, generate_id, list_names, lock_file};
+use crate::record::{find_first_import, list_git_changes};
+
+const DESCRIPTION_FILE_NAME: &str = "thread.json";
+const UNCLAIMED_FILE_NAME: &str = "unclaimed";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Description {
+    name: String,
+    /// The name that `cdg init` was given, if an unrelated thread had it.
+    requested_name: Option<String>,
+    /// Another directory started a thread of this name, at the same commit, and reached the host first.
+    is_second_start: bool,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct LocalThread {
+    repository_directory: PathBuf,
+    key: String,
+    description: Description,
+}
+
+/// A thread of which the host may lack deltas.
+pub struct UnsyncedThread {
+    pub thread: LocalThread,
+    /// `None` if the store cannot be read, or the cluster has been restored since its last sync.
+    pub unacknowledged_count: Option<u64>,
+}
+
+impl LocalThread {
+    pub(crate) fn load(repository_directory: &Path, key: &str) -> Result<Option<Self>> {
+        let path = Self::format_directory(repository_directory, key).join(DESCRIPTION_FILE_NAME);
+        Ok(read_json_file(&path)?.map(|description| Self {
+            repository_directory: repository_directory.to_owned(),
+            key: key.to_owned(),
+            description,
+        }))
+    }
+
+    pub(crate) fn list_all(repository_directory: &Path) -> Result<Vec<Self>> {
+        let keys = list_names(&repository_directory.join("stores"))?;
+        keys.iter()
+            .filter_map(|key| Self::load(repository_directory, key).transpose())
+            .collect()
+    }
+
+    pub(crate) fn find(repository_directory: &Path, name: &str) -> Result<Option<Self>> {
+        Ok(Self::list_all(repository_directory)?
+            .into_iter()
+            .find(|thread| thread.get_name() == name))
+    }
+
+    pub fn list_unsynced(repository_directory: &Path) -> Result<Vec<UnsyncedThread>> {
+        let mut unsynced = Vec::new();
+        for thread in Self::list_all(repository_directory)? {
+            let counts = thread
+                .open_store()
+                .and_then(|store| Ok(store.get_counts()?));
+            unsynced.push(UnsyncedThread {
+                thread,
+                unacknowledged_count: counts.ok().map(|counts| counts.unacknowledged_count),
+            });
+        }
+        unsynced.retain(|thread| thread.unacknowledged_count != Some(0));
+        Ok(unsynced)
+    }
+
+    pub(crate) fn read_first_commit(&self) -> Result<Option<String>> {
+        let mut replica = Replica::from_store(self.open_store()?, "")?;
+        let head = replica.get_head()?;
+        Ok(find_first_import(replica.get_document(), &head)?.map(|(_, commit)| commit))
+    }
+
+    /// Registers a thread that the host already has.
+    pub(crate) fn create(repository_directory: &Path, key: &str, name: &str) -> Result<Self> {
+        let thread = Self {
+            repository_directory: repository_directory.to_owned(),
+            key: key.to_owned(),
+            description: Description {
+                name: name.to_owned(),
+                ..Description::default()
+            },
+        };
+        create_private_directory(&thread.get_directory())?;
+        thread.save_description()?;
+        Ok(thread)
+    }
+
+    /// Registers a new thread, under a free name if this repository has one called `name`.
+    pub(crate) fn start(repository_directory: &Path, name: &str) -> Result<Self> {
+        let mut thread = Self {
+            repository_directory: repository_directory.to_owned(),
+            key: generate_id(),
+            description: Description {
+                name: name.to_owned(),
+                ..Description::default()
+            },
+        };
+        if Self::find(repository_directory, name)?.is_some() {
+            thread.select_free_name();
+        }
+        create_private_directory(&thread.get_directory())?;
+        let marker = thread.get_directory().join(UNCLAIMED_FILE_NAME);
+        File::create(&marker).add_context("create", &marker)?;
+        thread.save_description()?;
+        Ok(thread)
+    }
+
+    fn select_free_name(&mut self) {
+        let Description {
+            name,
+            requested_name,
+            ..
+        } = &mut self.description;
+        *name = format!(
+            "{}-{:.8}",
+            requested_name.get_or_insert(name.clone()),
+            self.key
+        );
+    }
+
+    fn save_description(&self) -> Result<()> {
+        write_json_file(
+            &self.get_directory().join(DESCRIPTION_FILE_NAME),
+            &self.description,
+        )
+    }
+
+    pub(crate) fn format_directory(repository_directory: &Path, key: &str) -> PathBuf {
+        repository_directory.join("stores").join(key)
+    }
+
+    pub(crate) fn get_directory(&self) -> PathBuf {
+        Self::format_directory(&self.repository_directory, &self.key)
+    }
+
+    pub(crate) fn get_key(&self) -> &str {
+        &self.key
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.description.name
+    }
+
+    /// Returns the name that `cdg init` was given, if the thread had to take another.
+    pub fn get_requested_name(&self) -> Option<&str> {
+        self.description.requested_name.as_deref()
+    }
+
+    pub(crate) fn is_second_start(&self) -> bool {
+        self.description.is_second_start
+    }
+
+    pub fn get_store_directory(&self) -> PathBuf {
+        self.get_directory().join("store")
+    }
+
+    /// Opens the store, or creates it if it is missing.
+    pub fn open_store(&self) -> Result<Store> {
+        let directory = self.get_store_directory();
+        if self.get_requested_name().is_some() && Store::exists(&directory) {
+            let store = Store::open_existing(&directory)?;
+            if store.get_thread() != self.get_name() {
+                return Ok(store.rename_thread(self.get_name())?);
+            }
+        }
+        self.open_store_at(&directory)
+    }
+
+    fn open_store_at(&self, directory: &Path) -> Result<Store> {
+        Ok(Store::open_with_shared_blobs(
+            directory,
+            self.get_name(),
+            &self.repository_directory.join("blobs"),
+        )?)
+    }
+
+    /// Call this before uploading. The first time, it asks the host, through `download`, for a
+    /// thread of this name. If that one is unrelated, this one takes a free name.
+    pub fn claim_name(&self, download: impl FnOnce(&Store) -> Result<()>) -> Result<Self> {
+        let directory = self.get_directory();
+        let marker = directory.join(UNCLAIMED_FILE_NAME);
+        let reload = || {
+            Ok(Self::load(&self.repository_directory, &self.key)?.unwrap_or_else(|| self.clone()))
+        };
+        if !marker.exists() {
+            return reload();
+        }
+        let probe_directory =
+            tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
+        let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
+        download(&remote_store)?;
+        let _lock = lock_file(&directory.join("claim.lock"))?;
+        let mut thread = reload()?;
+        if !marker.exists() {
+            return Ok(thread);
+        }
+        if remote_store.get_counts()?.delta_count > 0 {
+            thread.resolve_collision(remote_store)?;
+            thread.open_store()?;
+        }
+        fs::remove_file(&marker).add_context("remove", &marker)?;
+        Ok(thread)
+    }
+
+    fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {
+        let (mut local, mut remote) = (
+            Replica::from_store(self.open_store()?, "")?,
+            Replica::from_store(remote_store, "")?,
+        );
+        let (local, remote) = (local.get_document(), remote.get_document());
+        let (local_head, remote_head) =
+            (local.get_head(MAIN_BRANCH)?, remote.get_head(MAIN_BRANCH)?);
+        let first_run = local
+            .list_history(&local_head, HistoryFilter::All)?
+            .first()
+            .copied();
+        if first_run.is_none_or(|delta| remote.get_graph().contains(delta)) {
+            // Another program has uploaded this store.
+            return Ok(());
+        }
+        let imports =
+            find_first_import(local, &local_head)?.zip(find_first_import(remote, &remote_head)?);
+        // Only the owner of a branch may record git's changes in it.
+        if imports.is_some_and(|(local, remote)| local.1 == remote.1)
+            && list_git_changes(local, &local_head)?.is_empty()
+        {
+            self.description.is_second_start = true;
+        } else {
+            self.select_free_name();
+        }
+        self.save_description()
+    }
+}

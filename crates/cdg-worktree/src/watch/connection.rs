@@ -1,0 +1,172 @@
+//! The watcher's live sync of one thread.
+
+use std::sync::mpsc::{Receiver, channel};
+use std::time::{Duration, Instant};
+
+use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::{StateHashReporter, Store};
+
+use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
+use crate::error::Result;
+use crate::threads::LocalThread;
+use crate::worktree::start_sync_driver;
+
+const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Connection {
+    thread: LocalThread,
+    server: ServerConfig,
+    state: State,
+    failure: FailureFilter,
+}
+
+enum State {
+    Idle {
+        start_time: Instant,
+    },
+    /// Another thread waits for the host, so that recording does not.
+    Claiming(Receiver<Result<LocalThread>>),
+    Live(Box<LiveSync>),
+}
+
+struct LiveSync {
+    store: Store,
+    driver: SyncDriver,
+    hash_reporter: StateHashReporter,
+    is_connected: bool,
+    /// The result of the sync that follows each connection.
+    pending_sync: Option<Receiver<bool>>,
+    is_synced: bool,
+}
+
+/// Syncs `store` once.
+pub fn sync_store(store: &Store, server: &ServerConfig) -> Result<()> {
+    start_sync_driver(store, server)?.sync(SYNC_TIMEOUT)?;
+    Ok(())
+}
+
+impl Connection {
+    pub fn new(thread: &LocalThread, server: &ServerConfig) -> Self {
+        Self {
+            thread: thread.clone(),
+            server: server.clone(),
+            state: State::Idle {
+                start_time: Instant::now(),
+            },
+            failure: FailureFilter::default(),
+        }
+    }
+
+    pub fn get_driver(&self) -> Option<&SyncDriver> {
+        match &self.state {
+            State::Live(live) => Some(&live.driver),
+            _ => None,
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.0.is_some()
+    }
+
+    /// Returns whether the host may lack a delta of the store.
+    pub fn is_uploading(&self) -> bool {
+        match &self.state {
+            State::Live(live) => {
+                !live.is_synced
+                    || live
+                        .store
+                        .get_counts()
+                        .is_ok_and(|counts| counts.unacknowledged_count > 0)
+            }
+            _ => true,
+        }
+    }
+
+    /// Returns whether the first sync after a connection has just finished.
+    pub fn run_tick(&mut self, report: Reporter<'_>) -> bool {
+        match &mut self.state {
+            State::Idle { start_time } if Instant::now() >= *start_time => {
+                let ((sender, receiver), thread, server) =
+                    (channel(), self.thread.clone(), self.server.clone());
+                std::thread::spawn(move || {
+                    sender
+                        .send(thread.claim_name(|store| sync_store(store, &server)))
+                        .ok()
+                });
+                self.state = State::Claiming(receiver);
+            }
+            State::Claiming(receiver) if let Ok(result) = receiver.try_recv() => {
+                let result = result.and_then(|thread| self.start_live_sync(thread, report));
+                self.state = self
+                    .failure
+                    .check_result(result, report)
+                    .unwrap_or(State::Idle {
+                        start_time: Instant::now() + RETRY_DELAY,
+                    });
+            }
+            State::Live(live) => return live.run_tick(&self.thread, &mut self.failure, report),
+            _ => {}
+        }
+        false
+    }
+
+    fn start_live_sync(&mut self, thread: LocalThread, report: Reporter<'_>) -> Result<State> {
+        if thread.get_name() != self.thread.get_name() {
+            report(WatchEvent::Renamed(&thread));
+        }
+        self.thread = thread;
+        let store = self.thread.open_store()?;
+        let driver = start_sync_driver(&store, &self.server)?;
+        driver.set_live(true);
+        Ok(State::Live(Box::new(LiveSync {
+            hash_reporter: StateHashReporter::new(store.clone()),
+            store,
+            driver,
+            is_connected: false,
+            pending_sync: None,
+            is_synced: false,
+        })))
+    }
+}
+
+impl LiveSync {
+    fn run_tick(
+        &mut self,
+        thread: &LocalThread,
+        failure: &mut FailureFilter,
+        report: Reporter<'_>,
+    ) -> bool {
+        self.hash_reporter.run_due_work(&self.driver);
+        let status = self.driver.get_status();
+        let was_connected = std::mem::replace(&mut self.is_connected, status.is_connected);
+        if status.is_connected && !was_connected {
+            (failure.0, self.is_synced) = (None, false);
+            report(WatchEvent::Connected(thread));
+        } else if let (false, Some(error), None) =
+            (status.is_connected, status.last_error, &failure.0)
+        {
+            failure.report_failure(format!("not connected: {error}"), report);
+        }
+        match &self.pending_sync {
+            None if self.is_connected && !self.is_synced => {
+                let (sender, receiver) = channel();
+                self.driver.start_sync(SYNC_TIMEOUT, move |result| {
+                    // A refused upload still tells the host's state.
+                    sender
+                        .send(!matches!(
+                            result,
+                            Err(cdg_client::sync::SyncError::Unavailable { .. })
+                        ))
+                        .ok();
+                });
+                self.pending_sync = Some(receiver);
+            }
+            Some(receiver) if let Ok(is_synced) = receiver.try_recv() => {
+                (self.pending_sync, self.is_synced) = (None, is_synced);
+                return is_synced;
+            }
+            _ => {}
+        }
+        false
+    }
+}

@@ -1,0 +1,272 @@
+//! The watcher's work in one directory: it records saves, and writes remote changes to disk.
+
+use std::time::{Duration, Instant};
+
+use cdg_client::sync::{ServerConfig, SyncDriver};
+
+use super::connection::sync_store;
+use super::notifier::Notifier;
+use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
+use crate::capture::scanning::DiskState;
+use crate::disk::scan::Scope;
+use crate::error::Result;
+use crate::git::Repository;
+use crate::layout::Layout;
+use crate::record::{BlockedFile, BranchStatus, Timeouts};
+use crate::worktree::Worktree;
+
+/// A scan starts when notifications pause for this long, or are `MAX_DEBOUNCE_DELAY` old.
+const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
+const MAX_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
+/// How long a file must stay absent, empty or new before that is recorded. Editors pass through
+/// such states while they save.
+const SETTLE_DELAY: Duration = Duration::from_secs(1);
+/// How long a scan waits for a git command to finish.
+const GIT_TIMEOUT: Duration = Duration::from_secs(30);
+const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// The time between full scans, as a multiple of their duration. Hooks wait while one runs.
+const FULL_SCAN_INTERVAL_FACTOR: u32 = 500;
+
+pub struct DirectoryWatcher {
+    worktree: Worktree,
+    repository: Option<Repository>,
+    notifier: Option<Notifier>,
+    next_rescan_time: Instant,
+    /// From this time, a rescan inspects every file instead of relying on the change log.
+    next_full_scan_time: Instant,
+    /// Every directory that existed at this sequence number of the change log has a watch.
+    watched_sequence: u64,
+
+    /// When a scan first found the unsettled state that is still not recorded.
+    unsettled_since: Option<Instant>,
+    /// The store's end position when the disk last matched the head.
+    checked_out_position: Option<u64>,
+    blocked_files: Vec<BlockedFile>,
+    branch: Option<BranchStatus>,
+    /// No step runs before this time, because the last one failed.
+    retry_time: Instant,
+    failure: FailureFilter,
+}
+
+impl DirectoryWatcher {
+    pub fn start(
+        layout: Layout,
+        server: Option<&ServerConfig>,
+        report: Reporter<'_>,
+    ) -> Result<Self> {
+        let (mut worktree, mut failure) =
+            (Worktree::open(layout.clone())?, FailureFilter::default());
+        if let Some(server) = server
+            && worktree.is_copy()?
+        {
+            failure.check_result(
+                worktree.sync_thread(|store| sync_store(store, server)),
+                report,
+            );
+        }
+        worktree.prepare_recording()?;
+        let notifier = Notifier::start(&layout);
+        report(WatchEvent::Started(&layout));
+        Ok(Self {
+            worktree,
+            repository: Repository::open(layout.get_root()),
+            notifier: notifier
+                .inspect_err(|error| report_polling(report, error))
+                .ok(),
+            next_rescan_time: Instant::now(),
+            next_full_scan_time: Instant::now(),
+            watched_sequence: 0,
+            unsettled_since: None,
+            checked_out_position: None,
+            blocked_files: Vec::new(),
+            branch: None,
+            retry_time: Instant::now(),
+            failure,
+        })
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        self.worktree.get_layout()
+    }
+
+    /// Returns whether the store has changed.
+    pub fn run_tick(&mut self, driver: Option<&SyncDriver>, report: Reporter<'_>) -> bool {
+        if Instant::now() < self.retry_time || !self.get_layout().get_root().exists() {
+            return false;
+        }
+        let old_position = self.checked_out_position;
+        let result = self
+            .scan_disk(report)
+            .and_then(|()| self.drain_spool(driver, report))
+            .and_then(|()| self.check_out_head(report));
+        if self.failure.check_result(result, report).is_none() {
+            self.retry_time = Instant::now() + RETRY_DELAY;
+            self.next_rescan_time = self.retry_time;
+        }
+        self.checked_out_position != old_position
+    }
+
+    fn scan_disk(&mut self, report: Reporter<'_>) -> Result<()> {
+        let now = Instant::now();
+        let is_rescan = now >= self.next_rescan_time;
+        let mut scope = is_rescan.then_some(Scope::All);
+        if let Some(mut hints) = self.notifier.as_ref().map(Notifier::lock_hints) {
+            let due = hints.take_if(|hints| {
+                now >= (hints.last_time + DEBOUNCE_DELAY).min(hints.first_time + MAX_DEBOUNCE_DELAY)
+            });
+            scope = scope
+                .or(due.map(|hints| hints.get_scope()))
+                .filter(|_| hints.is_none());
+        }
+        let Some(scope) = scope else {
+            return Ok(());
+        };
+
+        let unsettled_duration = now - self.unsettled_since.unwrap_or(now);
+        let (sequence, has_gap) = self.get_change_log_status();
+        let is_full_scan = is_rescan && (has_gap || now >= self.next_full_scan_time);
+        let scope = match scope {
+            _ if is_full_scan => Scope::All,
+            Scope::Paths(_) if self.unsettled_since.is_none() => scope,
+            _ => Scope::Changed,
+        };
+        let repository = self.repository.as_ref();
+        let mut has_unsettled_paths = false;
+        let is_kept = self.worktree.capture.observe_disk(&scope, |scan| {
+            has_unsettled_paths = !scan.unsettled_paths.is_empty();
+            unsettled_duration >= get_required_delay(scan, repository)
+        })?;
+        self.unsettled_since = (!is_kept).then(|| now - unsettled_duration);
+        if is_full_scan {
+            self.next_full_scan_time = now + now.elapsed() * FULL_SCAN_INTERVAL_FACTOR;
+        }
+        let has_new_directories = self.watch_directories(is_full_scan && is_kept, report)?;
+        if let (true, Some(notifier)) = (is_kept, &self.notifier) {
+            let mut change_log = notifier.lock_change_log();
+            change_log.remove_paths(sequence, |path| scope.contains("", path));
+            if is_full_scan {
+                change_log.close_gap(std::mem::replace(&mut self.watched_sequence, sequence));
+            }
+        }
+        if !is_kept || has_unsettled_paths || self.notifier.is_none() {
+            self.next_rescan_time = now + SETTLE_DELAY;
+        } else if has_new_directories {
+            // Their files may have changed between the scan and the start of the watch.
+            self.next_rescan_time = now;
+        } else if is_rescan {
+            self.next_rescan_time = now + RESCAN_INTERVAL;
+        }
+        if cfg!(target_os = "linux") && self.get_change_log_status().1 {
+            self.next_rescan_time = self.next_rescan_time.min(Instant::now() + SETTLE_DELAY);
+        }
+        // A checkout retries the blocked files and collects the displaced ones.
+        if is_kept && is_rescan {
+            self.checked_out_position = None;
+        }
+        Ok(())
+    }
+
+    /// Returns the change log's sequence number, and whether it has a gap.
+    fn get_change_log_status(&self) -> (u64, bool) {
+        let change_log = self.notifier.as_ref().map(Notifier::lock_change_log);
+        change_log.map_or((0, true), |log| (log.get_sequence(), log.has_gap()))
+    }
+
+    fn watch_directories(&mut self, should_renew: bool, report: Reporter<'_>) -> Result<bool> {
+        let Some(notifier) = &mut self.notifier else {
+            return Ok(false);
+        };
+        let directories = self.worktree.capture.get_database().list_directories()?;
+        notifier
+            .watch_directories(directories, should_renew)
+            .or_else(|error| {
+                report_polling(report, &error);
+                self.notifier = None;
+                Ok(false)
+            })
+    }
+
+    fn drain_spool(&mut self, driver: Option<&SyncDriver>, report: Reporter<'_>) -> Result<()> {
+        let entry_count = self.worktree.capture.get_database().get_entry_count()?;
+        if entry_count == 0 {
+            return Ok(());
+        }
+        let paths = self
+            .worktree
+            .open_recorder()?
+            .drain_spool(Timeouts::BACKGROUND)?;
+        driver.into_iter().for_each(SyncDriver::notify_saved);
+        if !paths.is_empty() {
+            report(WatchEvent::Recorded(self.get_layout(), &paths));
+        }
+        // A closing hook or a change of branch can release files without adding a delta.
+        if self.worktree.capture.get_database().get_entry_count()? != entry_count {
+            self.checked_out_position = None;
+        }
+        Ok(())
+    }
+
+    fn check_out_head(&mut self, report: Reporter<'_>) -> Result<()> {
+        let position = Some(self.worktree.get_store().get_end_position()?);
+        // An unsettled scan may hold the files of an interrupted checkout, which come first.
+        if position == self.checked_out_position || self.unsettled_since.is_some() {
+            return Ok(());
+        }
+        let mut recorder = self.worktree.open_recorder()?;
+        let (result, branch) = (
+            recorder.check_out_head(false)?,
+            recorder.get_branch_status(),
+        );
+        drop(recorder);
+        let layout = self.worktree.get_layout();
+        if self
+            .branch
+            .replace(branch.clone())
+            .map_or(branch.departure.is_some(), |old| old != branch)
+        {
+            report(WatchEvent::BranchChanged(layout, &branch));
+        }
+        if !result.updated_paths.is_empty() {
+            report(WatchEvent::Updated(layout, &result.updated_paths));
+        }
+        if !result.conflicted_paths.is_empty() {
+            report(WatchEvent::Conflicted(layout, &result.conflicted_paths));
+        }
+        for file in result
+            .blocked_files
+            .iter()
+            .filter(|file| !self.blocked_files.contains(file))
+        {
+            report(WatchEvent::Blocked(layout, file));
+        }
+        let was_postponed = result.has_unrecorded_changes && result.blocked_files.is_empty();
+        self.checked_out_position = position.filter(|_| !was_postponed);
+        if result.has_unrecorded_changes {
+            self.next_rescan_time = self.next_rescan_time.min(Instant::now() + RETRY_DELAY);
+        }
+        self.blocked_files = result.blocked_files;
+        self.worktree.get_document().save_snapshots()?;
+        Ok(())
+    }
+}
+
+/// Returns how long the state that `scan` found must have lasted before it is recorded.
+fn get_required_delay(scan: &DiskState, repository: Option<&Repository>) -> Duration {
+    let mut contents = scan
+        .changes
+        .iter()
+        .filter_map(|change| change.content.as_ref());
+    if !scan.changes.is_empty() && repository.is_some_and(Repository::is_busy) {
+        GIT_TIMEOUT
+    } else if scan.has_tree_changes() || contents.any(|content| content.bytes.is_empty()) {
+        SETTLE_DELAY
+    } else {
+        Duration::ZERO
+    }
+}
+
+fn report_polling(report: Reporter<'_>, error: &notify::Error) {
+    report(WatchEvent::Failed(&format!(
+        "file notifications are unavailable ({error}); scanning once a second"
+    )));
+}
