@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cdg_node::{MembershipChange, NodeId};
+use cdg_replication::Condition;
 use cdg_storage::SimulatedDisk;
 use clap::ValueEnum;
 use rand::Rng;
@@ -49,6 +50,10 @@ pub enum Fault {
     BitFlip,
     WipedDisk,
     RolledBackDisk,
+    /// A second machine takes the node's address, with an empty or a copied disk.
+    ReplacedMachine,
+    /// The address moves between the two machines of a node.
+    MovedAddress,
     AddNode,
     DrainNode,
     RemoveNode,
@@ -64,7 +69,14 @@ pub enum Fault {
 
 impl Fault {
     fn is_disk_loss(self) -> bool {
-        matches!(self, Self::BitFlip | Self::WipedDisk | Self::RolledBackDisk)
+        matches!(
+            self,
+            Self::BitFlip
+                | Self::WipedDisk
+                | Self::RolledBackDisk
+                | Self::ReplacedMachine
+                | Self::MovedAddress
+        )
     }
 }
 
@@ -77,6 +89,7 @@ enum Repair {
     ResetPacketFaults,
     ReplayPackets,
     FreeDisk(NodeId),
+    DestroyDetachedMachine(NodeId),
     ResetClient(usize),
 }
 
@@ -85,6 +98,8 @@ struct LostDisk {
     node: NodeId,
     /// A flipped bit that the node has not read yet does not show in its health.
     has_latent_damage: bool,
+    /// Until this time, a process that has not noticed its replacement may report a stale status.
+    replacement_end_time: Option<Duration>,
 }
 
 pub(crate) struct FaultInjector {
@@ -162,6 +177,12 @@ impl FaultInjector {
                 Repair::FreeDisk(node) => {
                     cluster.inject_disk_error(node, |disk| disk.set_full(false))
                 }
+                Repair::DestroyDetachedMachine(node) => {
+                    if cluster.get_random().random() {
+                        move_address(cluster, node);
+                    }
+                    cluster.destroy_detached_machine(node);
+                }
                 Repair::ResetClient(index) => {
                     workload.update_replica(cluster, index, |replica, cluster| {
                         replica.is_disk_full = false;
@@ -220,6 +241,9 @@ impl FaultInjector {
     /// also tests that the report is never premature.
     fn update_lost_disk(&mut self, cluster: &mut Cluster) {
         self.lost_disk.take_if(|lost_disk| {
+            if let Some(end_time) = lost_disk.replacement_end_time {
+                return cluster.get_time() > end_time && cluster.get_healthy_status().is_some();
+            }
             let node = cluster.get_node(lost_disk.node);
             !lost_disk.has_latent_damage && node.is_some_and(|node| node.get_status().is_healthy)
         });
@@ -341,7 +365,21 @@ impl FaultInjector {
     }
 
     fn inject_disk_fault(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
+        let is_replaced = self
+            .lost_disk
+            .as_ref()
+            .is_some_and(|disk| disk.replacement_end_time.is_some());
         match fault {
+            Fault::MovedAddress => {
+                // The loss matters most while the other copy is unavailable.
+                let other = choose_node(cluster);
+                return move_address(cluster, node)
+                    && self.cut_links(cluster, Fault::Partition, other);
+            }
+            _ if is_replaced && fault.is_disk_loss() => return false,
+            Fault::ReplacedMachine if self.lost_disk.is_none() => {
+                self.replace_machine(cluster, node)
+            }
             Fault::FullDisk => {
                 cluster.inject_disk_error(node, |disk| disk.set_full(true));
                 self.schedule_repair(Repair::FreeDisk(node));
@@ -351,6 +389,7 @@ impl FaultInjector {
                 self.lost_disk = Some(LostDisk {
                     node,
                     has_latent_damage: true,
+                    replacement_end_time: None,
                 });
                 return cluster.flip_bit(node);
             }
@@ -369,10 +408,31 @@ impl FaultInjector {
         true
     }
 
+    fn replace_machine(&mut self, cluster: &mut Cluster, node: NodeId) {
+        let is_copied = cluster.get_random().random();
+        cluster.replace_machine(
+            node,
+            if is_copied {
+                cluster.copy_disk(node)
+            } else {
+                SimulatedDisk::default()
+            },
+        );
+        self.end_time += 2 * FAILOVER_TIME;
+        self.schedule_repair(Repair::DestroyDetachedMachine(node));
+        let replacement_end_time = Some(self.end_time + FAILOVER_TIME);
+        self.lost_disk = Some(LostDisk {
+            node,
+            has_latent_damage: false,
+            replacement_end_time,
+        });
+    }
+
     fn replace_disk(&mut self, cluster: &mut Cluster, node: NodeId, disk: SimulatedDisk) {
         self.lost_disk.get_or_insert(LostDisk {
             node,
             has_latent_damage: false,
+            replacement_end_time: None,
         });
         cluster.replace_disk(node, disk);
         self.schedule_repair(Repair::Start(node));
@@ -450,6 +510,23 @@ impl FaultInjector {
             .update_replica(cluster, index, update)
             .map(|()| true)
     }
+}
+
+/// Repairs reach only the machine with the address, so this ends the faults of the returning one.
+fn move_address(cluster: &mut Cluster, node: NodeId) -> bool {
+    if !cluster.swap_machines(node) {
+        return false;
+    }
+    cluster.inject_disk_error(node, |disk| disk.set_full(false));
+    cluster.update_conditions(node, |conditions| *conditions = Conditions::default());
+    let metrics = cluster
+        .get_node(node)
+        .map(|node| node.get_metrics().replication);
+    if metrics.is_some_and(|metrics| metrics.conditions.contains(Condition::ShuttingDown)) {
+        cluster.stop_node(node, StopMode::Kill);
+    }
+    cluster.start_node(node);
+    true
 }
 
 fn choose_node(cluster: &mut Cluster) -> NodeId {

@@ -5,6 +5,7 @@
 //! one commit reproduce a run exactly. `docs/simulator.md` lists the faults and the checks.
 
 pub mod cluster;
+mod disasters;
 mod faults;
 mod simulation;
 mod summary;

@@ -1,4 +1,5 @@
-//! One seed: a period of random client actions and faults, then the audit.
+//! One seed: a period of random client actions and faults, then the audit, then disasters on a
+//! second cluster.
 
 use std::collections::BTreeMap;
 use std::panic;
@@ -9,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, ClusterOptions};
+use crate::disasters::Disasters;
 use crate::faults::FaultInjector;
 use crate::workload::Workload;
 use crate::{Check, Fault, Violation};
@@ -76,7 +78,16 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
     injector.run_repairs(cluster, workload, Duration::MAX)?;
     workload.run_audit(cluster)?;
 
-    let metrics = cluster.list_metrics();
+    let options = ClusterOptions {
+        node_count: cluster.get_options().node_count.clamp(3, 4),
+        lost_node_ticks: u64::MAX,
+        ..cluster.get_options().clone()
+    };
+    tracing::info!(?options, "creating the cluster for disasters");
+    let (second_cluster, mut disasters) = (&mut Cluster::new(options), Disasters::default());
+    disasters.run(second_cluster)?;
+
+    let metrics = [cluster.list_metrics(), second_cluster.list_metrics()].concat();
     let sum_metric = |get_value: fn(&NodeMetrics) -> u64| metrics.iter().map(get_value).sum();
     let event_counts = [
         ("simulated_seconds", cluster.get_time().as_secs()),
@@ -102,6 +113,19 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
             "compactions",
             sum_metric(|node| node.storage.compaction_count),
         ),
+        (
+            "block_repairs",
+            sum_metric(|node| node.storage.damaged_block_count),
+        ),
+        (
+            "forced_recoveries",
+            sum_metric(|node| node.replication.forced_recovery_count),
+        ),
+        (
+            "discarded_histories",
+            sum_metric(|node| node.replication.discarded_history_count),
+        ),
+        ("restores", disasters.restore_count),
         ("directory_repairs", sum_metric(|node| node.repair_count)),
         (
             "duplicate_runs",
@@ -112,7 +136,7 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
     Ok(SeedReport {
         fault_counts: injector.counts,
         event_counts: event_counts.into(),
-        trace_hash: cluster.get_trace_hash(),
+        trace_hash: cluster.get_trace_hash() ^ second_cluster.get_trace_hash(),
     })
 }
 

@@ -22,6 +22,8 @@ pub enum Check {
     Erasure,
     /// The voters of each shard hold identical keys and values.
     ReplicaEquality,
+    /// The timeline is new after any loss, and changes only by a restore or a forced recovery.
+    Timeline,
     /// After the faults end, the cluster becomes healthy and every sync succeeds.
     Liveness,
     /// Nothing panics, and no error occurs without an injected cause.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cdg_node::{MembershipChange, Node, NodeError, NodeId};
+use cdg_node::{MembershipChange, Node, NodeBuilder, NodeError, NodeId};
 use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::WriteBatch;
 use cdg_replication::MembershipError;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
@@ -127,6 +128,24 @@ impl Cluster {
         self.machines.remove(&node);
     }
 
+    /// Stops all founders, and gives them the disks of a restore. `backup` is indexed by shard.
+    pub fn restore_backup(&mut self, backup: &[WriteBatch]) {
+        let restore_id = self.get_random().random();
+        for node in 1..=self.options.node_count {
+            self.replace_disk(node, SimulatedDisk::default());
+            let Machine { config, disk, .. } = self.get_machine(node);
+            config.replication.restore_id = restore_id;
+            let result =
+                NodeBuilder::new(config, Arc::new(disk.clone()), node).and_then(|mut builder| {
+                    (0..)
+                        .zip(backup)
+                        .try_for_each(|(shard, batch)| builder.write_batch(shard, batch))?;
+                    builder.finish()
+                });
+            result.expect("the disk is empty");
+        }
+    }
+
     pub fn copy_disk(&self, node: NodeId) -> SimulatedDisk {
         self.machines[&node].disk.create_copy()
     }
@@ -211,7 +230,7 @@ impl Cluster {
         scheduler.schedule_event(delay, Event::Restart { node });
     }
 
-    fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+    pub(super) fn get_machine(&mut self, node: NodeId) -> &mut Machine {
         self.machines.get_mut(&node).expect("the machine exists")
     }
 }

@@ -5,6 +5,7 @@
 mod control;
 mod network;
 mod process;
+mod replacement;
 mod scheduler;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -29,6 +30,7 @@ use self::network::Network;
 pub use self::network::{LinkState, PacketFaults, SocketEvent};
 pub use self::process::Conditions;
 use self::process::Process;
+use self::replacement::DetachedMachine;
 use self::scheduler::{Event, Input, Scheduler};
 
 #[derive(Clone, Debug)]
@@ -84,6 +86,7 @@ struct Machine {
     config: NodeConfig,
     disk: SimulatedDisk,
     process: Option<Process>,
+    detached: Option<DetachedMachine>,
     /// A disk error was injected, so the node may refuse to start or stop itself.
     may_fail: bool,
     has_power: bool,
@@ -145,6 +148,7 @@ impl Cluster {
             config,
             disk: SimulatedDisk::default(),
             process: None,
+            detached: None,
             may_fail: false,
             has_power: false,
         };
@@ -202,7 +206,7 @@ impl Cluster {
             } = process.node.get_status();
             let members: Vec<_> = nodes
                 .iter()
-                .map(|member| (member.id, member.state))
+                .map(|member| (member.id, member.state, Vec::from_iter(member.conditions)))
                 .collect();
             let shards = shards
                 .iter()
@@ -273,6 +277,8 @@ impl Cluster {
                 } => {
                     if self.get_process_id(node) == Some(process_id) {
                         self.deliver_input(node, input);
+                    } else {
+                        self.deliver_detached_input(node, process_id, input);
                     }
                 }
                 Event::Restart { node } => {

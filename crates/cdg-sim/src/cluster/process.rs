@@ -10,7 +10,7 @@ use cdg_node::{Job, JobKind, Node, NodeError, NodeId, NodeOutput};
 use cdg_protocol::Identity;
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder};
-use cdg_replication::TICK_INTERVAL_MS;
+use cdg_replication::{PacketError, TICK_INTERVAL_MS};
 
 use super::scheduler::{Event, Input, Scheduler};
 use super::{Environment, Notification, SocketEvent};
@@ -116,10 +116,10 @@ impl Process {
                 self.is_advance_scheduled = false;
                 return self.advance_node(environment);
             }
-            Input::Packet(packet) => self
-                .node
-                .handle_packet(packet)
-                .expect("a peer sent an invalid packet"),
+            Input::Packet(packet) => match self.node.handle_packet(packet) {
+                Err(PacketError::Mismatch(field)) if field.name == "restore_id" => {}
+                result => result.expect("a peer sent an invalid packet"),
+            },
             Input::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
             Input::RunJob(kind) => {
                 let result = self

@@ -1,6 +1,9 @@
 //! Scripted scenarios on the simulated cluster. All times are virtual, so they are exact.
 
+mod degradation;
+mod demotion;
 mod failover;
+mod identity;
 mod membership;
 mod recovery;
 mod support;

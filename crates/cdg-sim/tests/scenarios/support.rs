@@ -175,3 +175,20 @@ pub fn add_node(cluster: &mut Cluster, node: NodeId) -> ClusterStatus {
         },
     )
 }
+
+/// The sorted voters of shard 0, as `node` knows them.
+pub fn list_voters(cluster: &mut Cluster, node: NodeId) -> Vec<NodeId> {
+    let mut voters = get_status(cluster, node).shards.swap_remove(0).voters;
+    voters.sort_unstable();
+    voters
+}
+
+/// Waits for a leader among `nodes`, and writes `key` there.
+#[track_caller]
+pub fn write_to_leader(cluster: &mut Cluster, nodes: &[NodeId], key: &str) {
+    let is_written = cluster.wait_until(TIMEOUT, |cluster| {
+        let leader = wait_for_leader(cluster, nodes);
+        write_key(cluster, leader, key)
+    });
+    assert!(is_written, "no leader accepted {key}");
+}

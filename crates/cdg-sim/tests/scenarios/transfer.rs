@@ -3,7 +3,7 @@
 use cdg_node::{NodeId, ShardRequest};
 use cdg_protocol::store::WriteBatch;
 use cdg_sim::cluster::{Cluster, ClusterOptions, LinkState, StopMode};
-use cdg_storage::SimulatedDisk;
+use cdg_storage::{Disk, SimulatedDisk};
 
 use crate::support::*;
 
@@ -146,4 +146,76 @@ fn outage_of_twice_the_retention_budget_transfers_about_half_of_the_shards() {
         (12..=20).contains(&transfer_count),
         "{transfer_count} transfers"
     );
+}
+
+#[test]
+fn replica_that_missed_evicted_entries_receives_only_the_changed_keys() {
+    const MISSED_COUNT: u64 = 100;
+    for restarts_peers in [false, true] {
+        let (mut cluster, nodes @ [leader, follower, absent]) = start_group();
+        write_keys(&mut cluster, leader);
+        cluster.stop_node(absent, StopMode::PowerLoss);
+        for index in 0..MISSED_COUNT {
+            assert!(write_key(&mut cluster, leader, &format!("missed{index}")));
+        }
+        cluster.run_for(TIMEOUT);
+        for node in [leader, follower].into_iter().filter(|_| restarts_peers) {
+            restart_node(&mut cluster, node);
+            write_to_leader(&mut cluster, &nodes, "key000");
+        }
+        assert_recovers_with_keys(&mut cluster, &["key999", "missed0", "missed99"]);
+        let byte_count = get_metrics(&mut cluster, absent).transfer_bytes;
+        assert!(
+            (1..MISSED_COUNT * 125).contains(&byte_count),
+            "{byte_count} bytes"
+        );
+    }
+}
+
+#[test]
+fn rebuild_keeps_its_progress_while_the_log_is_evicted() {
+    let (mut cluster, [leader, receiver, _]) = start_transfer();
+    let mut write_count = 0;
+    while cluster.read_shard(receiver, 0).is_none() {
+        write_count += 1;
+        assert!(
+            write_count < KEY_COUNT && write_key(&mut cluster, leader, &format!("a{write_count}"))
+        );
+        cluster.run_for(SECOND / 100);
+    }
+    assert!(write_count > 50);
+    assert_recovers_with_keys(&mut cluster, &["a1", "key999"]);
+    assert!(get_metrics(&mut cluster, receiver).transfer_bytes < (KEY_COUNT + write_count) * 125);
+}
+
+#[test]
+fn damaged_block_of_a_leader_is_repaired_in_place() {
+    for power_loss_ms in (0..400).step_by(20) {
+        let (mut cluster, [damaged, ..]) = start_group();
+        write_keys(&mut cluster, damaged);
+        cluster.run_for(SECOND);
+        cluster.inject_disk_error(damaged, |disk| {
+            let name = disk
+                .list_files()
+                .unwrap()
+                .into_iter()
+                .find(|name| name.ends_with(".segment"));
+            disk.open_file(&name.unwrap())
+                .unwrap()
+                .write_at(0, b"damage")
+                .unwrap();
+        });
+        assert!(cluster.read_shard(damaged, 0).is_none());
+        cluster.run_for(SECOND / 1000 * power_loss_ms);
+        cluster.stop_node(damaged, StopMode::PowerLoss);
+        cluster.start_node(damaged);
+        cluster.run_for(TIMEOUT);
+        assert_recovers_with_keys(&mut cluster, &["key000", "key999"]);
+        assert!(!cluster.copy_disk(damaged).contains_bytes(b"damage"));
+        for metrics in cluster.list_metrics() {
+            assert!(
+                metrics.repair_count == 0 && metrics.replication.transfer_bytes < SHARD_BYTES / 50
+            );
+        }
+    }
 }

@@ -1,0 +1,110 @@
+//! Slow nodes and full disks.
+
+use std::time::Duration;
+
+use cdg_node::NodeId;
+use cdg_replication::{Condition, Conditions};
+use cdg_sim::cluster::Cluster;
+use cdg_storage::Disk;
+
+use crate::support::*;
+
+fn write_for(cluster: &mut Cluster, duration: Duration) {
+    for _ in 0..duration.as_millis() / 100 {
+        for leader in list_leaders(cluster) {
+            send_write(cluster, leader, "key");
+        }
+        cluster.run_for(SECOND / 10);
+    }
+}
+
+/// The simulated latency of a job averages a quarter of `extra_disk_latency`.
+fn set_disk_latency(cluster: &mut Cluster, node: NodeId, mean: Duration) {
+    cluster.update_conditions(node, |conditions| conditions.extra_disk_latency = 4 * mean);
+}
+
+fn get_conditions(cluster: &mut Cluster, observer: NodeId, node: NodeId) -> Conditions {
+    get_status(cluster, observer).nodes[node as usize - 1].conditions
+}
+
+fn set_free_space(cluster: &mut Cluster, node: NodeId, free_bytes: u64) {
+    cluster.inject_disk_error(node, |disk| {
+        disk.set_capacity(1 << 30);
+        disk.set_capacity((1 << 30) - disk.get_space().unwrap().available_bytes + free_bytes);
+    });
+    cluster.run_for(2 * SECOND);
+}
+
+#[test]
+fn leader_with_a_slow_disk_hands_over_until_it_is_fast_again() {
+    let (mut cluster, [slow, observer, _]) = start_group();
+    set_disk_latency(&mut cluster, slow, SECOND * 3 / 10);
+    write_for(&mut cluster, 4 * SECOND);
+    for _ in 0..60 {
+        assert!(!list_leaders(&mut cluster).contains(&slow));
+        write_for(&mut cluster, SECOND);
+    }
+    assert!(get_conditions(&mut cluster, observer, slow).contains(Condition::SlowDisk));
+    set_disk_latency(&mut cluster, slow, Duration::ZERO);
+    assert_recovers_with_keys(&mut cluster, &["key"]);
+    assert_eq!(list_leaders(&mut cluster), [slow]);
+}
+
+#[test]
+fn leader_that_pauses_repeatedly_hands_over_within_five_seconds() {
+    let (mut cluster, [slow, observer, _]) = start_group();
+    write_for(&mut cluster, 2 * SECOND);
+    for _ in 0..4 {
+        for (is_paused, duration) in [(true, SECOND * 6 / 5), (false, SECOND / 50)] {
+            cluster.update_conditions(slow, |conditions| conditions.is_paused = is_paused);
+            cluster.run_for(duration);
+        }
+    }
+    assert!(!list_leaders(&mut cluster).contains(&slow));
+    assert_eq!(
+        get_conditions(&mut cluster, observer, slow),
+        Condition::SlowResponses
+    );
+}
+
+#[test]
+fn equally_slow_disks_cause_no_handover() {
+    let (mut cluster, nodes) = start_group();
+    for node in nodes {
+        set_disk_latency(&mut cluster, node, SECOND / 5);
+    }
+    for _ in 0..600 {
+        write_for(&mut cluster, SECOND / 10);
+        assert_eq!(list_leaders(&mut cluster), nodes[..1]);
+    }
+}
+
+#[test]
+fn uploads_stop_only_when_no_majority_has_disk_space() {
+    const LOW_BYTES: u64 = 50 << 10;
+    let (mut cluster, [first, second, third]) = start_group();
+    let lacks_disk_space = |cluster: &mut Cluster, node| {
+        cluster
+            .get_node(node)
+            .unwrap()
+            .get_replication()
+            .lacks_disk_space()
+    };
+    set_free_space(&mut cluster, first, LOW_BYTES);
+    assert_eq!(list_leaders(&mut cluster), [second]);
+    assert!(!lacks_disk_space(&mut cluster, second));
+    assert_eq!(
+        get_conditions(&mut cluster, third, first),
+        Condition::LowDiskSpace
+    );
+    assert!(!get_status(&mut cluster, third).is_healthy);
+
+    set_free_space(&mut cluster, third, LOW_BYTES);
+    assert!(lacks_disk_space(&mut cluster, second));
+    assert!(write_key(&mut cluster, second, "revocation"));
+    for node in [first, third] {
+        set_free_space(&mut cluster, node, 1 << 20);
+    }
+    assert!(!lacks_disk_space(&mut cluster, second));
+    assert_recovers_with_keys(&mut cluster, &["revocation"]);
+}

@@ -1,0 +1,112 @@
+//! A restart does not wait for a dead voter, and one counterexample for each rule of demotion.
+
+use cdg_node::NodeId;
+use cdg_sim::cluster::{Cluster, ClusterOptions, LinkState, StopMode};
+use cdg_storage::SimulatedDisk;
+
+use crate::support::*;
+
+const KEY: &str = "acknowledged";
+
+/// Returns the leader, the other voter, and a running learner whose links are cut.
+fn demote_voter() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes @ [leader, follower, demoted]) = start_group();
+    cluster.set_links(demoted, &[leader, follower], LinkState::Cut);
+    cluster.run_for(9 * SECOND);
+    assert_eq!(list_voters(&mut cluster, follower).len(), 3);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(
+        get_status(&mut cluster, follower).shards[0].learners,
+        [demoted]
+    );
+    (cluster, nodes)
+}
+
+#[test]
+fn either_remaining_voter_recovers_from_the_other_with_any_disk() {
+    for (index, is_disk_empty) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut cluster, nodes) = demote_voter();
+        assert!(write_key(&mut cluster, nodes[0], KEY));
+        cluster.stop_node(nodes[index], StopMode::PowerLoss);
+        if is_disk_empty {
+            cluster.replace_disk(nodes[index], SimulatedDisk::default());
+        }
+        cluster.start_node(nodes[index]);
+        let start_time = cluster.get_time();
+        write_to_leader(&mut cluster, &nodes, "later");
+        assert!(cluster.get_time() - start_time < 3 * SECOND);
+        assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
+    }
+}
+
+#[test]
+fn shutdown_waits_for_the_immediate_demotion_of_a_dead_voter() {
+    for node_count in [3, 5] {
+        let mut cluster = start_cluster(ClusterOptions {
+            node_count,
+            shard_count: 20,
+            ..ClusterOptions::default()
+        });
+        cluster.stop_node(1, StopMode::Kill);
+        cluster.get_node(2).unwrap().begin_shutdown();
+        assert!(cluster.wait_until(2 * SECOND, |cluster| {
+            cluster.get_node(2).unwrap().is_handover_complete()
+        }));
+        restart_node(&mut cluster, 2);
+        cluster.run_for(5 * SECOND);
+        assert!(get_status(&mut cluster, 2).is_writable);
+        assert_eq!(get_metrics(&mut cluster, 2).recovering_replica_count, 0);
+        assert_recovers_with_keys(&mut cluster, &[]);
+    }
+}
+
+#[test]
+fn voter_that_only_the_leader_cannot_reach_is_not_demoted() {
+    let (mut cluster, [leader, follower, distant]) = start_group();
+    cluster.set_links(distant, &[leader], LinkState::Cut);
+    cluster.run_for(TIMEOUT);
+    let status = get_status(&mut cluster, follower);
+    assert_eq!(
+        status.nodes[distant as usize - 1].unreachable_peers,
+        [leader]
+    );
+    cluster.stop_node(leader, StopMode::Kill);
+    write_to_leader(&mut cluster, &[follower, distant], KEY);
+}
+
+#[test]
+fn uncommitted_demotion_needs_both_remaining_voters() {
+    let (mut cluster, [leader, follower, demoted]) = start_group();
+    cluster.set_links(demoted, &[leader, follower], LinkState::Cut);
+    cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = true);
+    cluster.run_for(11 * SECOND);
+    cluster.open_all_links();
+    // If these two could commit, the leader could later recover from the follower alone.
+    assert!(!write_key(&mut cluster, leader, "unsafe"));
+    assert_eq!(list_voters(&mut cluster, leader).len(), 3);
+    cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = false);
+    assert_recovers_with_keys(&mut cluster, &[]);
+}
+
+#[test]
+fn acknowledgement_of_a_replica_that_has_not_synced_its_promotion_does_not_count() {
+    for link in [LinkState::Open, LinkState::Captured] {
+        let (mut cluster, [leader, follower, promoted]) = demote_voter();
+        // The promotion commits only after the learner has acknowledged a later entry.
+        cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = true);
+        cluster.set_links(promoted, &[leader], LinkState::Open);
+        cluster.run_for(SECOND);
+        cluster.set_link(leader, follower, LinkState::Cut);
+        cluster.set_link(promoted, leader, link);
+        send_write(&mut cluster, leader, "unsafe");
+        cluster.run_for(SECOND / 10);
+        cluster.set_links(promoted, &[leader], LinkState::Cut);
+        cluster.update_conditions(follower, |conditions| conditions.is_disk_stalled = false);
+        cluster.run_for(SECOND / 10);
+        cluster.deliver_captured_packets();
+        cluster.run_for(SECOND / 10);
+        assert_eq!(list_voters(&mut cluster, leader).len(), 3);
+        assert!(!has_applied_key(&mut cluster, leader, "unsafe"));
+        assert_recovers_with_keys(&mut cluster, &[]);
+    }
+}
