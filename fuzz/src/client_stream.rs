@@ -5,7 +5,7 @@ use cdg_delta::RunHeader;
 use cdg_graph::ActorId;
 use cdg_protocol::Cursor;
 use cdg_protocol::wire::{
-    BlobKind, BlobReceipt, ClientEncoder, ClientFrame, EncodedBlob, Request, Response, RunDigest,
+    BlobKind, BlobReceipt, ClientEncoder, ClientFrame, OpenRequest, EncodedBlob, Request, Response, RunDigest,
     ServerDecoder, ServerFrame, StateHashReport, Upload,
 };
 
@@ -13,11 +13,7 @@ use crate::node::SimulatedNode;
 use crate::sample::create_sample;
 
 fn create_open_frame() -> ClientFrame {
-    ClientFrame::Open {
-        thread: "a/b".parse().unwrap(),
-        downloaded: Cursor::default(),
-        acknowledged: Cursor::default(),
-    }
+    ClientFrame::Open(OpenRequest::new("a/b".parse().unwrap()).into())
 }
 
 /// Returns the receipt that a node issues, after `put_request`, for the blobs of `header`.
@@ -65,7 +61,7 @@ pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
     // Each upload starts with its only run that names blobs.
     for runs in sample
         .runs
-        .chunk_by(|_, run| run.header.list_blobs().is_empty())
+        .chunk_by(|previous, run| run.header.list_blobs().is_empty() && previous.header.is_redaction() == run.header.is_redaction())
     {
         frames.push(ClientFrame::BlobReceipt(request_receipt(
             request.clone(),
@@ -73,7 +69,7 @@ pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
         )));
         for runs in runs.chunks(4) {
             frames.push(ClientFrame::Upload(
-                Upload::from_runs(runs.to_vec()).unwrap().into(),
+                Upload::Runs(runs.to_vec()),
             ));
         }
     }

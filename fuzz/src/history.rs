@@ -3,7 +3,7 @@
 
 use cdg_core::{Document, MemorySource, Options, Result, StateHash, Unit};
 use cdg_delta::{Run, StreamDecoder, StreamEncoder};
-use cdg_protocol::wire::Upload;
+use cdg_protocol::RunSummary;
 
 use crate::sample::create_sample;
 
@@ -19,7 +19,7 @@ pub fn check_input(input: &[u8]) {
     };
     let mut incremental = create_document(&[]);
     runs.retain(|run| {
-        let is_accepted = Upload::from_runs(vec![run.clone()]).is_ok()
+        let is_accepted = RunSummary::from_runs(std::slice::from_ref(run)).is_ok()
             && incremental
                 .add_runs(std::slice::from_ref(run))
                 .is_ok_and(|count| count > 0);

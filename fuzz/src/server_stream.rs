@@ -16,7 +16,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     assert!(
         frames
             .iter()
-            .any(|frame| matches!(frame, ServerFrame::Chunk { .. } | ServerFrame::Runs { .. })),
+            .any(|frame| matches!(frame, ServerFrame::Item { .. } | ServerFrame::Runs { .. })),
         "the node sent no log entry: {frames:?}"
     );
     let (mut encoder, mut seed) = (ServerEncoder::default(), Vec::new());

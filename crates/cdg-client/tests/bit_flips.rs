@@ -12,7 +12,7 @@ use cdg_delta::{Chunk, FileMode, Role, Run};
 use cdg_graph::ActorId;
 use cdg_protocol::Identity;
 use cdg_protocol::client::{ClientConfig, ClientOutput, ReplicaStore, SyncClient};
-use cdg_protocol::host::{Host, HostConfig, HostOutput, read_thread_chunks};
+use cdg_protocol::host::{Host, HostConfig, HostOutput, WORKER_COUNT, read_thread_chunks};
 use cdg_protocol::store::MemoryShards;
 use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder};
 use rand::distr::{Alphanumeric, SampleString};
@@ -143,6 +143,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
         shard_count: 1,
         ..HostConfig::default()
     });
+    host.set_cluster(Default::default());
     host.handle_leadership_gained(0);
     let (mut client, mut shards) = (SyncClient::new(config), MemoryShards::default());
     let mut codecs = FxHashMap::<_, (BytesMut, ServerDecoder, ServerEncoder)>::default();
@@ -163,7 +164,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                             ClientFrame::Hello { .. } => {
                                 host.handle_connect(socket, identity.clone())
                             }
-                            frame => host.handle_frame(&mut shards, socket, frame),
+                            frame => host.handle_frame(socket, frame),
                         }
                     }
                 }
@@ -173,7 +174,12 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                 }
             }
         }
-        host.run_deferred_work(&mut shards);
+        for worker in 0..WORKER_COUNT {
+            for job in host.poll_jobs(worker) {
+                host.handle_job_result(job.run(&mut shards));
+            }
+        }
+        host.run_deferred_work();
         while let Some(output) = host.poll_output() {
             match output {
                 HostOutput::Send { connection, frame } => {
@@ -191,7 +197,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                     host.handle_applied(shard, Some(proposal), &batch);
                 }
                 HostOutput::ReadIndex { shard, request } => {
-                    host.handle_read_confirmed(&mut shards, shard, request)
+                    host.handle_read_confirmed(shard, request)
                 }
                 _ => {}
             }

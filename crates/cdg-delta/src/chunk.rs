@@ -61,6 +61,9 @@ pub struct FileBodies {
 type Boundaries = Vec<[u32; 3]>;
 
 impl Chunk {
+    /// The digest of a chunk that was sliced without its transcript.
+    pub const UNKNOWN_TRANSCRIPT_DIGEST: TranscriptDigest = [0; 16];
+
     /// Encodes valid `runs` that together fit the chunk limits. [`Self::encode_all`] takes any number.
     pub fn encode(runs: &[Run]) -> Self {
         let transcript = TranscriptColumns::from_runs(runs);
@@ -371,12 +374,20 @@ impl Chunk {
             let end = ranges.partition_point(|range| range.delta <= run.header.get_last_id());
             is_changed |= run.redact(&ranges[start..end]);
         }
-        let descriptor =
-            &self.bytes[self.descriptor_start as usize..self.files_end as usize - CHECKSUM_BYTES];
         Ok(is_changed.then(|| match self.has_transcript() {
             true => Self::encode(&runs),
-            false => Self::from_encoded(encode_files_part(&runs, descriptor).0),
+            false => self.replace_file_runs(&runs, true),
         }))
+    }
+
+    /// Returns this chunk, which must lack its transcript, with `runs` in place of those of
+    /// [`Self::decode_file_runs`]. It keeps its digest only if `has_same_deltas`.
+    pub fn replace_file_runs(&self, runs: &[Run], has_same_deltas: bool) -> Self {
+        let mut descriptor = Vec::new();
+        write_varint(&mut descriptor, self.decoded_transcript_bytes.into());
+        let digest = self.get_transcript_digest().filter(|_| has_same_deltas);
+        descriptor.extend(digest.unwrap_or(Self::UNKNOWN_TRANSCRIPT_DIGEST));
+        Self::from_encoded(encode_files_part(runs, &descriptor).0)
     }
 }
 

@@ -88,6 +88,20 @@ impl Run {
         )
     }
 
+    /// Reverses [`Self::slice`]. Returns `None` unless each of the valid `parts` continues the one
+    /// before it.
+    pub fn concatenate(parts: &[Self]) -> Option<Self> {
+        let is_continued = |pair: &[Self]| pair[0].header.is_continued_by(&pair[1].header);
+        match parts {
+            [run] => Some(run.clone()),
+            [first, ..] if parts.windows(2).all(is_continued) => Some(build_run(
+                first.header.clone(),
+                parts.iter().flat_map(Self::list_deltas),
+            )),
+            _ => None,
+        }
+    }
+
     /// Returns whether each delta whose ID is in both runs has equal fields in them.
     pub fn has_equal_overlap(&self, other: &Self) -> bool {
         let (first, second) = (&self.header, &other.header);

@@ -14,13 +14,14 @@ use bytes::Bytes;
 use cdg_protocol::host::{ConnectionId, Host, HostOutput};
 
 use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::{Refusal, get_thread_shard};
+use cdg_protocol::{ClusterIdentity, Refusal, get_thread_shard};
 use cdg_replication::{
     Condition, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
 use cdg_storage::{Damage, Disk, SpaceLevel, Storage, StorageEvent};
 
 use crate::deferred_sessions::DeferredSessions;
+use crate::host_jobs::HostWorkers;
 use crate::load_meter::LoadMeter;
 use crate::routes::RouteTable;
 use crate::shard_store::ShardStore;
@@ -46,6 +47,7 @@ pub(crate) struct Engine {
     /// Isolated by the next call of [`Self::advance`].
     pub pending_damage: Vec<Damage>,
     transfers: Transfers,
+    host_workers: HostWorkers,
     routes: RouteTable,
     deferred_sessions: DeferredSessions,
     load_meter: LoadMeter,
@@ -118,6 +120,7 @@ impl Engine {
             commit_latency: LatencyHistogram::default(),
             pending_damage: Vec::new(),
             transfers: Transfers::new(config.replication.shard_count),
+            host_workers: HostWorkers::default(),
             routes: RouteTable::new(&config.replication),
             deferred_sessions: DeferredSessions::default(),
             load_meter: LoadMeter::new(config.replication.shard_count),
@@ -131,8 +134,8 @@ impl Engine {
     }
 
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
-        if let ClientFrame::Open { thread, .. } = &frame {
-            let shard = get_thread_shard(thread, self.pending.len() as u32);
+        if let ClientFrame::Open(request) = &frame {
+            let shard = get_thread_shard(&request.thread, self.pending.len() as u32);
             self.load_meter.add_session(connection, shard);
             self.routes
                 .update_leader(&self.replication, shard, &mut self.host);
@@ -143,7 +146,7 @@ impl Engine {
         }
         self.deferred_sessions
             .filter_frame(connection, frame, |frame| {
-                self.host.handle_frame(&mut self.store, connection, frame);
+                self.host.handle_frame(connection, frame);
             });
     }
 
@@ -159,9 +162,8 @@ impl Engine {
             JobResult::Transfer(result) => {
                 return self.transfers.handle_result(&mut self.replication, *result);
             }
-            JobResult::Repack(result) => {
-                self.host.handle_repack_result(*result);
-                None
+            JobResult::Host(result) => {
+                return Ok(self.host_workers.handle_result(&mut self.host, *result)?);
             }
         };
         match event {
@@ -213,10 +215,7 @@ impl Engine {
             self.host.handle_tick(now.as_millis() as u64);
             self.resume_sessions();
         }
-        let has_deferred_work = self.host.run_deferred_work(&mut self.store);
-        if let Some(job) = self.host.poll_repack_job(&mut self.store) {
-            self.outputs.push_back(NodeOutput::RunJob(Job::Repack(job)));
-        }
+        self.host.run_deferred_work();
         self.process_outputs()?;
 
         self.begin_required_checkpoint()?;
@@ -226,11 +225,21 @@ impl Engine {
                 .push_back(NodeOutput::RunJob(Job::Transfer(job.into())));
         }
         self.host.set_overload(self.get_overload_reason());
+        let lacks_disk_space = self.replication.lacks_disk_space();
+        self.host.set_upload_refusal(
+            lacks_disk_space.then_some("the disk of a node has reached its reserve"),
+        );
+        while let Some(batch) = self.host_workers.poll_batch(&mut self.host, |shard| {
+            (self.replication.is_readable(shard))
+                .then(|| self.store.storage.get_store().create_snapshot(shard))
+        }) {
+            self.outputs.push_back(NodeOutput::RunJob(Job::Host(batch)));
+        }
         while let Some(job) = self.store.storage.poll_job() {
             self.outputs
                 .push_front(NodeOutput::RunJob(Job::Storage(job)));
         }
-        Ok(has_deferred_work)
+        Ok(self.host.has_deferred_work())
     }
 
     /// Refuses all pending requests, because the engine will not be advanced again.
@@ -339,7 +348,10 @@ impl Engine {
                 index,
                 payload,
             } => self.apply_entry(shard, index, &payload)?,
-            Output::LeadershipGained { shard } => self.host.handle_leadership_gained(shard),
+            Output::LeadershipGained { shard } => {
+                self.publish_cluster_identity();
+                self.host.handle_leadership_gained(shard);
+            }
             Output::LeadershipLost { shard } => self.handle_leadership_lost(shard),
             Output::ReadConfirmed { shard, read_id } => self.complete_read(shard, read_id)?,
             Output::ReadChunk(request) => self
@@ -429,8 +441,7 @@ impl Engine {
     fn complete_read(&mut self, shard: ShardId, read_id: u64) -> Result<(), NodeError> {
         match self.pending[shard as usize].reads.remove(&read_id) {
             Some(Read::Host { request }) => {
-                self.host
-                    .handle_read_confirmed(&mut self.store, shard, request);
+                self.host.handle_read_confirmed(shard, request);
             }
             Some(Read::Scan {
                 request_id,
@@ -509,12 +520,20 @@ impl Engine {
             .take_ready_sessions(self.now, has_leader);
         for (connection, frames) in sessions.take(MAX_RESUMED_SESSION_COUNT) {
             for frame in frames {
-                self.host.handle_frame(&mut self.store, connection, frame);
+                self.host.handle_frame(connection, frame);
             }
         }
     }
 
+    fn publish_cluster_identity(&mut self) {
+        if let Some(timeline) = self.replication.get_timeline() {
+            let id = self.replication.get_cluster_id();
+            self.host.set_cluster(ClusterIdentity { id, timeline });
+        }
+    }
+
     fn apply_cluster_status(&mut self) {
+        self.publish_cluster_identity();
         let status = self.replication.get_status();
         if status.is_healthy {
             self.store.storage.remove_quarantined_files();

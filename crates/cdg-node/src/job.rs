@@ -1,7 +1,8 @@
 //! Work that would block the node's thread, as values that the driver runs on threads of its choice.
 
-use cdg_protocol::host::{RepackJob, RepackResult};
+use cdg_protocol::host::WORKER_COUNT;
 
+use crate::host_jobs::{HostBatch, HostBatchResult};
 use crate::transfer::{ChunkJob, ChunkResult};
 
 /// At most one job of each kind is outstanding. Jobs of different kinds may run concurrently.
@@ -11,24 +12,35 @@ pub enum JobKind {
     Flush,
     Compaction,
     Transfer,
-    Repack,
+    /// One worker of the host.
+    Host(u8),
 }
 
 impl JobKind {
-    pub const ALL: [Self; 5] = [
-        Self::Log,
-        Self::Flush,
-        Self::Compaction,
-        Self::Transfer,
-        Self::Repack,
-    ];
+    pub const ALL: [Self; 4 + WORKER_COUNT as usize] = {
+        use JobKind::{Compaction, Flush, Host, Log, Transfer};
+        [
+            Log,
+            Flush,
+            Compaction,
+            Transfer,
+            Host(0),
+            Host(1),
+            Host(2),
+            Host(3),
+            Host(4),
+            Host(5),
+            Host(6),
+            Host(7),
+        ]
+    };
 }
 
 #[derive(Debug)]
 pub enum Job {
     Storage(cdg_storage::Job),
     Transfer(Box<ChunkJob>),
-    Repack(RepackJob),
+    Host(HostBatch),
 }
 
 /// Must be returned to the [`Node`](crate::Node) that issued the job.
@@ -37,7 +49,7 @@ pub enum Job {
 pub enum JobResult {
     Storage(cdg_storage::JobResult),
     Transfer(Box<ChunkResult>),
-    Repack(Box<RepackResult>),
+    Host(Box<HostBatchResult>),
 }
 
 impl Job {
@@ -49,7 +61,7 @@ impl Job {
                 cdg_storage::JobKind::Compaction => JobKind::Compaction,
             },
             Self::Transfer(_) => JobKind::Transfer,
-            Self::Repack(_) => JobKind::Repack,
+            Self::Host(batch) => JobKind::Host(batch.worker),
         }
     }
 
@@ -57,7 +69,7 @@ impl Job {
         match self {
             Self::Storage(job) => JobResult::Storage(job.run()),
             Self::Transfer(job) => JobResult::Transfer(job.run().into()),
-            Self::Repack(job) => JobResult::Repack(job.run().into()),
+            Self::Host(batch) => JobResult::Host(batch.run().into()),
         }
     }
 }

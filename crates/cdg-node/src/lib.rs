@@ -15,6 +15,7 @@ mod config;
 mod deferred_sessions;
 mod engine;
 mod error;
+mod host_jobs;
 mod job;
 mod load_meter;
 mod message;

@@ -7,8 +7,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
 use cdg_protocol::store::WriteBatch;
-use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::{Cursor, Identity, Refusal, ThreadName, get_thread_shard};
+use cdg_protocol::wire::{ClientFrame, OpenRequest};
+use cdg_protocol::{Identity, Refusal, ThreadName, get_thread_shard};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
 use cluster::{Cluster, SHARD, SHARD_COUNT};
 
@@ -298,14 +298,9 @@ fn busy_shards_are_separated_while_a_node_is_down() {
         let thread: ThreadName = format!("project/{connection}").parse().unwrap();
         if node.get_leader(get_thread_shard(&thread, SHARD_COUNT)) == Some(successor) {
             node.handle_connect(connection, Identity::new_admin("user").into());
-            let (downloaded, acknowledged) = (Cursor::default(), Cursor::default());
             node.handle_frame(
                 connection,
-                ClientFrame::Open {
-                    thread,
-                    downloaded,
-                    acknowledged,
-                },
+                ClientFrame::Open(OpenRequest::new(thread).into()),
             );
         }
     }

@@ -1,41 +1,33 @@
-//! Positions in a thread's log, and the hash chain that identifies a prefix of it.
+//! Positions in a thread's log, and the hash that identifies a prefix of it.
 //!
-//! The chain is a polynomial in the digests of the run headers. It does not depend on how runs are
-//! grouped into chunks, or on their text, so repacking and redaction keep every cursor valid. It
-//! detects a log that was restored or replaced; it is not a defence against a hostile server.
+//! The hash is a sum over the *set* of delta IDs in the prefix: a range of one actor adds
+//! `F(actor, end) - F(actor, start)`. Adjacent ranges telescope, so joining runs, slicing them and
+//! redacting their text keep every cursor valid. The hash detects a log that was restored or
+//! replaced; it is not a defence against a hostile server.
 
+use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
-use cdg_delta::{DecodeError, RunHeader};
-use cdg_graph::{ActorId, DeltaId};
+use cdg_graph::ActorId;
 
-const CHAIN_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+use crate::DeltaRange;
 
 /// A prefix of a thread's log. The default is the empty prefix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cursor {
-    /// The number of runs in the prefix.
+    /// The number of deltas in the prefix.
     pub offset: u64,
     pub hash: u64,
 }
 
 impl Cursor {
-    /// Returns the cursor of a log that holds exactly `headers`.
-    pub(crate) fn from_headers<'a>(headers: impl IntoIterator<Item = &'a RunHeader>) -> Self {
-        headers.into_iter().fold(Self::default(), |cursor, header| {
-            cursor.append_suffix(Self {
-                offset: 1,
-                hash: compute_digest(header),
-            })
+    /// Returns the cursor of this prefix followed by the deltas of `ranges`.
+    pub(crate) fn add_ranges(self, ranges: impl IntoIterator<Item = DeltaRange>) -> Self {
+        ranges.into_iter().fold(self, |cursor, range| Self {
+            offset: cursor.offset + range.get_delta_count(),
+            hash: (cursor.hash)
+                .wrapping_add(hash_length(range.actor, range.end))
+                .wrapping_sub(hash_length(range.actor, range.start)),
         })
-    }
-
-    /// Returns the cursor of this log followed by the log `suffix`.
-    pub(crate) fn append_suffix(self, suffix: Self) -> Self {
-        let factor = CHAIN_MULTIPLIER.wrapping_pow(suffix.offset as u32);
-        Self {
-            offset: self.offset + suffix.offset,
-            hash: self.hash.wrapping_mul(factor).wrapping_add(suffix.hash),
-        }
     }
 
     /// Replaces the cursor by `other` if that is further in the same log.
@@ -60,48 +52,14 @@ impl Cursor {
 
 /// The SplitMix64 output function: a bijection in which each input bit affects every output bit.
 pub(crate) fn mix_bits(value: u64) -> u64 {
-    let value = value.wrapping_add(CHAIN_MULTIPLIER);
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
 }
 
-fn compute_digest(header: &RunHeader) -> u64 {
-    [header.id, header.get_last_id(), header.cause]
-        .iter()
-        .chain(header.parents.iter())
-        .flat_map(|id| [id.actor.0, id.sequence.into()])
-        .fold(mix_bits(header.time_ms), |digest, word| {
-            mix_bits(digest ^ word)
-        })
-}
-
-/// The deltas of `actor` with sequence numbers in `start..end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DeltaRange {
-    pub actor: ActorId,
-    pub start: u32,
-    pub end: u32,
-}
-
-impl DeltaRange {
-    pub fn contains(&self, id: DeltaId) -> bool {
-        self.actor == id.actor && (self.start..self.end).contains(&id.sequence)
-    }
-
-    pub fn get_delta_count(&self) -> u64 {
-        (self.end - self.start).into()
-    }
-}
-
-impl From<&RunHeader> for DeltaRange {
-    fn from(header: &RunHeader) -> Self {
-        Self {
-            actor: header.id.actor,
-            start: header.id.sequence,
-            end: header.get_end_sequence(),
-        }
-    }
+fn hash_length(actor: ActorId, length: u32) -> u64 {
+    mix_bits(mix_bits(actor.0) ^ u64::from(length))
 }
 
 pub(crate) fn write_actor(output: &mut Vec<u8>, actor: ActorId) {
@@ -110,4 +68,26 @@ pub(crate) fn write_actor(output: &mut Vec<u8>, actor: ActorId) {
 
 pub(crate) fn read_actor(reader: &mut Reader<'_>) -> Result<ActorId, DecodeError> {
     Ok(ActorId(u64::from_le_bytes(reader.read_array()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_cursor(ranges: &[(u64, u32, u32)]) -> Cursor {
+        Cursor::default().add_ranges(ranges.iter().map(|&(actor, start, end)| DeltaRange {
+            actor: ActorId(actor),
+            start,
+            end,
+        }))
+    }
+
+    #[test]
+    fn cursor_depends_only_on_the_set_of_deltas() {
+        let cursor = compute_cursor(&[(1, 0, 5), (2, 0, 3)]);
+        assert_eq!(cursor.offset, 8);
+        assert_eq!(cursor, compute_cursor(&[(1, 0, 2), (2, 0, 3), (1, 2, 5)]));
+        assert_ne!(cursor, compute_cursor(&[(1, 0, 3), (2, 0, 5)]));
+        assert_ne!(cursor, compute_cursor(&[(1, 0, 5), (3, 0, 3)]));
+    }
 }

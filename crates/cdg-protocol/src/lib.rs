@@ -6,14 +6,22 @@
 
 mod access;
 pub mod client;
+mod cluster;
 mod cursor;
 pub mod host;
 mod name;
+mod range;
 mod refusal;
+mod slicing;
 pub mod store;
+mod summary;
 pub mod wire;
 
 pub use access::{ALL_PROJECTS, AccessRole, Identity, compute_certificate_pin, split_token};
-pub use cursor::{Cursor, DeltaRange};
+pub use cluster::{ClusterId, ClusterIdentity, ExpectedCluster};
+pub use cursor::Cursor;
 pub use name::{ShardId, ThreadName, ThreadNameError, get_project_shard, get_thread_shard};
+pub use range::{DeltaRange, DeltaRanges};
 pub use refusal::Refusal;
+pub use summary::RunSummary;
+pub use wire::UploaderRecord;

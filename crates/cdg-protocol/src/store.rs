@@ -41,7 +41,7 @@ pub struct WriteBatch {
 }
 
 impl WriteOperation {
-    fn get_fields(&self) -> (u8, &Bytes, Option<&Bytes>) {
+    pub(crate) fn get_fields(&self) -> (u8, &Bytes, Option<&Bytes>) {
         match self {
             Self::Put { key, value } => (0, key, Some(value)),
             Self::Delete { key } => (1, key, None),
@@ -129,7 +129,7 @@ impl From<DecodeError> for ReadError {
     }
 }
 
-/// Reads the applied state of a node's shards.
+/// Reads the applied state of a shard, inside a job.
 pub trait ShardReader {
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
 

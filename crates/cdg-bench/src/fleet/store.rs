@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, Operation, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
-use cdg_protocol::client::{Payload, Progress, ReplicaStore, StoreError, SyncState};
+use cdg_protocol::client::{
+    Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
+};
+use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
 use rustc_hash::FxHashMap;
 
 use crate::digest::compute_hash;
@@ -130,7 +132,7 @@ impl ReplicaStore for CheckingStore {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>, StoreError> {
+    ) -> Result<Vec<Payload>, StoreError> {
         let sent_length = get_sent_length(self.actor);
         let start = self
             .uploads
@@ -146,6 +148,7 @@ impl ReplicaStore for CheckingStore {
             .range(start..)
             .map(|upload| upload.chunk.clone())
             .take_while(is_within_limit)
+            .map(Payload::Chunk)
             .collect())
     }
 
@@ -156,19 +159,32 @@ impl ReplicaStore for CheckingStore {
         Ok(Vec::new())
     }
 
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
+    fn read_payload(&mut self, _: DeltaId) -> Result<Option<Payload>, StoreError> {
+        Ok(None)
+    }
+
+    fn list_uploaders(
+        &mut self,
+        _: DeltaRange,
+    ) -> Result<Vec<(DeltaRange, UploaderRecord)>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64, StoreError> {
         if !self.state.merge(&progress.state) {
             return Err(StoreError::Stale);
         }
         let mut new_count = 0;
-        for download in progress.downloads {
-            let runs = match download.payload {
-                Payload::Runs(runs) => runs,
-                Payload::Chunk { chunk, .. } => chunk
-                    .decode_runs()
-                    .map_err(|error| StoreError::Corrupt(error.to_string()))?,
-            };
-            for run in &runs {
+        for download in &progress.downloads {
+            for run in &download.payload.clone().into_runs()? {
                 if self.add_run(run)? {
                     new_count += u64::from(run.header.get_delta_count());
                     self.received_times.extend(get_scheduled_time(&run.header));
@@ -191,7 +207,7 @@ impl ReplicaStore for CheckingStore {
         Ok(new_count)
     }
 
-    fn reset_progress(&mut self) -> Result<(), StoreError> {
+    fn reset_progress(&mut self, _: ClusterId) -> Result<(), StoreError> {
         Err(StoreError::Corrupt(
             "the host lost acknowledged history".to_owned(),
         ))

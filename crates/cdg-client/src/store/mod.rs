@@ -74,6 +74,8 @@ use state::{Edit, Identity, State};
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<SharedState>,
+    /// Held while the sync client of this handle runs a large download.
+    download_lease: Option<Arc<Lease>>,
 }
 
 struct SharedState {
@@ -192,7 +194,10 @@ impl Store {
             directory,
             log,
         });
-        let store = Self { shared };
+        let store = Self {
+            shared,
+            download_lease: None,
+        };
         if !store.is_read_only() {
             store.try_finish_erasure();
         }

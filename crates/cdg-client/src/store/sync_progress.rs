@@ -5,14 +5,15 @@
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
-use cdg_delta::{BlobId, Chunk, Run};
+use cdg_delta::{BlobId, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
-use cdg_protocol::client::{self, Progress, ReplicaStore, SyncState};
+use cdg_protocol::client::{self, Payload, PendingTranscript, Progress, ReplicaStore, SyncState};
+use cdg_protocol::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
 
-use super::{Batch, Store, StoreError, Upload};
+use super::ranges::SequenceRange;
+use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
-const STATE_KEY: &str = "sync/state";
+pub(super) const STATE_KEY: &str = "sync/state";
 
 type Result<T> = std::result::Result<T, client::StoreError>;
 
@@ -72,8 +73,9 @@ impl ReplicaStore for Store {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>> {
-        Ok(self.read_unsent_chunks(get_sent_length, max_bytes)?)
+    ) -> Result<Vec<Payload>> {
+        let chunks = self.read_unsent_chunks(get_sent_length, max_bytes)?;
+        Ok(chunks.into_iter().map(Payload::Chunk).collect())
     }
 
     fn read_unacknowledged_redactions(
@@ -83,20 +85,68 @@ impl ReplicaStore for Store {
         Ok(self.read_unsent_redactions(get_sent_length)?)
     }
 
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64> {
-        let mut batch = Batch::default();
-        for download in progress.downloads {
-            batch.chunks.push(download.payload.into_chunk().0);
-            for (DeltaRange { actor, start, end }, uploader) in download.uploaders {
-                batch.uploads.push(Upload {
-                    actor,
-                    sequences: start..end,
-                    uploader,
-                    restorer: None,
-                });
-            }
+    fn read_payload(&mut self, id: DeltaId) -> Result<Option<Payload>> {
+        match self.find_chunk(id, true) {
+            Err(StoreError::UnknownDelta(_)) => Ok(None),
+            chunk => Ok(Some(Payload::Chunk(chunk?))),
         }
-        for (actor, length) in progress.acknowledged {
+    }
+
+    fn list_uploaders(&mut self, range: DeltaRange) -> Result<Vec<(DeltaRange, UploaderRecord)>> {
+        let (state, DeltaRange { actor, start, end }) = (self.lock_state()?, range);
+        let spans = state.users.list_spans(SequenceRange { actor, start, end });
+        let records = spans.map(|(range, users)| {
+            let (user, restored_by) = (users.uploader.clone(), users.restorer.clone());
+            (range.into(), UploaderRecord { user, restored_by })
+        });
+        Ok(records.collect())
+    }
+
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>> {
+        let chunks = Store::list_pending_transcripts(self)?.into_iter();
+        Ok(chunks
+            .map(|chunk| PendingTranscript {
+                ranges: chunk.ranges.into(),
+                decoded_bytes: chunk.decoded_bytes as usize,
+            })
+            .collect())
+    }
+
+    fn acquire_download_lease(&mut self) -> bool {
+        self.download_lease.take_if(|lease| !lease.renew());
+        if self.download_lease.is_none() {
+            // Without a lease file, downloading twice is better than not at all.
+            let Ok(lease) = self.try_acquire_lease(LeaseKind::Download) else {
+                return true;
+            };
+            self.download_lease = lease.map(Into::into);
+        }
+        self.download_lease.is_some()
+    }
+
+    fn release_download_lease(&mut self) {
+        self.download_lease = None;
+    }
+
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64> {
+        let downloads = progress.downloads.iter();
+        let uploaders = (progress.uploaders.iter())
+            .chain(downloads.clone().flat_map(|download| &download.uploaders));
+        let uploads = uploaders.map(|(range, record)| Upload {
+            actor: range.actor,
+            sequences: range.start..range.end,
+            uploader: record.user.clone(),
+            restorer: record.restored_by.clone(),
+        });
+        let mut batch = Batch {
+            chunks: downloads
+                .map(|download| download.payload.to_chunk())
+                .collect(),
+            transcripts: progress.transcripts.clone(),
+            uploads: uploads.collect(),
+            ..Batch::default()
+        };
+        for &(actor, length) in &progress.acknowledged {
             batch
                 .acknowledged
                 .extend(length.checked_sub(1).map(|last| DeltaId::new(actor, last)));
@@ -109,16 +159,32 @@ impl ReplicaStore for Store {
         })
     }
 
-    fn reset_progress(&mut self) -> Result<()> {
+    fn reset_progress(&mut self, cluster: ClusterId) -> Result<()> {
         let batch = Batch {
             should_reset_acknowledgements: true,
             ..Batch::default()
         };
         self.commit_with_state(batch, |state| {
-            state.reset();
+            state.reset(cluster);
             Ok(())
         })?;
         Ok(())
+    }
+
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
+        let first_ids = Vec::from_iter(
+            self.lock_state()?
+                .chunks
+                .iter()
+                .map(|entry| entry.get_first_id()),
+        );
+        let mut headers = Vec::new();
+        for id in first_ids {
+            let summary = RunSummary::from_chunk(&self.find_chunk(id, false)?)?;
+            headers.extend(summary.blob_headers);
+            headers.extend(summary.redactions.into_iter().map(|run| run.header));
+        }
+        Ok(headers)
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool> {

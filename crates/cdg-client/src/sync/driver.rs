@@ -6,32 +6,38 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use cdg_graph::DeltaId;
 use cdg_protocol::ThreadName;
 use cdg_protocol::client::{ClientConfig, ClientOutput, ReplicaStore, SyncClient};
 use mio::Waker;
 use parking_lot::Mutex;
 
 use super::network::{Network, SocketEvent};
-use super::{ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus};
+use super::{ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, Until};
 
 /// How often live sync looks for deltas that other processes have saved in the store.
 const STORE_POLL_INTERVAL_MS: u64 = 100;
 
 type SyncCallback = Box<dyn FnOnce(Result<SyncReport, SyncError>) + Send>;
 
+/// Starts a request of the client, given the time and the timeout in milliseconds.
+type StartFunction = Box<dyn FnOnce(&mut SyncClient, u64, u64) -> u64 + Send>;
+
 enum Command {
-    Sync {
+    Request {
+        start_request: StartFunction,
         start: Instant,
         timeout: Duration,
         on_finished: SyncCallback,
     },
-    SetLive(bool),
+    SetLive(Option<Until>),
+    AdoptCluster,
     Saved,
     ReportStateHash(StateHashReport),
     Stop,
 }
 
-/// Syncs one store with its thread's host. Only [`Self::sync`] and `drop` block.
+/// Syncs one store with its thread's host. Only syncs, fetches and `drop` block.
 pub struct SyncDriver {
     commands: Sender<Command>,
     waker: Arc<Waker>,
@@ -87,11 +93,29 @@ impl SyncDriver {
     /// Returns when every delta saved before the call is acknowledged, and every delta acknowledged
     /// to anyone before the call is stored. Retries through failover and overload until `timeout`.
     pub fn sync(&self, timeout: Duration) -> Result<SyncReport, SyncError> {
-        let (sender, receiver) = channel();
-        self.start_sync(timeout, move |result| drop(sender.send(result)));
-        receiver
-            .recv()
-            .unwrap_or_else(|_| Err(create_stopped_error()))
+        self.sync_until(Until::Complete, timeout)
+    }
+
+    /// As [`Self::sync`]. With [`Until::Files`], transcripts keep arriving after the call returns.
+    pub fn sync_until(&self, until: Until, timeout: Duration) -> Result<SyncReport, SyncError> {
+        wait_for_result(|on_finished| self.start_sync_until(until, timeout, on_finished))
+    }
+
+    /// Returns when the store has the transcripts of `deltas`, which arrive ahead of all others.
+    pub fn fetch_transcripts(
+        &self,
+        deltas: Vec<DeltaId>,
+        timeout: Duration,
+    ) -> Result<SyncReport, SyncError> {
+        let start: StartFunction = Box::new(|client, now_ms, timeout_ms| {
+            client.fetch_transcripts(now_ms, timeout_ms, deltas)
+        });
+        wait_for_result(|on_finished| self.send_request(start, timeout, on_finished))
+    }
+
+    /// See [`SyncClient::adopt_cluster`].
+    pub fn adopt_cluster(&self) {
+        self.send_command(Command::AdoptCluster);
     }
 
     /// As [`Self::sync`], but returns at once. `on_finished` runs on the background thread.
@@ -100,17 +124,45 @@ impl SyncDriver {
         timeout: Duration,
         on_finished: impl FnOnce(Result<SyncReport, SyncError>) + Send + 'static,
     ) {
-        self.send_command(Command::Sync {
+        self.start_sync_until(Until::Complete, timeout, on_finished);
+    }
+
+    /// As [`Self::sync_until`], but returns at once. `on_finished` runs on the background thread.
+    pub fn start_sync_until(
+        &self,
+        until: Until,
+        timeout: Duration,
+        on_finished: impl FnOnce(Result<SyncReport, SyncError>) + Send + 'static,
+    ) {
+        let start: StartFunction = Box::new(move |client, now_ms, timeout_ms| {
+            client.start_sync_until(now_ms, timeout_ms, until)
+        });
+        self.send_request(start, timeout, Box::new(on_finished));
+    }
+
+    fn send_request(
+        &self,
+        start_request: StartFunction,
+        timeout: Duration,
+        on_finished: SyncCallback,
+    ) {
+        self.send_command(Command::Request {
+            start_request,
             start: Instant::now(),
             timeout,
-            on_finished: Box::new(on_finished),
+            on_finished,
         });
     }
 
     /// Starts or stops live sync, which reconnects by itself.
     pub fn set_live(&self, is_live: bool) {
-        self.shared.lock().is_live = is_live;
-        self.send_command(Command::SetLive(is_live));
+        self.set_live_until(is_live.then_some(Until::Complete));
+    }
+
+    /// See [`SyncClient::set_live_until`].
+    pub fn set_live_until(&self, until: Option<Until>) {
+        self.shared.lock().is_live = until.is_some();
+        self.send_command(Command::SetLive(until));
     }
 
     /// Reports a local save, so that live sync uploads it at once.
@@ -153,6 +205,14 @@ impl Drop for SyncDriver {
     }
 }
 
+fn wait_for_result(start: impl FnOnce(SyncCallback)) -> Result<SyncReport, SyncError> {
+    let (sender, receiver) = channel();
+    start(Box::new(move |result| drop(sender.send(result))));
+    receiver
+        .recv()
+        .unwrap_or_else(|_| Err(create_stopped_error()))
+}
+
 fn create_stopped_error() -> SyncError {
     SyncError::Unavailable("the sync thread has stopped".into())
 }
@@ -172,19 +232,22 @@ impl Worker {
         loop {
             for command in commands.try_iter() {
                 match command {
-                    Command::Sync {
+                    Command::Request {
+                        start_request,
                         start,
                         timeout,
                         on_finished,
                     } => {
                         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
-                        let request = self.client.start_sync(self.convert_time(start), timeout_ms);
+                        let start_ms = self.convert_time(start);
+                        let request = start_request(&mut self.client, start_ms, timeout_ms);
                         self.callbacks.insert(request, on_finished);
                     }
-                    Command::SetLive(is_live) => {
-                        self.client.set_live(is_live);
-                        store_poll_ms = is_live.then_some(0);
+                    Command::SetLive(until) => {
+                        self.client.set_live_until(until);
+                        store_poll_ms = until.map(|_| 0);
                     }
+                    Command::AdoptCluster => self.client.adopt_cluster(),
                     Command::Saved => self.client.handle_saved(),
                     Command::ReportStateHash(report) => self.client.report_state_hash(report),
                     Command::Stop => {

@@ -1,7 +1,5 @@
 //! The errors of a sync.
 
-use cdg_delta::DecodeError;
-
 use super::StoreError;
 use crate::Refusal;
 
@@ -28,10 +26,6 @@ impl SyncError {
     /// Returns the error for a server that breaks the protocol. Another node may do better.
     pub fn from_protocol_violation(description: impl std::fmt::Display) -> Self {
         Self::Unavailable(format!("invalid reply from the server: {description}"))
-    }
-
-    pub(super) fn from_stored_chunk(error: DecodeError) -> Self {
-        Self::Corrupt(format!("cannot upload a stored chunk: {error}"))
     }
 }
 

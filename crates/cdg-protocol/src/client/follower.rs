@@ -3,16 +3,15 @@
 use super::SyncError;
 use super::inbox::Inbox;
 use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
-use crate::ThreadName;
-use crate::wire::ClientFrame;
+use crate::wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Stream};
 
 /// A follower that answers pings but sends no entries for this long is not receiving the log.
 const STALL_TIMEOUT_MS: u64 = 2 * RESPONSE_TIMEOUT_MS;
 
 struct Fetch {
-    end_offset: u64,
-    /// The received offset and the buffered bytes at the last check.
-    progress: (u64, usize),
+    delegation: Delegation,
+    /// The received position and the buffered bytes at the last check.
+    progress: (DownloadPosition, usize),
     /// Unset in a turn with progress, because the store may take long in that turn.
     deadline_ms: Option<u64>,
 }
@@ -34,18 +33,13 @@ impl FollowerConnection {
         self.fetch.is_some()
     }
 
-    pub fn start_fetch(&mut self, thread: &ThreadName, inbox: &Inbox, end_offset: u64) {
-        let start = inbox.get_received_cursor();
-        self.socket.send_frame(&ClientFrame::Fetch {
-            thread: thread.clone(),
-            start,
-            end_offset,
-        });
+    pub fn start_fetch(&mut self, request: FetchRequest) {
         self.fetch = Some(Fetch {
-            end_offset,
-            progress: (start.offset, usize::MAX),
+            delegation: request.delegation,
+            progress: (request.position, usize::MAX),
             deadline_ms: None,
         });
+        self.socket.send_frame(&ClientFrame::Fetch(request.into()));
     }
 
     pub fn receive_entries(&mut self, now_ms: u64, inbox: &mut Inbox) -> Result<(), SyncError> {
@@ -53,17 +47,18 @@ impl FollowerConnection {
         while !inbox.is_full()
             && let Some(frame) = self.socket.receive_frame()?
         {
-            inbox.add_entry(frame)?;
+            inbox.add_frame(frame)?;
         }
-        let progress = (
-            inbox.get_received_cursor().offset,
-            self.socket.get_buffered_bytes(),
-        );
-        self.fetch.take_if(|fetch| progress.0 >= fetch.end_offset);
+        let position = inbox.get_position();
+        let progress = (position, self.socket.get_buffered_bytes());
+        self.fetch.take_if(|fetch| match fetch.delegation.stream {
+            Stream::Transcripts => position.transcript_offset >= fetch.delegation.end_offset,
+            _ => position.entry_offset >= fetch.delegation.end_offset,
+        });
         let Some(fetch) = &mut self.fetch else {
             return Ok(());
         };
-        if progress != fetch.progress {
+        if progress != fetch.progress || inbox.is_full() {
             (fetch.progress, fetch.deadline_ms) = (progress, None);
         } else if now_ms >= *fetch.deadline_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS) {
             return Err(SyncError::Unavailable(format!(

@@ -1,30 +1,33 @@
 //! A replica store in memory, for the simulator, load generators and read-only views.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, DecodeError, Operation, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 
-use super::{Progress, ReplicaStore, StoreError, SyncState};
-use crate::DeltaRange;
+use super::{Download, Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState};
+use crate::range::count_deltas;
+use crate::slicing::{RunCollector, align_runs, decode_available_runs, partition_runs};
+use crate::{ClusterId, DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
 
 #[derive(Clone, Default)]
 struct ActorRecord {
     length: u32,
     acknowledged_length: u32,
-    /// Each uploader, after the end sequence number of its deltas.
-    uploaders: Vec<(u32, Arc<str>)>,
+    /// Disjoint, and in ascending order.
+    uploaders: Vec<(DeltaRange, UploaderRecord)>,
 }
 
 #[derive(Clone, Default)]
 pub struct MemoryStore {
     state: SyncState,
     chunks: Vec<Chunk>,
-    /// The end sequence number of each actor in each chunk.
-    chunk_lengths: Vec<Vec<(ActorId, u32)>>,
+    /// The deltas of each chunk.
+    chunk_ranges: Vec<DeltaRanges>,
+    /// The indexes of the chunks that lack their transcripts.
+    pending_indexes: Vec<usize>,
     /// The chunks before this index are acknowledged.
     acknowledged_chunk_count: usize,
     actors: FxHashMap<ActorId, ActorRecord>,
@@ -33,78 +36,129 @@ pub struct MemoryStore {
     blobs: BTreeMap<BlobId, Option<Bytes>>,
 }
 
-fn convert_decode_error(error: DecodeError) -> StoreError {
-    StoreError::Corrupt(format!("invalid chunk: {error}"))
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::Corrupt(format!("invalid chunk: {error}"))
+    }
 }
 
 impl MemoryStore {
-    /// Saves the runs of `chunk` that the store lacks, and returns the number of their deltas.
+    /// Saves the deltas of `chunk` that the store lacks, and returns their number.
     pub fn save_chunk(&mut self, chunk: Chunk) -> Result<u64, StoreError> {
-        let headers = chunk.decode_headers().map_err(convert_decode_error)?;
-        self.save_runs(chunk, headers)
+        let summary = RunSummary::from_chunk(&chunk)?;
+        self.save_summarized_chunk(chunk, &summary)
     }
 
-    fn save_runs(
+    fn save_summarized_chunk(
         &mut self,
-        mut chunk: Chunk,
-        mut headers: Vec<RunHeader>,
+        chunk: Chunk,
+        summary: &RunSummary,
     ) -> Result<u64, StoreError> {
-        let is_new =
-            |header: &RunHeader| header.id.sequence >= self.get_actor_length(header.id.actor);
-        let run_count = headers.len();
-        headers.retain(is_new);
-        if headers.is_empty() {
+        let get_length = |actor| self.get_actor_length(actor);
+        if summary
+            .ranges
+            .iter()
+            .all(|range| range.end <= get_length(range.actor))
+        {
             return Ok(0);
         }
-        if headers.len() < run_count {
-            let mut runs = chunk.decode_runs().map_err(convert_decode_error)?;
-            runs.retain(|run| is_new(&run.header));
-            chunk = Chunk::encode(&runs);
+        if summary
+            .ranges
+            .iter()
+            .any(|range| range.start < get_length(range.actor))
+        {
+            let (_, new_runs) = partition_runs(decode_available_runs(&chunk)?, get_length)?;
+            return self.save_chunk(match chunk.has_transcript() {
+                true => Chunk::encode(&new_runs),
+                false => chunk.replace_file_runs(&new_runs, false),
+            });
         }
-        let mut lengths = BTreeMap::new();
-        for header in &headers {
-            let get_length = |actor| {
-                lengths
-                    .get(&actor)
-                    .copied()
-                    .unwrap_or_else(|| self.get_actor_length(actor))
-            };
-            if let Some(missing) = header
-                .list_dependencies()
-                .find(|id| id.sequence >= get_length(id.actor))
-            {
-                return Err(StoreError::Corrupt(format!(
-                    "delta {} precedes its dependency {missing}",
-                    header.id
-                )));
-            }
-            lengths.insert(header.id.actor, header.get_end_sequence());
+        if let Some(missing) = summary
+            .dependencies
+            .iter()
+            .find(|id| id.sequence >= get_length(id.actor))
+        {
+            return Err(StoreError::Corrupt(format!(
+                "the chunk of delta {} precedes its dependency {missing}",
+                summary.get_first_id()
+            )));
         }
-        for (&actor, &length) in &lengths {
-            self.actors.entry(actor).or_default().length = length;
+        for range in &summary.ranges {
+            self.actors.entry(range.actor).or_default().length = range.end;
         }
-        let redactions = self.redactions.iter();
-        let ranges: Vec<_> = redactions
+        self.pending_indexes
+            .extend((!chunk.has_transcript()).then_some(self.chunks.len()));
+        self.chunks.push(self.redact_chunk(chunk, &summary.ranges)?);
+        self.chunk_ranges.push(summary.ranges.clone());
+        for run in &summary.redactions {
+            self.apply_redaction(&run.header)?;
+        }
+        Ok(count_deltas(&summary.ranges))
+    }
+
+    /// Applies the stored redactions to `chunk`, which holds `deltas`.
+    fn redact_chunk(&self, chunk: Chunk, deltas: &[DeltaRange]) -> Result<Chunk, DecodeError> {
+        let ranges: Vec<_> = (self.redactions.iter())
             .flat_map(|run| run.header.operation.list_redacted_ranges())
-            .filter(|range| lengths.contains_key(&range.delta.actor))
+            .filter(|range| deltas.iter().any(|deltas| deltas.contains(range.delta)))
             .copied()
             .collect();
-        if !ranges.is_empty() {
-            chunk = chunk
-                .redact(&ranges)
-                .map_err(convert_decode_error)?
-                .unwrap_or(chunk);
+        if ranges.is_empty() {
+            return Ok(chunk);
         }
-        self.chunks.push(chunk);
-        self.chunk_lengths.push(lengths.into_iter().collect());
-        headers
-            .iter()
-            .try_for_each(|header| self.apply_redaction(header))
-            .map_err(convert_decode_error)?;
-        Ok(headers
-            .iter()
-            .map(|header| u64::from(header.get_delta_count()))
-            .sum())
+        Ok(chunk.redact(&ranges)?.unwrap_or(chunk))
+    }
+
+    /// Completes the pending chunks whose transcripts `progress` has.
+    fn fill_transcripts(&mut self, progress: &Progress) -> Result<(), DecodeError> {
+        for index in std::mem::take(&mut self.pending_indexes) {
+            let (files, ranges) = (&self.chunks[index], &self.chunk_ranges[index]);
+            let mut collector = RunCollector::new(ranges);
+            for Download {
+                payload, summary, ..
+            } in &progress.downloads
+            {
+                let overlaps =
+                    |range: &DeltaRange| ranges.iter().any(|own| own.intersect(range).is_some());
+                if payload.has_transcript() && summary.ranges.iter().any(overlaps) {
+                    collector.add_runs(&payload.clone().into_runs()?)?;
+                }
+            }
+            let complete = match collector.get_missing_id() {
+                None => Some(Chunk::encode(&align_runs(files, collector.runs)?)),
+                Some(_) => (progress.transcripts.iter())
+                    .filter(|(id, _)| ranges.iter().any(|range| range.contains(*id)))
+                    .find_map(|(_, part)| files.attach_transcript(part).ok()),
+            };
+            match complete {
+                Some(chunk) => self.chunks[index] = self.redact_chunk(chunk, ranges)?,
+                None => self.pending_indexes.push(index),
+            }
+        }
+        Ok(())
+    }
+
+    fn record_uploader(&mut self, mut range: DeltaRange, record: &UploaderRecord) {
+        let spans = &mut self.actors.entry(range.actor).or_default().uploaders;
+        let index = spans.partition_point(|(other, _)| other.end < range.start);
+        let mut later_spans = Vec::new();
+        for (other, other_record) in spans.split_off(index) {
+            if other_record == *record && other.start <= range.end {
+                (range.start, range.end) = (range.start.min(other.start), range.end.max(other.end));
+                continue;
+            }
+            let [before, after] = [(0, range.start), (range.end, u32::MAX)].map(|(start, end)| {
+                other.intersect(&DeltaRange {
+                    start,
+                    end,
+                    ..range
+                })
+            });
+            spans.extend(before.map(|part| (part, other_record.clone())));
+            later_spans.extend(after.map(|part| (part, other_record)));
+        }
+        spans.push((range, record.clone()));
+        spans.append(&mut later_spans);
     }
 
     fn apply_redaction(&mut self, header: &RunHeader) -> Result<(), DecodeError> {
@@ -121,32 +175,45 @@ impl MemoryStore {
         Ok(())
     }
 
-    /// Lists the runs of a download that differ from the unacknowledged runs with their IDs.
-    fn list_different_runs(
-        &self,
-        chunk: &Chunk,
-        headers: &[RunHeader],
-    ) -> Result<Vec<DeltaId>, DecodeError> {
-        let is_pending = |&RunHeader { id, .. }: &RunHeader| {
-            (self.get_acknowledged_length(id.actor)..self.get_actor_length(id.actor))
-                .contains(&id.sequence)
+    /// Returns the length up to which the downloaded `range` of `payload` acknowledges its actor.
+    fn find_equal_length(&self, range: DeltaRange, payload: &Payload) -> Result<u32, DecodeError> {
+        let (start, end) = (
+            self.get_acknowledged_length(range.actor),
+            self.get_actor_length(range.actor),
+        );
+        let Some(overlap) = range.intersect(&DeltaRange {
+            start,
+            end,
+            ..range
+        }) else {
+            return Ok(range.end);
         };
-        if !headers.iter().any(is_pending) {
-            return Ok(Vec::new());
+        let [mut downloaded, mut stored] = [(); 2].map(|()| RunCollector::new(&[overlap]));
+        if payload.has_transcript() {
+            downloaded.add_runs(&payload.clone().into_runs()?)?;
         }
-        let runs = chunk
-            .decode_runs()?
+        for chunk in self.chunks[self.acknowledged_chunk_count..]
+            .iter()
+            .filter(|chunk| chunk.has_transcript())
+        {
+            stored.add_runs(&chunk.decode_runs()?)?;
+        }
+        let different = (stored.runs.iter()).find(|run| {
+            !downloaded
+                .runs
+                .iter()
+                .all(|other| run.has_equal_overlap(other))
+        });
+        let ends = [
+            different.map(|run| run.header.id),
+            downloaded.get_missing_id(),
+            stored.get_missing_id(),
+        ];
+        Ok(ends
             .into_iter()
-            .filter(|run| is_pending(&run.header));
-        let mut different: FxHashMap<_, _> = runs.map(|run| (run.header.id, run)).collect();
-        for chunk in &self.chunks[self.acknowledged_chunk_count..] {
-            for stored in chunk.decode_runs()? {
-                if different.get(&stored.header.id) == Some(&stored) {
-                    different.remove(&stored.header.id);
-                }
-            }
-        }
-        Ok(different.into_keys().collect())
+            .flatten()
+            .map(|id| id.sequence)
+            .fold(range.end, u32::min))
     }
 
     fn acknowledge_length(&mut self, actor: ActorId, length: u32) {
@@ -160,7 +227,8 @@ impl MemoryStore {
         id
     }
 
-    /// Returns every run once, in causal order. Only a redaction changes an earlier chunk.
+    /// Returns every delta once, in causal order. Only a redaction or the arrival of its transcript
+    /// changes an earlier chunk.
     pub fn list_chunks(&self) -> &[Chunk] {
         &self.chunks
     }
@@ -189,13 +257,12 @@ impl MemoryStore {
             .sum()
     }
 
-    /// Returns the uploader of a downloaded delta.
-    pub fn get_uploader(&self, id: DeltaId) -> Option<&str> {
-        let uploaders = &self.actors.get(&id.actor)?.uploaders;
-        uploaders
+    pub fn get_uploader(&self, id: DeltaId) -> Option<&UploaderRecord> {
+        let spans = &self.actors.get(&id.actor)?.uploaders;
+        spans
             .iter()
-            .find(|(end, _)| id.sequence < *end)
-            .map(|(_, uploader)| &**uploader)
+            .find(|(range, _)| range.contains(id))
+            .map(|(_, record)| record)
     }
 }
 
@@ -206,7 +273,7 @@ impl ReplicaStore for MemoryStore {
 
     fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>, StoreError> {
         let mut ranges = Vec::new();
-        for &(actor, end) in self.chunk_lengths[self.acknowledged_chunk_count..]
+        for &DeltaRange { actor, end, .. } in self.chunk_ranges[self.acknowledged_chunk_count..]
             .iter()
             .flatten()
         {
@@ -226,20 +293,20 @@ impl ReplicaStore for MemoryStore {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>, StoreError> {
-        let is_unsent = |&(actor, end): &(ActorId, u32)| {
+    ) -> Result<Vec<Payload>, StoreError> {
+        let is_unsent = |&DeltaRange { actor, end, .. }: &DeltaRange| {
             end > get_sent_length(actor).max(self.get_acknowledged_length(actor))
         };
         let (mut chunks, mut byte_count) = (Vec::new(), 0);
-        for (chunk, lengths) in self
+        for (chunk, ranges) in self
             .chunks
             .iter()
-            .zip(&self.chunk_lengths)
+            .zip(&self.chunk_ranges)
             .skip(self.acknowledged_chunk_count)
         {
-            if lengths.iter().any(is_unsent) {
-                chunks.push(chunk.clone());
-                byte_count += chunk.as_bytes().len();
+            if ranges.iter().any(is_unsent) {
+                chunks.push(Payload::Chunk(chunk.clone()));
+                byte_count += chunk.get_decoded_bytes();
                 if byte_count >= max_bytes {
                     break;
                 }
@@ -261,42 +328,72 @@ impl ReplicaStore for MemoryStore {
             .collect())
     }
 
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
+    fn read_payload(&mut self, id: DeltaId) -> Result<Option<Payload>, StoreError> {
+        let index = self
+            .chunk_ranges
+            .iter()
+            .position(|ranges| ranges.iter().any(|range| range.contains(id)));
+        Ok(index.map(|index| Payload::Chunk(self.chunks[index].clone())))
+    }
+
+    fn list_uploaders(
+        &mut self,
+        range: DeltaRange,
+    ) -> Result<Vec<(DeltaRange, UploaderRecord)>, StoreError> {
+        let spans = self
+            .actors
+            .get(&range.actor)
+            .into_iter()
+            .flat_map(|record| &record.uploaders);
+        Ok(spans
+            .filter(|(other, _)| other.intersect(&range).is_some())
+            .cloned()
+            .collect())
+    }
+
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>, StoreError> {
+        let describe_chunk = |&index: &usize| PendingTranscript {
+            ranges: self.chunk_ranges[index].clone(),
+            decoded_bytes: self.chunks[index].get_decoded_transcript_bytes(),
+        };
+        Ok(self.pending_indexes.iter().map(describe_chunk).collect())
+    }
+
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64, StoreError> {
         let mut state = self.state;
         if !state.merge(&progress.state) {
             return Err(StoreError::Stale);
         }
-        for (actor, length) in progress.acknowledged {
+        for &(actor, length) in &progress.acknowledged {
             self.acknowledge_length(actor, length);
         }
+        for (range, record) in &progress.uploaders {
+            self.record_uploader(*range, record);
+        }
         let mut delta_count = 0;
-        for download in progress.downloads {
-            let (chunk, headers) = download.payload.into_chunk();
-            let different = self
-                .list_different_runs(&chunk, &headers)
-                .map_err(convert_decode_error)?;
-            delta_count += self.save_runs(chunk, headers)?;
-            for (range, uploader) in download.uploaders {
+        for Download {
+            payload,
+            summary,
+            uploaders,
+        } in &progress.downloads
+        {
+            let lengths = uploaders
+                .iter()
+                .map(|(range, _)| self.find_equal_length(*range, payload));
+            let lengths: Vec<_> = lengths.collect::<Result<_, _>>()?;
+            delta_count += self.save_summarized_chunk(payload.to_chunk(), summary)?;
+            for ((range, record), length) in uploaders.iter().zip(lengths) {
                 if range.start <= self.get_acknowledged_length(range.actor) {
-                    let ends = different.iter().filter(|id| id.actor == range.actor);
-                    let end = ends.map(|id| id.sequence).fold(range.end, u32::min);
-                    self.acknowledge_length(range.actor, end);
+                    self.acknowledge_length(range.actor, length);
                 }
-                let uploaders = &mut self.actors.entry(range.actor).or_default().uploaders;
-                match uploaders.last_mut() {
-                    Some((end, last_uploader))
-                        if *last_uploader == uploader || *end >= range.end =>
-                    {
-                        *end = range.end.max(*end)
-                    }
-                    _ => uploaders.push((range.end, uploader)),
-                }
+                self.record_uploader(*range, record);
             }
         }
-        while let Some(lengths) = self.chunk_lengths.get(self.acknowledged_chunk_count)
-            && lengths
+        self.fill_transcripts(progress)?;
+        while let Some(ranges) = self.chunk_ranges.get(self.acknowledged_chunk_count)
+            && ranges
                 .iter()
-                .all(|&(actor, end)| end <= self.get_acknowledged_length(actor))
+                .all(|range| range.end <= self.get_acknowledged_length(range.actor))
         {
             self.acknowledged_chunk_count += 1;
         }
@@ -304,13 +401,21 @@ impl ReplicaStore for MemoryStore {
         Ok(delta_count)
     }
 
-    fn reset_progress(&mut self) -> Result<(), StoreError> {
-        self.state.reset();
+    fn reset_progress(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
+        self.state.reset(cluster);
         self.acknowledged_chunk_count = 0;
         self.actors
             .values_mut()
             .for_each(|record| record.acknowledged_length = 0);
         Ok(())
+    }
+
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError> {
+        let mut headers = Vec::from_iter(self.redactions.iter().map(|run| run.header.clone()));
+        for chunk in &self.chunks {
+            headers.extend(RunSummary::from_chunk(chunk)?.blob_headers);
+        }
+        Ok(headers)
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {

@@ -7,22 +7,32 @@ mod erasure_check;
 mod error;
 mod follower;
 mod inbox;
+mod lease;
 mod memory_store;
+mod reassembly;
 mod requests;
 mod session;
 mod socket;
 mod store;
+mod sync_state;
+mod transcripts;
+mod upload_queue;
 mod uploader;
+
+use cdg_graph::DeltaId;
 
 use self::blobs::BlobConnection;
 use self::dialer::{Dialer, Failure};
 pub use self::error::SyncError;
+use self::inbox::Inbox;
 pub use self::memory_store::MemoryStore;
-use self::requests::SyncRequests;
+use self::reassembly::Reassembly;
+use self::requests::{Goal, SyncRequests};
 use self::session::Session;
 use self::socket::{Socket, Transport};
-pub use self::store::{Download, Payload, Progress, ReplicaStore, StoreError, SyncState};
-use crate::wire::{ClientFrame, StateHashReport};
+pub use self::store::{Download, Payload, PendingTranscript, Progress, ReplicaStore, StoreError};
+pub use self::sync_state::SyncState;
+use crate::wire::{ClientFrame, MAX_PIECE_BYTES, StateHashReport};
 use crate::{ThreadName, split_token};
 
 /// How long the session stays open after a one-shot sync, for the next one to reuse.
@@ -32,6 +42,16 @@ const SESSION_LINGER_MS: u64 = 5000;
 /// host, to a follower, and to the host of the project's blobs.
 pub type SocketId = u64;
 
+/// How much of the log a sync waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Until {
+    /// The replica is *ready*: it has everything except some transcripts, which keep arriving.
+    Files,
+    #[default]
+    Complete,
+}
+
 #[derive(Clone)]
 pub struct ClientConfig {
     pub servers: Vec<String>,
@@ -39,6 +59,8 @@ pub struct ClientConfig {
     pub thread: ThreadName,
     /// Seeds the jitter and the choice of the first server.
     pub seed: u64,
+    /// A larger chunk is uploaded in pieces of this size.
+    pub piece_bytes: usize,
 }
 
 impl ClientConfig {
@@ -48,6 +70,7 @@ impl ClientConfig {
             token,
             thread,
             seed,
+            piece_bytes: MAX_PIECE_BYTES,
         }
     }
 }
@@ -63,7 +86,12 @@ pub struct SyncReport {
     pub connected_ms: u64,
     pub negotiated_ms: u64,
     pub acknowledged_ms: u64,
+    pub ready_ms: u64,
     pub completed_ms: u64,
+    /// The cluster's timeline. It changes with each restore and forced recovery.
+    pub timeline: u64,
+    /// Whether the store had last synced on another timeline, or with another cluster.
+    pub is_new_timeline: bool,
 }
 
 /// The counts are totals since the client was created.
@@ -77,6 +105,9 @@ pub struct SyncStatus {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub hash_mismatch_count: u64,
+    /// The timeline of the last session, and how often the store has met a new one.
+    pub timeline: u64,
+    pub new_timeline_count: u64,
 }
 
 #[derive(Debug)]
@@ -107,7 +138,14 @@ pub struct SyncClient {
     transport: Transport,
     status: SyncStatus,
     requests: SyncRequests,
-    is_live: bool,
+    /// `Some` while live sync is on.
+    live_until: Option<Until>,
+    /// Whether a finished sync has left transcripts to download.
+    has_background_download: bool,
+    may_adopt_cluster: bool,
+    piece_bytes: usize,
+    /// The incomplete items of the last session, for the next one to continue.
+    reassembly: Reassembly,
     linger_deadline_ms: u64,
     /// Whether the last turn stopped at a full inbox, with frames left to decode.
     has_buffered_frames: bool,
@@ -125,7 +163,11 @@ impl SyncClient {
             thread: config.thread,
             status: SyncStatus::default(),
             requests: SyncRequests::default(),
-            is_live: false,
+            live_until: None,
+            has_background_download: false,
+            may_adopt_cluster: false,
+            piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
+            reassembly: Reassembly::default(),
             linger_deadline_ms: 0,
             has_buffered_frames: false,
             state_hash_report: None,
@@ -139,21 +181,50 @@ impl SyncClient {
 
     /// Starts a one-shot sync, and returns the ID that its [`ClientOutput::SyncFinished`] carries.
     pub fn start_sync(&mut self, now_ms: u64, timeout_ms: u64) -> u64 {
+        self.start_sync_until(now_ms, timeout_ms, Until::Complete)
+    }
+
+    pub fn start_sync_until(&mut self, now_ms: u64, timeout_ms: u64, until: Until) -> u64 {
+        self.handle_saved();
+        if let Some(session) = &mut self.session {
+            session.prepare_sync();
+        }
+        self.add_request(now_ms, timeout_ms, Goal::Sync(until))
+    }
+
+    /// Fetches the transcripts of the stored `deltas` ahead of all others. It finishes like a sync,
+    /// with [`SyncError::Unavailable`] if the cluster lacks some.
+    pub fn fetch_transcripts(&mut self, now_ms: u64, timeout_ms: u64, deltas: Vec<DeltaId>) -> u64 {
+        self.session_dialer.cancel_idle_delay();
+        self.add_request(now_ms, timeout_ms, Goal::Transcripts(deltas))
+    }
+
+    fn add_request(&mut self, now_ms: u64, timeout_ms: u64, goal: Goal) -> u64 {
         if self.requests.is_empty() {
             self.session_dialer.reset_backoff();
             self.blob_dialer.reset_backoff();
         }
-        self.handle_saved();
         if let Some(session) = &mut self.session {
-            session.erasure_check.schedule_now();
+            session.transcripts.retry_all();
         }
         self.requests
-            .add_request(now_ms, timeout_ms, self.get_status())
+            .add_request(now_ms, timeout_ms, goal, self.get_status())
+    }
+
+    /// Lets the store move to a cluster other than its own, which then receives all its deltas.
+    pub fn adopt_cluster(&mut self) {
+        self.may_adopt_cluster = true;
     }
 
     /// Starts or stops live sync, which reconnects by itself.
     pub fn set_live(&mut self, is_live: bool) {
-        if std::mem::replace(&mut self.is_live, is_live) != is_live {
+        self.set_live_until(is_live.then_some(Until::Complete));
+    }
+
+    /// `None` stops live sync, and the download of the transcripts that a sync has left.
+    pub fn set_live_until(&mut self, until: Option<Until>) {
+        let had_download = std::mem::take(&mut self.has_background_download);
+        if std::mem::replace(&mut self.live_until, until) != until || had_download {
             self.linger_deadline_ms = 0;
             self.session_dialer.reset_backoff();
             self.handle_saved();
@@ -213,9 +284,9 @@ impl SyncClient {
     pub fn advance(&mut self, now_ms: u64, store: &mut dyn ReplicaStore) {
         self.transport.now_ms = now_ms;
         self.has_buffered_frames = false;
-        if !self.requests.is_empty() {
+        if !self.requests.is_empty() || self.has_background_download {
             self.linger_deadline_ms = now_ms + SESSION_LINGER_MS;
-        } else if !self.is_live && now_ms >= self.linger_deadline_ms {
+        } else if self.live_until.is_none() && now_ms >= self.linger_deadline_ms {
             if let Some(socket) = self.end_session() {
                 socket.close(&mut self.transport);
             }
@@ -235,6 +306,7 @@ impl SyncClient {
             {
                 if !matches!(error, SyncError::Unavailable(_)) {
                     self.requests.fail_all(&mut self.transport, &error);
+                    self.has_background_download = false;
                 }
                 self.status.last_error = Some(error);
             }
@@ -261,7 +333,9 @@ impl SyncClient {
     pub fn get_deadline_ms(&self) -> Option<u64> {
         let now_ms = self.transport.now_ms;
         let Some(session) = &self.session else {
-            let retry_ms = self.is_active().then_some(self.session_dialer.retry_ms)?;
+            let retry_ms = self
+                .needs_session()
+                .then_some(self.session_dialer.retry_ms)?;
             return Some(
                 retry_ms
                     .min(self.requests.get_deadline_ms().unwrap_or(u64::MAX))
@@ -288,7 +362,7 @@ impl SyncClient {
 
     pub fn get_status(&self) -> SyncStatus {
         SyncStatus {
-            is_connected: self.is_live
+            is_connected: self.live_until.is_some()
                 && self.session.as_ref().is_some_and(|session| session.is_open),
             bytes_sent: self.transport.bytes_sent,
             ..self.status.clone()
@@ -296,16 +370,23 @@ impl SyncClient {
     }
 
     fn is_active(&self) -> bool {
-        self.is_live || !self.requests.is_empty()
+        self.live_until.is_some() || !self.requests.is_empty()
+    }
+
+    fn needs_session(&self) -> bool {
+        self.is_active() || self.has_background_download
     }
 
     fn advance_session(&mut self, store: &mut dyn ReplicaStore) -> Result<(), Failure> {
         if self.session.is_some() {
             self.receive_and_store(store)?;
-        } else if self.is_active() && self.session_dialer.retry_ms <= self.transport.now_ms {
+        } else if self.needs_session() && self.session_dialer.retry_ms <= self.transport.now_ms {
             let state = store.get_sync_state()?;
             let socket = self.session_dialer.open_socket(&mut self.transport)?;
-            self.session = Some(Session::open(socket, self.thread.clone(), state).into());
+            let inbox = Inbox::new(state, std::mem::take(&mut self.reassembly));
+            let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
+            session.may_adopt_cluster = self.may_adopt_cluster;
+            self.session = Some(session.into());
         }
         let is_active = self.is_active();
         let Some(session) = &mut self.session else {
@@ -323,12 +404,26 @@ impl SyncClient {
             )?;
             session.send_state_hash(&mut self.state_hash_report);
         }
-        session.set_subscribed(self.is_live);
+        let is_files_first =
+            self.live_until == Some(Until::Files) || self.requests.has_files_goal();
+        session.control_download(&mut self.transport, store, &self.requests, is_files_first)?;
+        session.set_subscribed(self.live_until.is_some());
         self.requests.send_barrier(&mut session.socket);
-        if session.is_open && !self.requests.is_empty() && !session.erasure_check.is_running() {
-            let (stored, status) = (session.inbox.stored, self.get_status());
+        if let Some(refusal) = session.uploader.get_write_refusal() {
+            self.status.last_error = Some(refusal);
+        }
+        if session.is_open {
+            self.has_background_download |= self.requests.has_files_goal();
+            self.has_background_download &= session.has_pending_transcripts();
+        }
+        if let Some(session) = self
+            .session
+            .as_deref()
+            .filter(|session| session.is_open && !self.requests.is_empty())
+        {
+            let status = self.get_status();
             self.requests
-                .finish_completed(&mut self.transport, store, &stored, &status)?;
+                .finish_completed(&mut self.transport, store, session, &status)?;
         }
         Ok(())
     }
@@ -366,11 +461,20 @@ impl SyncClient {
             && (received.is_err() || (commit_ms <= now_ms && !is_deferred))
         {
             self.has_buffered_frames = session.inbox.is_full();
-            let downloaded_actors = &mut session.uploader.downloaded_redaction_actors;
-            downloaded_actors.extend(&session.inbox.redaction_actors);
-            self.status.downloaded_count += session.inbox.commit_progress(store)?;
-            // A download can add runs that only the host can acknowledge, such as early redactions.
-            session.uploader.handle_saved();
+            match session.commit_inbox(now_ms, store) {
+                Ok(delta_count) => {
+                    self.status.downloaded_count += delta_count;
+                    self.status
+                        .last_error
+                        .take_if(|error| matches!(error, SyncError::Storage(_)));
+                }
+                // The session keeps what it has received, so a full disk costs no second download.
+                Err(error @ SyncError::Storage(_)) => {
+                    self.requests.fail_all(&mut self.transport, &error);
+                    (self.status.last_error, self.has_buffered_frames) = (Some(error), false);
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
         received
     }
@@ -435,6 +539,7 @@ impl SyncClient {
         }
         let mut session = self.session.take()?;
         session.close_follower(&mut self.transport);
+        self.reassembly = session.inbox.reassembly;
         Some(session.socket)
     }
 }

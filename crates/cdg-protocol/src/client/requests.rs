@@ -1,15 +1,24 @@
 //! Pending one-shot syncs. Each finishes when the deltas saved before it are acknowledged, and the
-//! log is stored up to a barrier that was sent after it.
+//! log is stored up to a barrier that was sent after it. A fetch of transcripts is a request too.
 
+use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
+use super::session::Session;
 use super::socket::{Socket, Transport};
-use super::{ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncState, SyncStatus};
+use super::{ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, Until};
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
 
+pub enum Goal {
+    Sync(Until),
+    /// The transcripts of these stored deltas.
+    Transcripts(Vec<DeltaId>),
+}
+
 struct SyncRequest {
     id: u64,
+    goal: Goal,
     start_ms: u64,
     deadline_ms: u64,
     start_status: SyncStatus,
@@ -20,6 +29,7 @@ struct SyncRequest {
     connected_ms: Option<u64>,
     negotiated_ms: Option<u64>,
     acknowledged_ms: Option<u64>,
+    ready_ms: Option<u64>,
 }
 
 impl SyncRequest {
@@ -34,7 +44,10 @@ impl SyncRequest {
             connected_ms: get_elapsed_ms(self.connected_ms),
             negotiated_ms: get_elapsed_ms(self.negotiated_ms.or(self.connected_ms)),
             acknowledged_ms: get_elapsed_ms(self.acknowledged_ms),
+            ready_ms: get_elapsed_ms(self.ready_ms),
             completed_ms: get_elapsed_ms(None),
+            timeline: status.timeline,
+            is_new_timeline: status.new_timeline_count > self.start_status.new_timeline_count,
         }
     }
 }
@@ -54,10 +67,43 @@ impl SyncRequests {
         self.pending.iter().map(|request| request.deadline_ms).min()
     }
 
-    pub fn add_request(&mut self, now_ms: u64, timeout_ms: u64, start_status: SyncStatus) -> u64 {
+    /// Returns whether a sync is waiting only for files.
+    pub fn has_files_goal(&self) -> bool {
+        self.pending
+            .iter()
+            .any(|request| matches!(request.goal, Goal::Sync(Until::Files)))
+    }
+
+    /// Returns whether a sync has received the log and its transcript stream up to its barrier.
+    pub fn has_passed_barrier(&self, transcript_offset: u64) -> bool {
+        self.pending.iter().any(|request| {
+            matches!(request.goal, Goal::Sync(Until::Complete))
+                && request
+                    .barrier_offset
+                    .is_some_and(|offset| offset <= transcript_offset)
+        })
+    }
+
+    /// Lists the deltas whose transcripts are requested.
+    pub fn list_requested_deltas(&self) -> Vec<DeltaId> {
+        let lists = self.pending.iter().map(|request| match &request.goal {
+            Goal::Transcripts(deltas) => &deltas[..],
+            Goal::Sync(_) => &[],
+        });
+        lists.flatten().copied().collect()
+    }
+
+    pub fn add_request(
+        &mut self,
+        now_ms: u64,
+        timeout_ms: u64,
+        goal: Goal,
+        start_status: SyncStatus,
+    ) -> u64 {
         self.last_id += 1;
         self.pending.push(SyncRequest {
             id: self.last_id,
+            goal,
             start_ms: now_ms,
             deadline_ms: now_ms.saturating_add(timeout_ms),
             start_status,
@@ -67,6 +113,7 @@ impl SyncRequests {
             connected_ms: None,
             negotiated_ms: None,
             acknowledged_ms: None,
+            ready_ms: None,
         });
         self.last_id
     }
@@ -108,16 +155,17 @@ impl SyncRequests {
             .for_each(|request| request.negotiated_ms = Some(now_ms));
     }
 
-    /// Finishes the requests that are complete. `stored` is the state of an open session.
+    /// Finishes the requests that are complete. `session` must be open.
     pub fn finish_completed(
         &mut self,
         transport: &mut Transport,
         store: &mut dyn ReplicaStore,
-        stored: &SyncState,
+        session: &Session,
         status: &SyncStatus,
     ) -> Result<(), StoreError> {
         // The store is the authority, because another process may upload these deltas.
         let ranges = store.list_unacknowledged()?;
+        let (stored, uploader) = (&session.inbox.stored, &session.uploader);
         if !store.get_sync_state()?.merge(stored) {
             return Err(StoreError::Stale);
         }
@@ -137,18 +185,36 @@ impl SyncRequests {
             request.acknowledged_ms = unacknowledged
                 .is_empty()
                 .then(|| request.acknowledged_ms.unwrap_or(now_ms));
-            let is_complete = unacknowledged.is_empty()
-                && request
-                    .barrier_offset
-                    .is_some_and(|offset| offset <= stored.downloaded.offset);
-            if is_complete {
-                let result = Ok(request.create_report(now_ms, status));
-                transport.outputs.push_back(ClientOutput::SyncFinished {
-                    request: request.id,
-                    result,
-                });
+            let barrier_offset = request.barrier_offset.unwrap_or(u64::MAX);
+            let is_uploaded =
+                unacknowledged.is_empty() || (uploader.is_read_only() && uploader.is_idle());
+            let is_ready = is_uploaded
+                && barrier_offset <= stored.downloaded.offset
+                && session.is_reconciled();
+            if is_ready {
+                request.ready_ms.get_or_insert(now_ms);
             }
-            !is_complete
+            let has_transcripts =
+                barrier_offset <= stored.transcript_offset && session.transcripts.is_settled();
+            let result = match &request.goal {
+                Goal::Transcripts(deltas) => session.transcripts.get_result(deltas),
+                Goal::Sync(until) if is_ready && (*until == Until::Files || has_transcripts) => {
+                    Some(
+                        uploader
+                            .get_write_refusal()
+                            .filter(|_| !unacknowledged.is_empty())
+                            .map_or(Ok(()), Err),
+                    )
+                }
+                Goal::Sync(_) => None,
+            };
+            let output = result.map(|result| ClientOutput::SyncFinished {
+                request: request.id,
+                result: result.map(|()| request.create_report(now_ms, status)),
+            });
+            output
+                .map(|output| transport.outputs.push_back(output))
+                .is_none()
         });
         Ok(())
     }

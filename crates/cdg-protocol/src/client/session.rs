@@ -5,43 +5,63 @@ use super::dialer::Failure;
 use super::erasure_check::ErasureCheck;
 use super::follower::FollowerConnection;
 use super::inbox::Inbox;
+use super::lease::LeaseState;
 use super::requests::SyncRequests;
 use super::socket::{Socket, Transport};
+use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
-use super::{ReplicaStore, SyncError, SyncState, SyncStatus};
-use crate::ThreadName;
-use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
+use super::{ReplicaStore, SyncError, SyncStatus};
+use crate::wire::{
+    ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest, ServerFrame,
+    SessionInfo,
+};
+use crate::{ClusterIdentity, ExpectedCluster, Refusal, ThreadName};
 
 pub struct Session {
     thread: ThreadName,
     pub socket: Socket,
     pub follower: Option<FollowerConnection>,
     pub is_open: bool,
+    pub may_adopt_cluster: bool,
+    /// The cluster's timeline, while the store's blobs are being offered on it.
+    new_timeline: Option<u64>,
     failover_hint: FailoverHint,
+    delivery: Delivery,
+    /// The number of the host's latest delegation.
+    delegation_number: u64,
+    lease: LeaseState,
     is_subscribed: bool,
     sent_state_hash: Option<ClientFrame>,
     pub uploader: Uploader,
     pub inbox: Inbox,
+    pub transcripts: TranscriptFetcher,
     pub erasure_check: ErasureCheck,
 }
 
 impl Session {
-    pub fn open(mut socket: Socket, thread: ThreadName, state: SyncState) -> Self {
-        socket.send_frame(&ClientFrame::Open {
+    pub fn open(mut socket: Socket, thread: ThreadName, inbox: Inbox, piece_bytes: usize) -> Self {
+        socket.send_frame(&ClientFrame::Open(Box::new(OpenRequest {
             thread: thread.clone(),
-            downloaded: state.downloaded,
-            acknowledged: state.acknowledged,
-        });
+            cluster: inbox.stored.cluster,
+            cursors: [inbox.stored.downloaded, inbox.stored.acknowledged],
+            position: inbox.get_position(),
+        })));
         Self {
             thread,
             socket,
             follower: None,
             is_open: false,
+            may_adopt_cluster: false,
+            new_timeline: None,
             failover_hint: FailoverHint::default(),
+            delivery: Delivery::Whole,
+            delegation_number: 0,
+            lease: LeaseState::default(),
             is_subscribed: false,
             sent_state_hash: None,
-            uploader: Uploader::default(),
-            inbox: Inbox::new(state),
+            uploader: Uploader::new(piece_bytes),
+            inbox,
+            transcripts: TranscriptFetcher::default(),
             erasure_check: ErasureCheck::default(),
         }
     }
@@ -53,6 +73,94 @@ impl Session {
             hint.max_idle_delay_ms = 0;
         }
         hint
+    }
+
+    /// Repeats the checks that each sync needs.
+    pub fn prepare_sync(&mut self) {
+        self.erasure_check.schedule_now();
+        self.uploader.prepare_sync();
+        self.inbox.cancel_backoff();
+        self.lease.is_store_ahead = true;
+    }
+
+    /// Returns whether the cluster has the blobs and the text that it had lost and this store holds,
+    /// and the store knows the project's erased blobs.
+    pub fn is_reconciled(&self) -> bool {
+        self.new_timeline.is_none()
+            && !self.uploader.has_fills()
+            && !self.erasure_check.is_running()
+    }
+
+    pub fn has_pending_transcripts(&self) -> bool {
+        self.inbox.stored.transcript_offset < self.inbox.stored.downloaded.offset
+            || !self.transcripts.is_settled()
+    }
+
+    /// Tells the host how to deliver the log, and asks for the transcripts that its stream left out.
+    pub fn control_download(
+        &mut self,
+        transport: &mut Transport,
+        store: &mut dyn ReplicaStore,
+        requests: &SyncRequests,
+        is_files_first: bool,
+    ) -> Result<(), SyncError> {
+        let (now_ms, was_paused) = (transport.now_ms, self.delivery == Delivery::Paused);
+        let is_downloading = self.inbox.expects_items() || self.is_fetching();
+        let may_download =
+            self.lease
+                .update(now_ms, store, is_downloading, self.inbox.has_downloads());
+        let has_skipped = self.is_open
+            && std::mem::take(&mut self.lease.is_store_ahead)
+            && self.inbox.merge_stored_state(store)?;
+        if !may_download {
+            self.close_follower(transport);
+        } else if has_skipped || was_paused {
+            self.close_follower(transport);
+            self.send_resume(false);
+        }
+        let delivery = match (may_download, is_files_first) {
+            (false, _) => Delivery::Paused,
+            (true, true) => Delivery::FilesFirst,
+            (true, false) => Delivery::Whole,
+        };
+        if std::mem::replace(&mut self.delivery, delivery) != delivery {
+            self.socket.send_frame(&ClientFrame::SetDelivery(delivery));
+        }
+        if let Some(timeline) = self
+            .new_timeline
+            .filter(|_| self.uploader.blobs.is_finished())
+        {
+            self.inbox.get_state_mut().timeline = timeline;
+            self.new_timeline
+                .take_if(|_| self.inbox.stored.timeline == timeline);
+        }
+        let stored = &self.inbox.stored;
+        let is_stream_finished = stored.transcript_offset >= stored.downloaded.offset
+            || requests.has_passed_barrier(stored.transcript_offset);
+        let urgent_deltas = requests.list_requested_deltas();
+        if self.is_open {
+            self.transcripts.send_request(
+                now_ms,
+                &mut self.socket,
+                store,
+                &urgent_deltas,
+                is_stream_finished,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Stores what the session has received, and returns the number of new deltas.
+    pub fn commit_inbox(
+        &mut self,
+        now_ms: u64,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<u64, SyncError> {
+        let commit = self.inbox.commit_progress(now_ms, store)?;
+        self.transcripts.handle_commit(&commit);
+        // The store may hold saves of other processes, or deltas that a download did not acknowledge.
+        self.uploader.handle_saved();
+        Ok(commit.delta_count)
     }
 
     pub fn set_subscribed(&mut self, is_subscribed: bool) {
@@ -86,35 +194,39 @@ impl Session {
         {
             match frame {
                 ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
-                ServerFrame::CursorMismatch => {
-                    store.reset_progress()?;
-                    return Err(SyncError::Unavailable(
-                        "the host's log lacks entries that this replica has seen".into(),
-                    )
-                    .into());
+                ServerFrame::CursorMismatch {
+                    cluster,
+                    is_expected_cluster,
+                } => {
+                    self.reset_store(store, cluster, is_expected_cluster, status)?;
+                    return Err(Failure::Refused(Refusal::Redirect {
+                        address: self.socket.address.clone(),
+                    }));
                 }
-                ServerFrame::Opened(hint) => {
-                    (self.is_open, self.failover_hint, status.last_error) = (true, hint, None);
-                }
+                ServerFrame::Opened(info) => self.handle_opened(store, info, status)?,
                 ServerFrame::Inventory { lengths } => {
                     self.uploader.handle_inventory(&lengths)?;
                     requests.record_negotiation(transport.now_ms);
                 }
                 ServerFrame::Acknowledged {
                     cursor,
-                    is_downloaded,
+                    is_appended,
                 } => {
-                    let (ranges, uploaded_count) = self.uploader.handle_acknowledgement()?;
-                    status.uploaded_count += uploaded_count;
-                    status.last_error = None;
-                    self.inbox.add_acknowledged(
-                        cursor,
-                        ranges.iter().map(|range| (range.actor, range.end)),
-                    );
-                    if is_downloaded {
-                        self.inbox.advance_cursor(cursor);
-                    }
+                    let sent = self.uploader.handle_acknowledgement()?;
+                    (status.uploaded_count, status.last_error) =
+                        (status.uploaded_count + sent.get_uploaded_count(), None);
+                    self.inbox.add_acknowledged(cursor, sent, is_appended);
                 }
+                ServerFrame::PieceStored { byte_count } => {
+                    self.uploader.handle_piece_stored(byte_count)?
+                }
+                ServerFrame::MissingTranscripts(entries) => {
+                    self.uploader.handle_missing_transcripts(entries)
+                }
+                ServerFrame::UploadsRefused {
+                    accepted_count,
+                    delay_ms: 0,
+                } => self.uploader.handle_refusal(accepted_count, 0),
                 ServerFrame::UploadsRefused {
                     accepted_count,
                     delay_ms,
@@ -134,16 +246,16 @@ impl Session {
                 ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
                 ServerFrame::Delegate {
                     address,
-                    end_offset,
-                } => self.start_delegation(transport, address, end_offset),
+                    number,
+                    delegation,
+                } => {
+                    self.delegation_number = number;
+                    self.start_delegation(transport, address, delegation);
+                }
                 ServerFrame::Recall => {
-                    if self
-                        .follower
-                        .as_ref()
-                        .is_some_and(FollowerConnection::is_fetching)
-                    {
+                    if self.is_fetching() {
                         self.close_follower(transport);
-                        self.send_resume();
+                        self.send_resume(false);
                     }
                 }
                 ServerFrame::StateHashMismatch => {
@@ -152,13 +264,77 @@ impl Session {
                         the same version: run `cdg verify` on both";
                     return Err(SyncError::Corrupt(message.into()).into());
                 }
-                entry => self.inbox.add_entry(entry)?,
+                frame => self.inbox.add_frame(frame)?,
             }
         }
         Ok(())
     }
 
-    fn start_delegation(&mut self, transport: &mut Transport, address: String, end_offset: u64) {
+    fn handle_opened(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        info: SessionInfo,
+        status: &mut SyncStatus,
+    ) -> Result<(), SyncError> {
+        let (state, timeline) = (self.inbox.get_state_mut(), info.cluster.timeline);
+        if std::mem::replace(&mut state.cluster, ExpectedCluster::Id(info.cluster.id))
+            == ExpectedCluster::Any
+        {
+            state.timeline = timeline;
+        } else if state.timeline != timeline {
+            self.new_timeline = Some(timeline);
+            status.new_timeline_count += 1;
+            if info.has_write_role {
+                for header in store.list_blob_headers()? {
+                    self.uploader.blobs.add_header(&header);
+                }
+            }
+        }
+        self.uploader
+            .handle_opened(info.user, info.has_write_role, self.thread.get_project());
+        (self.is_open, self.failover_hint) = (true, info.hint);
+        (status.timeline, status.last_error) = (timeline, None);
+        Ok(())
+    }
+
+    /// Makes the store offer all its deltas to `cluster`, unless it belongs to another one.
+    fn reset_store(
+        &self,
+        store: &mut dyn ReplicaStore,
+        cluster: ClusterIdentity,
+        is_expected_cluster: bool,
+        status: &mut SyncStatus,
+    ) -> Result<(), SyncError> {
+        if !is_expected_cluster && !self.may_adopt_cluster {
+            return Err(SyncError::Invalid(format!(
+                "{} is not the cluster that this store of thread {} has synced with, so nothing was \
+                 sent or received: check CDG_SERVER, or run `cdg sync --adopt-cluster` to move the \
+                 store and its whole history there",
+                self.socket.address, self.thread
+            )));
+        }
+        status.new_timeline_count += u64::from(!is_expected_cluster);
+        Ok(store.reset_progress(cluster.id)?)
+    }
+
+    fn is_fetching(&self) -> bool {
+        self.follower
+            .as_ref()
+            .is_some_and(FollowerConnection::is_fetching)
+    }
+
+    fn start_delegation(
+        &mut self,
+        transport: &mut Transport,
+        mut address: String,
+        delegation: Delegation,
+    ) {
+        if self.delivery == Delivery::Paused {
+            return;
+        }
+        if address.is_empty() {
+            address.clone_from(&self.socket.address);
+        }
         if self
             .follower
             .as_ref()
@@ -169,7 +345,12 @@ impl Session {
         let follower = self
             .follower
             .get_or_insert_with(|| FollowerConnection::connect(transport, address));
-        follower.start_fetch(&self.thread, &self.inbox, end_offset);
+        follower.start_fetch(FetchRequest {
+            thread: self.thread.clone(),
+            delegation,
+            delivery: self.delivery,
+            position: self.inbox.get_position(),
+        });
     }
 
     fn receive_from_follower(&mut self, transport: &mut Transport) {
@@ -179,16 +360,19 @@ impl Session {
         let was_fetching = follower.is_fetching();
         let result = follower.receive_entries(transport.now_ms, &mut self.inbox);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {
-            self.send_resume();
+            self.send_resume(result.is_err());
         }
         if result.is_err() {
             self.close_follower(transport);
         }
     }
 
-    fn send_resume(&mut self) {
-        let offset = self.inbox.get_received_cursor().offset;
-        self.socket.send_frame(&ClientFrame::Resume { offset });
+    fn send_resume(&mut self, has_failed: bool) {
+        self.socket.send_frame(&ClientFrame::Resume {
+            position: self.inbox.get_position().into(),
+            delegation_number: self.delegation_number,
+            has_failed,
+        });
     }
 
     pub fn close_follower(&mut self, transport: &mut Transport) {
@@ -228,6 +412,8 @@ impl Session {
     pub fn get_deadline_ms(&self, now_ms: u64, is_uploading: bool) -> u64 {
         let deadlines = [
             self.inbox.get_commit_ms(),
+            self.lease.get_deadline_ms(),
+            self.transcripts.get_deadline_ms(),
             self.erasure_check
                 .get_deadline_ms()
                 .filter(|_| is_uploading),

@@ -1,112 +1,71 @@
 //! What the client state machine needs from a replica's store.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::{BlobId, Chunk, DecodeError, Run, RunHeader};
-use cdg_graph::ActorId;
+use cdg_graph::{ActorId, DeltaId};
 
-use crate::{Cursor, DeltaRange};
+use super::SyncState;
+use crate::{ClusterId, DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
 
-const FORMAT_VERSION: u8 = 1;
-
-/// What a store knows about its thread's log. The encoding is `version generation cursor cursor`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SyncState {
-    /// Counts resets, so that progress from before a reset is not recorded after it.
-    generation: u64,
-    /// The store holds this prefix of the log.
-    pub(super) downloaded: Cursor,
-    /// This prefix of the log holds every delta that the store counts as acknowledged.
-    pub(super) acknowledged: Cursor,
-}
-
-impl SyncState {
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut output = vec![FORMAT_VERSION];
-        write_varint(&mut output, self.generation);
-        self.downloaded.encode(&mut output);
-        self.acknowledged.encode(&mut output);
-        output
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let reader = &mut Reader::new(bytes);
-        reader.expect_version(FORMAT_VERSION)?;
-        let state = Self {
-            generation: reader.read_varint()?,
-            downloaded: Cursor::decode(reader)?,
-            acknowledged: Cursor::decode(reader)?,
-        };
-        reader.expect_end().map(|()| state)
-    }
-
-    /// Takes the further cursors of `other`. Returns false, and changes nothing, if a reset lies
-    /// between the two states.
-    #[must_use]
-    pub fn merge(&mut self, other: &Self) -> bool {
-        if self.generation == other.generation {
-            self.downloaded.advance_to(other.downloaded);
-            self.acknowledged.advance_to(other.acknowledged);
-        }
-        self.generation == other.generation
-    }
-
-    pub fn reset(&mut self) {
-        *self = Self {
-            generation: self.generation + 1,
-            ..Self::default()
-        };
-    }
-}
-
+/// Runs in causal order.
 #[derive(Clone, Debug)]
 pub enum Payload {
-    Chunk {
-        chunk: Chunk,
-        headers: Vec<RunHeader>,
-    },
-    /// A live edit.
+    /// It may lack its transcript, unless it holds a redaction that the store lacks.
+    Chunk(Chunk),
     Runs(Vec<Run>),
 }
 
 impl Payload {
-    pub fn into_chunk(self) -> (Chunk, Vec<RunHeader>) {
+    pub fn to_chunk(&self) -> Chunk {
         match self {
-            Self::Chunk { chunk, headers } => (chunk, headers),
-            Self::Runs(runs) => (
-                Chunk::encode(&runs),
-                runs.into_iter().map(|run| run.header).collect(),
-            ),
+            Self::Chunk(chunk) => chunk.clone(),
+            Self::Runs(runs) => Chunk::encode(runs),
         }
     }
 
-    pub fn list_headers(&self) -> impl Iterator<Item = &RunHeader> {
-        let (headers, runs): (&[RunHeader], &[Run]) = match self {
-            Self::Chunk { headers, .. } => (headers, &[]),
-            Self::Runs(runs) => (&[], runs),
-        };
-        headers.iter().chain(runs.iter().map(|run| &run.header))
+    pub fn has_transcript(&self) -> bool {
+        !matches!(self, Self::Chunk(chunk) if !chunk.has_transcript())
+    }
+
+    /// Fails for a chunk without its transcript.
+    pub fn into_runs(self) -> Result<Vec<Run>, DecodeError> {
+        match self {
+            Self::Chunk(chunk) => chunk.decode_runs(),
+            Self::Runs(runs) => Ok(runs),
+        }
     }
 }
 
-/// One entry of the thread's log.
+/// One entry of the thread's log, which the host has validated.
 #[derive(Clone, Debug)]
 pub struct Download {
     pub payload: Payload,
-    /// The authenticated uploader of every delta in the payload. It is empty for redactions that
-    /// arrive ahead of their own entry.
-    pub uploaders: Vec<(DeltaRange, Arc<str>)>,
+    pub summary: RunSummary,
+    /// The uploader of every delta in the payload. It is empty for an entry that was fetched only
+    /// for its transcript.
+    pub uploaders: Vec<(DeltaRange, UploaderRecord)>,
 }
 
+/// Applied in the order of its fields.
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
-    /// In log order. They may hold runs that the store has.
-    pub downloads: Vec<Download>,
+    pub state: SyncState,
     /// The lengths that the host has acknowledged. An actor may repeat.
     pub acknowledged: Vec<(ActorId, u32)>,
-    pub state: SyncState,
+    /// What the host recorded for this replica's uploads.
+    pub uploaders: Vec<(DeltaRange, UploaderRecord)>,
+    /// In causal order. They may hold deltas that the store has, also as the first part of a run.
+    pub downloads: Vec<Download>,
+    /// Transcript parts, each with a delta of its chunk. One that fits no stored files part is
+    /// ignored.
+    pub transcripts: Vec<(DeltaId, Bytes)>,
+}
+
+/// A stored chunk that lacks its transcript.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingTranscript {
+    pub ranges: DeltaRanges,
+    pub decoded_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,21 +78,22 @@ pub enum StoreError {
     Storage(String),
 }
 
-/// The store of one thread. Beside deltas and blobs, it keeps a [`SyncState`] and the acknowledged
-/// length of each actor. Several processes may share it.
+/// The store of one thread. Beside deltas and blobs, it keeps a [`SyncState`], the acknowledged
+/// length of each actor, and the uploaders of deltas. Several processes may share it.
 pub trait ReplicaStore {
     fn get_sync_state(&mut self) -> Result<SyncState, StoreError>;
 
     /// Lists the unacknowledged deltas of each actor that has some, oldest actor first.
     fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>, StoreError>;
 
-    /// Reads, in save order, the chunks that hold an unacknowledged delta whose sequence number is
-    /// at least `get_sent_length` of its actor. Stops once they reach `max_bytes`.
+    /// Reads, in commit order and in their stored form, the saves and chunks that hold an
+    /// unacknowledged delta whose sequence number is at least `get_sent_length` of its actor. They
+    /// may hold other deltas too. Stops once their decoded size reaches `max_bytes`.
     fn read_unacknowledged(
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>, StoreError>;
+    ) -> Result<Vec<Payload>, StoreError>;
 
     /// Reads the unacknowledged redactions whose actor has a `get_sent_length` of 0.
     fn read_unacknowledged_redactions(
@@ -141,15 +101,45 @@ pub trait ReplicaStore {
         get_sent_length: &dyn Fn(ActorId) -> u32,
     ) -> Result<Vec<Run>, StoreError>;
 
-    /// In one transaction: merges the sync state, or fails with [`StoreError::Stale`]; stores the
-    /// new runs; and raises the acknowledged lengths. Returns the number of new deltas.
-    ///
-    /// Each range in [`Download::uploaders`] that continues an acknowledged prefix extends it, up
-    /// to the first stored run that differs from the downloaded one.
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError>;
+    /// Reads the save or the chunk that holds the delta `id`.
+    fn read_payload(&mut self, id: DeltaId) -> Result<Option<Payload>, StoreError>;
 
-    /// In one transaction: resets the sync state, and makes every delta unacknowledged.
-    fn reset_progress(&mut self) -> Result<(), StoreError>;
+    /// Lists the recorded uploaders that overlap `range`, in ascending order.
+    fn list_uploaders(
+        &mut self,
+        range: DeltaRange,
+    ) -> Result<Vec<(DeltaRange, UploaderRecord)>, StoreError>;
+
+    /// Lists the chunks that lack their transcripts, in commit order.
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>, StoreError>;
+
+    /// Takes or renews the right to run a large download for all processes that share the store.
+    /// Returns false while another process has it. It only saves bandwidth.
+    fn acquire_download_lease(&mut self) -> bool {
+        true
+    }
+
+    fn release_download_lease(&mut self) {}
+
+    /// Stores `progress` in one transaction, and returns the number of new deltas. After an error
+    /// nothing has changed, and the call may be repeated.
+    ///
+    /// - If [`SyncState::merge`] fails, the error is [`StoreError::Stale`].
+    /// - The downloads that have transcripts complete each pending chunk that they cover together.
+    /// - Each range in [`Download::uploaders`] that continues an acknowledged prefix extends it, up
+    ///   to the first delta that was stored before and differs from the downloaded one. Without both
+    ///   transcripts, deltas count as different.
+    /// - An uploader replaces the one that was recorded for the same delta.
+    /// - The store's redactions are applied to downloads and to transcripts.
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64, StoreError>;
+
+    /// In one transaction: calls [`SyncState::reset`], and makes every delta unacknowledged. The
+    /// recorded uploaders stay.
+    fn reset_progress(&mut self, cluster: ClusterId) -> Result<(), StoreError>;
+
+    /// Lists the headers of all runs that need blobs or redact them. It is called once for each new
+    /// timeline, so it may read the whole store.
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError>;
 
     /// Returns whether the blob is stored or redacted.
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError>;

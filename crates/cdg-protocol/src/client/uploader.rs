@@ -1,37 +1,34 @@
 //! The upload half of a session: negotiation, then a window of pipelined uploads.
 //!
-//! The store records each acknowledgement, so a new session resumes after the last one.
-//! Redactions go first, so the host never holds placeholders without their redaction. Runs whose
-//! IDs the host has are replaced by a digest, so only equal content is acknowledged.
+//! The store records each acknowledgement, so a new session resumes after the last one. Within a
+//! large chunk it resumes after the last piece that the host has committed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use cdg_delta::{Chunk, DecodeError, Run};
-use cdg_graph::ActorId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use bytes::Bytes;
 
 use super::blob_upload::BlobUpload;
 use super::socket::Socket;
+use super::upload_queue::{QueuedUpload, SentDeltas, UploadQueue};
 use super::{ReplicaStore, SyncError};
-use crate::DeltaRange;
-use crate::wire::{ClientFrame, DeltaRanges, MAX_OFFER_COUNT, RunDigest, Upload};
+use crate::wire::{ClientFrame, ContentHash, MAX_OFFER_COUNT, Upload, compute_content_hash};
+use crate::{DeltaRange, DeltaRanges};
 
 const WINDOW_BYTES: usize = 2 << 20;
 /// When this many uploads are unacknowledged, further saves wait and then share one upload.
 const WINDOW_UPLOAD_COUNT: usize = 16;
 /// The most actors in a session's first offer. It keeps the handshake under 256 bytes.
-const SAMPLE_COUNT: usize = 10;
-/// Smaller stored chunks are repacked before an upload, because they compress poorly.
-const MIN_UNCHANGED_CHUNK_BYTES: usize = 32 << 10;
-/// The decoded size at which a digest takes no further run.
-const DIGEST_BYTES: usize = 2 << 20;
+const SAMPLE_COUNT: usize = 8;
 
-/// An upload or a digest that the host has not acknowledged.
+/// A frame that the host has not acknowledged.
+#[derive(Default)]
 struct SentFrame {
-    ranges: DeltaRanges,
-    /// Both counts are 0 for a digest.
+    deltas: SentDeltas,
     byte_count: usize,
-    delta_count: u64,
+    /// For a piece, the hash of its chunk.
+    piece_hash: Option<ContentHash>,
+    fill_offset: Option<u64>,
 }
 
 #[derive(Default)]
@@ -55,35 +52,80 @@ pub struct Uploader {
     phase: Phase,
     /// Whether every unacknowledged delta has been read from the store.
     is_drained: bool,
-    /// The length of each actor in the uploads that are queued, in flight or just acknowledged.
-    sent_lengths: FxHashMap<ActorId, u32>,
-    /// The host's length of each offered actor of which it has unacknowledged deltas.
-    host_lengths: FxHashMap<ActorId, u32>,
-    /// The cause may be a redaction that the store lacks, so the host must see the runs.
-    has_digest_mismatch: bool,
-    /// They are sent before `queue`, whose runs may depend on theirs.
-    digests: VecDeque<RunDigest>,
-    queue: VecDeque<Upload>,
+    /// Whether the host has opened the session, which proves that it is the store's cluster.
+    is_open: bool,
+    /// For a token without the write role: the error that a local save causes.
+    role_error: Option<SyncError>,
+    has_refused_saves: bool,
+    queue: UploadQueue,
+    /// The entries whose transcripts the host lacks, and that the store may be able to fill.
+    missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    piece_bytes: usize,
+    /// The hash of the first queued chunk and its sent bytes, while it travels in pieces.
+    transfer: Option<(ContentHash, usize)>,
+    /// Whether the host was asked for its stored pieces. Only the first large chunk can have any.
+    has_probed: bool,
     in_flight: VecDeque<SentFrame>,
     acknowledged_count: u64,
     /// The queue waits until these blobs are durable.
     pub blobs: BlobUpload,
-    /// These came from the host, and are sent back only to be acknowledged. Each has one delta.
-    pub downloaded_redaction_actors: FxHashSet<ActorId>,
 }
 
 impl Uploader {
+    pub fn new(piece_bytes: usize) -> Self {
+        Self {
+            piece_bytes,
+            ..Self::default()
+        }
+    }
+
+    pub fn handle_opened(&mut self, user: Arc<str>, has_write_role: bool, project: &str) {
+        self.role_error = (!has_write_role).then(|| {
+            SyncError::Unauthorized(format!(
+                "user {user:?} lacks the write role in project {project:?}: the store keeps its \
+                 unacknowledged saves, and downloads continue"
+            ))
+        });
+        (self.is_open, self.queue.user, self.queue.is_read_only) = (true, user, !has_write_role);
+    }
+
     pub fn handle_saved(&mut self) {
         self.is_drained = false;
     }
 
-    /// Returns whether every saved delta is acknowledged.
+    /// Makes a reader ask again whether others have uploaded its unacknowledged deltas.
+    pub fn prepare_sync(&mut self) {
+        if self.is_read_only()
+            && matches!(self.phase, Phase::Streaming)
+            && self.queue.uploads.is_empty()
+            && self.in_flight.is_empty()
+        {
+            (self.phase, self.queue.has_digest_mismatch) = (Phase::Starting, false);
+        }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.role_error.is_some()
+    }
+
+    /// Returns the error of a reader whose store has saves that no host has ever accepted.
+    pub fn get_write_refusal(&self) -> Option<SyncError> {
+        self.role_error
+            .as_ref()
+            .filter(|_| self.has_refused_saves)
+            .cloned()
+    }
+
+    /// Returns whether every saved delta that the session can upload is acknowledged.
     pub fn is_idle(&self) -> bool {
         matches!(self.phase, Phase::Streaming)
             && self.is_drained
-            && self.digests.is_empty()
-            && self.queue.is_empty()
+            && self.queue.uploads.is_empty()
             && self.in_flight.is_empty()
+    }
+
+    pub fn has_fills(&self) -> bool {
+        !self.missing_transcripts.is_empty()
     }
 
     pub fn is_waiting_for_host(&self) -> bool {
@@ -103,12 +145,12 @@ impl Uploader {
                 "inventory without an offer",
             ));
         };
-        self.host_lengths = std::iter::zip(ranges, lengths)
-            .filter(|(range, length)| **length > range.start && !self.has_digest_mismatch)
+        self.queue.host_lengths = std::iter::zip(ranges, lengths)
+            .filter(|(range, length)| **length > range.start)
             .map(|(range, &length)| (range.actor, length))
             .collect();
         // If the host has some of the sample, it probably has some of the other actors too.
-        self.phase = if *is_sample && !self.host_lengths.is_empty() {
+        self.phase = if *is_sample && !self.queue.host_lengths.is_empty() {
             Phase::Paused { retry_ms: 0 }
         } else {
             Phase::Streaming
@@ -117,26 +159,52 @@ impl Uploader {
         Ok(())
     }
 
-    /// Returns the ranges of the oldest upload, which is now committed, and the number of deltas
-    /// that it transferred.
-    pub fn handle_acknowledgement(&mut self) -> Result<(DeltaRanges, u64), SyncError> {
+    pub fn handle_missing_transcripts(&mut self, entries: Vec<(u64, DeltaRanges)>) {
+        if !self.is_read_only() {
+            self.missing_transcripts.extend(entries);
+        }
+    }
+
+    fn pop_sent_frame(&mut self, is_piece: bool) -> Result<SentFrame, SyncError> {
         self.acknowledged_count += 1;
-        let oldest = self.in_flight.pop_front();
+        let oldest = self
+            .in_flight
+            .pop_front_if(|sent| sent.piece_hash.is_some() == is_piece);
         oldest
-            .map(|sent| (sent.ranges, sent.delta_count))
             .ok_or_else(|| SyncError::from_protocol_violation("acknowledgement without an upload"))
+    }
+
+    /// Returns the deltas of the oldest upload, which is now committed.
+    pub fn handle_acknowledgement(&mut self) -> Result<SentDeltas, SyncError> {
+        let sent = self.pop_sent_frame(false)?;
+        if let Some(offset) = sent.fill_offset {
+            self.missing_transcripts.remove(&offset);
+        }
+        Ok(sent.deltas)
+    }
+
+    pub fn handle_piece_stored(&mut self, byte_count: u32) -> Result<(), SyncError> {
+        let piece_hash = self.pop_sent_frame(true)?.piece_hash;
+        if let Some((_, sent_bytes)) = self
+            .transfer
+            .as_mut()
+            .filter(|(hash, _)| Some(*hash) == piece_hash)
+        {
+            *sent_bytes = (*sent_bytes).max(byte_count as usize);
+        }
+        Ok(())
     }
 
     pub fn handle_refusal(&mut self, accepted_count: u64, retry_ms: u64) {
         self.in_flight
             .truncate(accepted_count.saturating_sub(self.acknowledged_count) as usize);
-        self.queue.clear();
-        self.digests.clear();
+        self.queue.uploads.clear();
+        (self.transfer, self.has_probed) = (None, false);
         self.phase = Phase::Paused { retry_ms };
     }
 
     pub fn handle_digest_mismatch(&mut self, accepted_count: u64) {
-        self.has_digest_mismatch = true;
+        self.queue.has_digest_mismatch = true;
         self.handle_refusal(accepted_count, 0);
     }
 
@@ -149,19 +217,17 @@ impl Uploader {
         store: &mut dyn ReplicaStore,
         is_store_current: bool,
     ) -> Result<(), SyncError> {
-        let is_settled = is_store_current
-            && self.in_flight.is_empty()
-            && self.digests.is_empty()
-            && self.queue.is_empty();
+        let is_settled =
+            is_store_current && self.in_flight.is_empty() && self.queue.uploads.is_empty();
         if is_settled {
-            self.sent_lengths.clear();
+            self.queue.sent_lengths.clear();
         }
         match self.phase {
             Phase::Starting => self.send_offer(socket, store, SAMPLE_COUNT),
             Phase::Paused { retry_ms } if is_settled && retry_ms <= now_ms => {
                 self.send_offer(socket, store, MAX_OFFER_COUNT)
             }
-            Phase::Streaming if is_store_current => self.fill_window(socket, store),
+            Phase::Streaming if is_store_current && self.is_open => self.fill_window(socket, store),
             _ => Ok(()),
         }
     }
@@ -197,124 +263,123 @@ impl Uploader {
         socket: &mut Socket,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
-        let mut window_bytes: usize = self.in_flight.iter().map(|sent| sent.byte_count).sum();
-        while window_bytes < WINDOW_BYTES
-            && self.in_flight.len() < WINDOW_UPLOAD_COUNT
-            && self.blobs.is_finished()
-        {
-            if let Some(digest) = self.digests.pop_front() {
-                self.in_flight.push_back(SentFrame {
-                    ranges: digest.ranges.clone(),
-                    byte_count: 0,
-                    delta_count: 0,
-                });
-                socket.send_frame(&ClientFrame::Digest(digest));
-            } else if let Some(upload) = self.queue.pop_front() {
-                window_bytes += upload.get_byte_count();
-                let returned_ranges = (upload.ranges.iter())
-                    .filter(|range| self.downloaded_redaction_actors.contains(&range.actor));
-                self.in_flight.push_back(SentFrame {
-                    ranges: upload.ranges.clone(),
-                    byte_count: upload.get_byte_count(),
-                    delta_count: upload.get_delta_count() - returned_ranges.count() as u64,
-                });
-                if !upload.blobs.is_empty() {
-                    let receipt = self.blobs.get_receipt(&upload.blobs);
-                    socket.send_frame(&ClientFrame::BlobReceipt(receipt));
+        while self.has_window() && self.blobs.is_finished() {
+            if !self.queue.uploads.is_empty() {
+                self.send_next_frame(socket);
+            } else if !self.is_drained {
+                self.blobs = BlobUpload::default();
+                self.is_drained = !self.queue.read_saves(store, &mut self.blobs)?;
+                if self.is_drained && self.is_read_only() {
+                    self.queue.host_lengths.clear();
+                    self.has_refused_saves = has_local_saves(store)?;
                 }
-                socket.send_frame(&ClientFrame::Upload(upload.into()));
-            } else if self.is_drained {
-                break;
-            } else {
-                self.read_uploads(store)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn read_uploads(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
-        let get_sent_length = |actor| self.sent_lengths.get(&actor).copied().unwrap_or(0);
-        let mut chunks = store.read_unacknowledged(&get_sent_length, WINDOW_BYTES)?;
-        self.is_drained = chunks.is_empty();
-        if self.is_drained {
-            return Ok(());
-        }
-        // Read after the chunks, so this includes every redaction that they show.
-        let redactions = store.read_unacknowledged_redactions(&get_sent_length)?;
-        if !redactions.is_empty() {
-            chunks = Chunk::encode_all(&redactions);
-        }
-        self.blobs = BlobUpload::default();
-        // Listed after the read, so an actor that is absent here is acknowledged, not newer.
-        let starts = store
-            .list_unacknowledged()?
-            .iter()
-            .map(|range| (range.actor, range.start))
-            .collect();
-        self.queue_chunks(chunks, &starts)
-            .map_err(SyncError::from_stored_chunk)
-    }
-
-    /// Queues the runs of `chunks` that are neither sent nor before their actor's entry in `starts`.
-    fn queue_chunks(
-        &mut self,
-        chunks: Vec<Chunk>,
-        starts: &FxHashMap<ActorId, u32>,
-    ) -> Result<(), DecodeError> {
-        let is_single = chunks.len() == 1;
-        let (mut loose_runs, mut known_runs) = (Vec::new(), Vec::new());
-        for chunk in chunks {
-            let mut runs = chunk.decode_runs()?;
-            let run_count = runs.len();
-            runs.retain(|Run { header, .. }| {
-                let sent_length = self.sent_lengths.entry(header.id.actor).or_default();
-                let is_new = starts
-                    .get(&header.id.actor)
-                    .is_some_and(|&start| header.id.sequence >= start.max(*sent_length));
-                *sent_length = header.get_end_sequence().max(*sent_length);
-                is_new
-            });
-            if !self.host_lengths.is_empty() {
-                known_runs.extend(runs.extract_if(.., |Run { header, .. }| {
-                    Some(&header.id.sequence) < self.host_lengths.get(&header.id.actor)
-                }));
-            }
-            runs.iter()
-                .for_each(|run| self.blobs.add_header(&run.header));
-            if runs.len() == run_count
-                && (is_single || chunk.as_bytes().len() >= MIN_UNCHANGED_CHUNK_BYTES)
+            } else if let Some(entry) = self.missing_transcripts.first_entry()
+                && self.in_flight.iter().all(|sent| sent.fill_offset.is_none())
             {
-                self.queue_runs(&std::mem::take(&mut loose_runs))?;
-                self.queue
-                    .push_back(Upload::from_decoded_chunk(chunk, runs)?);
+                // The store is drained, so the host has every redaction that the fill shows.
+                if !self.queue.read_fill(store, *entry.key(), entry.get())? {
+                    entry.remove();
+                }
             } else {
-                loose_runs.extend(runs);
+                break;
             }
-        }
-        self.queue_digests(known_runs);
-        self.queue_runs(&loose_runs)
-    }
-
-    fn queue_digests(&mut self, runs: Vec<Run>) {
-        let (mut group, mut byte_count) = (Vec::new(), 0);
-        let mut runs = runs.into_iter();
-        while let Some(run) = runs.next() {
-            byte_count += size_of::<Run>() + run.body.get_byte_count();
-            group.push(run);
-            if byte_count >= DIGEST_BYTES || runs.as_slice().is_empty() {
-                self.digests
-                    .push_back(RunDigest::compute(std::mem::take(&mut group)));
-                byte_count = 0;
-            }
-        }
-    }
-
-    fn queue_runs(&mut self, runs: &[Run]) -> Result<(), DecodeError> {
-        for chunk in Chunk::encode_all(runs) {
-            self.queue.push_back(Upload::from_chunk(chunk)?);
         }
         Ok(())
     }
+
+    fn has_window(&self) -> bool {
+        let is_probing = (self.in_flight.back())
+            .is_some_and(|sent| sent.piece_hash.is_some() && sent.byte_count == 0);
+        let upload_count = self
+            .in_flight
+            .iter()
+            .filter(|sent| sent.piece_hash.is_none())
+            .count();
+        let byte_count: usize = self.in_flight.iter().map(|sent| sent.byte_count).sum();
+        !is_probing && upload_count < WINDOW_UPLOAD_COUNT && byte_count < WINDOW_BYTES
+    }
+
+    /// Sends the first queued upload, or its next piece.
+    fn send_next_frame(&mut self, socket: &mut Socket) {
+        let bytes = self.queue.uploads[0].get_chunk_bytes();
+        let is_large = self.transfer.is_some() || bytes.len() > self.piece_bytes;
+        if is_large && self.send_piece(socket, &bytes) {
+            return;
+        }
+        let QueuedUpload {
+            mut frame,
+            deltas,
+            blobs,
+            former_uploaders,
+        } = self.queue.uploads.pop_front().expect("an upload is queued");
+        let mut sent = SentFrame {
+            deltas,
+            byte_count: bytes.len(),
+            ..SentFrame::default()
+        };
+        if let ClientFrame::Upload(upload) | ClientFrame::Fill { upload, .. } = &mut frame
+            && let Some((hash, _)) = self.transfer.take()
+        {
+            (*upload, sent.byte_count) = (Upload::Pieces(hash), 0);
+        }
+        if let ClientFrame::Fill { offset, .. } = frame {
+            sent.fill_offset = Some(offset);
+        }
+        if !blobs.is_empty() {
+            socket.send_frame(&ClientFrame::BlobReceipt(self.blobs.get_receipt(&blobs)));
+        }
+        if let Some(uploaders) = former_uploaders {
+            socket.send_frame(&ClientFrame::FormerUploaders(uploaders));
+        }
+        socket.send_frame(&frame);
+        self.in_flight.push_back(sent);
+    }
+
+    /// Sends the next piece of the chunk `bytes`, and returns false if none is left.
+    fn send_piece(&mut self, socket: &mut Socket, bytes: &Bytes) -> bool {
+        let (hash, sent_bytes) = self
+            .transfer
+            .get_or_insert_with(|| (compute_content_hash(bytes), 0));
+        let (hash, start) = (*hash, *sent_bytes);
+        if start >= bytes.len() {
+            return false;
+        }
+        // The reply to an empty piece says where an interrupted upload has stopped.
+        let piece_bytes = if std::mem::replace(&mut self.has_probed, true) {
+            self.piece_bytes
+        } else {
+            0
+        };
+        *sent_bytes = bytes.len().min(start + piece_bytes);
+        let bytes = bytes.slice(start..*sent_bytes);
+        self.in_flight.push_back(SentFrame {
+            byte_count: bytes.len(),
+            piece_hash: Some(hash),
+            ..SentFrame::default()
+        });
+        socket.send_frame(&ClientFrame::Piece {
+            hash,
+            offset: start as u32,
+            bytes,
+        });
+        true
+    }
+}
+
+/// Returns whether some unacknowledged delta has no uploader. The others were lost in a restore.
+fn has_local_saves(store: &mut dyn ReplicaStore) -> Result<bool, SyncError> {
+    for range in store.list_unacknowledged()? {
+        if store
+            .list_uploaders(DeltaRange {
+                start: range.end - 1,
+                ..range
+            })?
+            .is_empty()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Picks `count` of `ranges`: the newest, the oldest, and exponentially spaced ones between them.

@@ -9,7 +9,7 @@
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 
-use super::keys::{build_catalog_key, build_thread_bounds};
+use super::keys::{build_catalog_key, write_thread_erasure};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{MAX_ITEM_COUNT, ThreadSummary};
 use crate::{ALL_PROJECTS, AccessRole, Identity, ShardId, ThreadName};
@@ -45,8 +45,7 @@ pub fn write_creation(batch: &mut WriteBatch, thread: &ThreadName, creator: &str
 }
 
 pub fn write_deletion(batch: &mut WriteBatch, thread: &ThreadName) {
-    let (start, end) = build_thread_bounds(thread);
-    batch.delete_range(start, end);
+    write_thread_erasure(batch, thread);
     batch.put(build_catalog_key(thread.as_str()), Vec::new());
     batch.purge = true;
 }

@@ -12,15 +12,23 @@ pub struct HostConfig {
     pub thread_cache_bytes: usize,
     /// The memory for log entries that downloads have read.
     pub entry_cache_bytes: usize,
-    /// The payload that one connection may have in transit to its client.
+    /// The most payload that one connection may have in transit to its client.
     pub download_window_bytes: usize,
-    /// The payload in transit that all downloads share equally, down to an eighth of a window
+    /// The payload in transit that all downloads share equally, down to one piece
     /// each. More only lengthens the queues that acknowledgements and replication wait in.
     pub max_download_bytes: usize,
     /// The least log growth between two checkpoints of a thread's index.
     pub checkpoint_interval_bytes: u64,
-    /// The number of small entries that are repacked into one.
-    pub repack_entry_count: usize,
+    /// The number of small entries that are joined into one.
+    pub join_entry_count: usize,
+    /// The most bytes of one chunk that the host puts in a frame or a rewritten value.
+    pub piece_bytes: usize,
+    /// The decoded size at which a step of a redaction's rewrite or of a migration ends.
+    pub rewrite_step_bytes: usize,
+    /// The pieces of an unfinished upload are erased after this time without a new one.
+    pub piece_expiry_ms: u64,
+    /// A smaller transcript part always travels with its files part.
+    pub min_separate_transcript_bytes: usize,
     /// A download waits for the bulk quota if sending it to all sessions of its thread would take at
     /// least this much.
     pub min_bulk_bytes: u64,
@@ -39,10 +47,14 @@ impl Default for HostConfig {
             max_pending_bytes: 128 << 20,
             thread_cache_bytes: 128 << 20,
             entry_cache_bytes: 256 << 20,
-            download_window_bytes: 2 << 20,
+            download_window_bytes: 16 << 20,
             max_download_bytes: 48 << 20,
             checkpoint_interval_bytes: 64 << 10,
-            repack_entry_count: 256,
+            join_entry_count: 256,
+            piece_bytes: crate::wire::MAX_PIECE_BYTES,
+            rewrite_step_bytes: 4 << 20,
+            piece_expiry_ms: 3_600_000,
+            min_separate_transcript_bytes: 4 << 10,
             min_bulk_bytes: 256 << 10,
             min_delegated_bytes: 16 << 10,
             min_fan_out_bytes: 4 << 20,
@@ -62,7 +74,11 @@ impl HostConfig {
             download_window_bytes: 4 << 10,
             max_download_bytes: 8 << 10,
             checkpoint_interval_bytes: 256,
-            repack_entry_count: 8,
+            join_entry_count: 8,
+            piece_bytes: 512,
+            rewrite_step_bytes: 512,
+            piece_expiry_ms: 10_000,
+            min_separate_transcript_bytes: 1,
             min_bulk_bytes: 1 << 10,
             min_delegated_bytes: 512,
             min_fan_out_bytes: 0,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host};
-use crate::wire::ServerFrame;
+use crate::wire::{Delegation, ServerFrame, Stream};
 
 /// The followers count from 1.
 const HOST_INDEX: usize = 0;
@@ -27,29 +27,29 @@ pub(super) struct Balancer {
 
 /// The node that serves one session's large downloads.
 #[derive(Default)]
-pub(super) struct Source {
+pub(super) struct DownloadSource {
     index: Option<usize>,
     /// The session is not moved before this time.
     movable_ms: u64,
-    /// The source index and the end offset of the range that the client is fetching.
-    delegation: Option<(usize, u64)>,
+    /// The stream that the client is fetching.
+    delegated_stream: Option<Stream>,
+    /// Identifies the latest delegation, because the end of an earlier one may still be in transit.
+    delegation_number: u64,
 }
 
-impl Source {
-    pub fn is_delegated(&self) -> bool {
-        self.delegation.is_some()
+impl DownloadSource {
+    pub fn get_delegated_stream(&self) -> Option<Stream> {
+        self.delegated_stream
     }
 
-    /// Records that the client fetched up to `offset`. Returns false if nothing was delegated.
-    pub fn end_delegation(&mut self, offset: u64) -> bool {
-        let Some((index, end_offset)) = self.delegation.take() else {
-            return false;
-        };
-        if offset < end_offset && self.index == Some(index) {
-            // The follower failed this client, so the host serves the rest of the session.
+    pub fn end_delegation(&mut self, number: u64, has_failed: bool) {
+        if number == self.delegation_number {
+            self.delegated_stream = None;
+        }
+        if has_failed {
+            // The other node failed this client, so the host serves the rest of the session.
             (self.index, self.movable_ms) = (Some(HOST_INDEX), u64::MAX);
         }
-        true
     }
 
     fn assign_index(&mut self, index: usize, now_ms: u64) -> usize {
@@ -59,20 +59,20 @@ impl Source {
 }
 
 impl Host {
-    /// Delegates the session's download if its source is a follower, and returns whether it did.
-    pub(super) fn delegate_download(&mut self, connection: ConnectionId) -> bool {
+    /// Delegates the rest of `stream`, unless the session's source is the host.
+    pub(super) fn delegate_download(&mut self, connection: ConnectionId, stream: Stream) {
         let Some(session) = self
             .connections
             .get_mut(&connection)
             .and_then(|state| state.session.as_mut())
         else {
-            return false;
+            return;
         };
         let Some(thread) = self.threads.get_mut(session.thread) else {
-            return false;
+            return;
         };
         let (followers, source) = (
-            &self.shards[thread.log.shard as usize].route.followers,
+            &self.shards[thread.shard as usize].route.followers,
             &mut session.download.source,
         );
         self.balancer.threads.insert(session.thread);
@@ -87,19 +87,28 @@ impl Host {
                 )
             });
         if index == HOST_INDEX {
-            return false;
+            return;
         }
-        let end_offset = thread.index.committed.offset;
-        source.delegation = Some((index, end_offset));
+        let delegation = Delegation {
+            stream,
+            end_offset: match stream {
+                Stream::Transcripts => session.download.position.entry_offset,
+                _ => thread.index.committed.offset,
+            },
+            redaction_count: thread.redactions.list_offsets().len() as u64,
+        };
+        source.delegated_stream = Some(stream);
+        source.delegation_number += 1;
+        let (address, number) = (followers[index - 1].clone(), source.delegation_number);
         self.outbox.metrics.delegation_count += 1;
         self.outbox.send_frame(
             connection,
             ServerFrame::Delegate {
-                address: followers[index - 1].clone(),
-                end_offset,
+                address,
+                number,
+                delegation,
             },
         );
-        true
     }
 
     pub(super) fn balance_downloads(&mut self) {
@@ -108,25 +117,32 @@ impl Host {
         }
         self.balancer.next_balance_ms = self.now_ms + BALANCE_INTERVAL_MS;
         for thread in std::mem::take(&mut self.balancer.threads) {
-            let mut groups = self.group_downloads_by_source(thread);
-            if groups.iter().any(|group| !group.is_empty()) {
-                self.balancer.threads.insert(thread);
+            for stream in [Stream::Entries, Stream::Transcripts] {
+                let mut groups = self.group_downloads_by_source(thread, stream);
+                if groups.iter().any(|group| !group.is_empty()) {
+                    self.balancer.threads.insert(thread);
+                    while self.move_download(&mut groups, stream).is_some() {}
+                    break;
+                }
             }
-            while self.move_download(&mut groups).is_some() {}
         }
     }
 
-    /// Lists the thread's unfinished downloads for each source index.
-    fn group_downloads_by_source(&mut self, id: ThreadId) -> Vec<Vec<ConnectionId>> {
+    /// Lists, for each source index, the thread's sessions that lack some of `stream`.
+    fn group_downloads_by_source(
+        &mut self,
+        id: ThreadId,
+        stream: Stream,
+    ) -> Vec<Vec<ConnectionId>> {
         let Some(thread) = self.threads.get_mut(id) else {
             return Vec::new();
         };
         let mut groups =
-            vec![Vec::new(); self.shards[thread.log.shard as usize].route.followers.len() + 1];
+            vec![Vec::new(); self.shards[thread.shard as usize].route.followers.len() + 1];
         for connection in thread.sessions.clone() {
             if let Some(context) = self
                 .find_session(connection)
-                .filter(|context| context.is_behind())
+                .filter(|context| !context.get_missing_offsets(stream).is_empty())
                 && let Some(group) = context
                     .session
                     .download
@@ -141,7 +157,11 @@ impl Host {
     }
 
     /// Moves one download from the largest of `groups` to the smallest, if they are uneven.
-    fn move_download(&mut self, groups: &mut [Vec<ConnectionId>]) -> Option<ConnectionId> {
+    fn move_download(
+        &mut self,
+        groups: &mut [Vec<ConnectionId>],
+        stream: Stream,
+    ) -> Option<ConnectionId> {
         let from = (0..groups.len()).max_by_key(|&index| groups[index].len())?;
         let to = (0..groups.len()).min_by_key(|&index| groups[index].len())?;
         if groups[from].len() <= groups[to].len() * 3 / 2 + BALANCE_TOLERANCE {
@@ -150,15 +170,16 @@ impl Host {
         let now_ms = self.now_ms;
         // The download that is furthest behind gains the most.
         let get_movable_offset = |&connection: &ConnectionId| {
-            let download = &self.find_session(connection)?.session.download;
-            (download.source.movable_ms <= now_ms).then_some((download.next_offset, connection))
+            let context = self.find_session(connection)?;
+            let is_movable = context.session.download.source.movable_ms <= now_ms;
+            is_movable.then_some((context.get_missing_offsets(stream).start, connection))
         };
         let (_, connection) = groups[from].iter().filter_map(get_movable_offset).min()?;
         groups[from].retain(|&other| other != connection);
         groups[to].push(connection);
         let context = self.find_session(connection)?;
         context.session.download.source.assign_index(to, now_ms);
-        if context.session.download.source.is_delegated() {
+        if context.session.download.source.delegated_stream.is_some() {
             context.outbox.send_frame(connection, ServerFrame::Recall);
         }
         Some(connection)

@@ -1,122 +1,172 @@
-//! Compares a client's runs with the runs of the log that have the same IDs.
+//! Compares a client's deltas with the deltas of the log that have the same IDs.
 
-use cdg_delta::Run;
-use cdg_graph::DeltaId;
+use cdg_delta::limits::MAX_CHUNK_BYTES;
+use cdg_delta::{Chunk, DecodeError, Operation, Run};
 use rustc_hash::FxHashMap;
 
-use super::thread::Thread;
-use crate::store::{ReadError, ShardReader};
-use crate::wire::{RunDigest, Upload};
+use super::index::Locator;
+use super::jobs::JobClass;
+use super::log_reader::LogReader;
+use super::pieces::ChunkSource;
+use super::sessions::SessionKind;
+use super::uploads::Candidate;
+use super::{ConnectionId, Host};
+use crate::range::count_deltas;
+use crate::slicing::{decode_available_runs, partition_runs};
+use crate::wire::{MAX_PIECE_BYTES, RunDigest, ServerFrame, ValidUpload};
 use crate::{DeltaRange, Refusal};
 
 /// Bounds the work for one digest. A client's digests cover an eighth of it, plus one run.
 const MAX_DIGEST_BYTES: usize = 16 << 20;
 const MAX_MATCHED_HASH_COUNT: usize = 64;
+/// If more of an upload is new than this, the client must send that part by itself, in pieces.
+const MAX_REMAINDER_BYTES: usize = 4 * MAX_PIECE_BYTES;
 
-impl Thread {
-    /// Returns the runs of `upload` that the log lacks, or `None` if it has them all. Refuses an
-    /// upload that gives a known ID different content.
-    pub fn remove_duplicates(
+impl Host {
+    /// Acknowledges `digest` if the log holds exactly the deltas behind it.
+    pub(super) fn check_digest(
         &mut self,
-        reader: &mut dyn ShardReader,
-        upload: Upload,
-    ) -> Result<Option<Upload>, Refusal> {
-        let is_new = |range: &DeltaRange| range.start >= self.index.get_length(range.actor);
-        if upload.ranges.iter().all(is_new) {
-            return Ok(Some(upload));
-        }
-        let runs = upload.chunk.decode_runs()?.into_iter();
-        let (new_runs, known_runs): (Vec<_>, _) =
-            runs.partition(|run| is_new(&(&run.header).into()));
-        self.compare_duplicates(reader, known_runs)?;
-        Ok((!new_runs.is_empty())
-            .then(|| Upload::from_runs(new_runs))
-            .transpose()?)
-    }
-
-    /// A client uploads its redactions first, so the log has every redaction that `runs` show.
-    /// With the log's redactions applied, a duplicate must therefore be exactly equal.
-    fn compare_duplicates(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        runs: Vec<Run>,
+        connection: ConnectionId,
+        digest: RunDigest,
     ) -> Result<(), Refusal> {
-        let ids: Vec<_> = runs.iter().map(|run| run.header.id).collect();
-        let mut unchecked: FxHashMap<_, _> = ids.iter().copied().zip(runs).collect();
-        let refuse_delta =
-            |id| Refusal::Invalid(format!("delta {id} already exists with different content"));
-        for id in ids {
-            if !unchecked.contains_key(&id) {
-                continue;
+        let thread = self.get_session(connection, SessionKind::Host)?.thread;
+        if thread.matched_hashes.contains(&digest.hash) {
+            return self.acknowledge_step(connection);
+        }
+        let (locator, hash) = (
+            thread.index.create_locator(digest.ranges.to_vec()),
+            digest.hash,
+        );
+        let run = move |log: &mut LogReader<'_>| -> Result<bool, Refusal> {
+            Ok(count_deltas(&digest.ranges) <= MAX_DIGEST_BYTES as u64
+                && (log.read_runs(&locator, MAX_DIGEST_BYTES)?).is_some_and(
+                    |(runs, has_transcripts)| has_transcripts && RunDigest::compute(runs) == digest,
+                ))
+        };
+        self.wait_for_job(connection, JobClass::Decode, run, move |host, is_match| {
+            if !is_match? {
+                return host.refuse_step(connection, |accepted_count| {
+                    ServerFrame::DigestMismatch { accepted_count }
+                });
             }
-            let entry = self.find_entry(reader, id)?;
-            let ranges = entry.redactions.list_ranges();
-            for stored in entry.chunk.decode_runs().map_err(ReadError::from)? {
-                if let Some(mut run) = unchecked.remove(&stored.header.id)
-                    && run != stored
-                    && !(run.redact(&ranges) && run == stored)
+            let hashes = &mut host
+                .get_session(connection, SessionKind::Host)?
+                .thread
+                .matched_hashes;
+            hashes.truncate(MAX_MATCHED_HASH_COUNT - 1);
+            hashes.push_front(hash);
+            host.acknowledge_step(connection)
+        })
+    }
+
+    /// Removes the deltas of `candidate` that the log has, redacts the others, and submits them.
+    pub(super) fn reconcile_candidate(
+        &mut self,
+        connection: ConnectionId,
+        mut candidate: Candidate,
+    ) -> Result<(), Refusal> {
+        self.wait_for_commit(connection, move |host| {
+            let thread = host.get_session(connection, SessionKind::Host)?.thread;
+            let (index, cache_version) = (&thread.index, thread.cache_version);
+            let known_ranges = candidate.upload.summary.ranges.iter().filter_map(|range| {
+                range.intersect(&DeltaRange {
+                    start: 0,
+                    end: index.get_committed_length(range.actor),
+                    ..*range
+                })
+            });
+            let locator = index.create_locator(known_ranges.collect());
+            candidate.is_whole &= locator.ranges.is_empty();
+            let chunk = candidate.upload.chunk.clone();
+            let class = ChunkSource::Inline(chunk.clone()).get_job_class();
+            let run = move |log: &mut LogReader<'_>| remove_duplicates(log, &locator, chunk);
+            host.wait_for_job(connection, class, run, move |host, result| {
+                if result.is_err()
+                    && host
+                        .get_session(connection, SessionKind::Host)?
+                        .thread
+                        .cache_version
+                        != cache_version
                 {
-                    return Err(refuse_delta(stored.header.id));
+                    // The job may have read the effect of a redaction that it did not know.
+                    return host.submit_candidate(connection, candidate);
                 }
-            }
-            if unchecked.contains_key(&id) {
-                return Err(refuse_delta(id));
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether the log holds exactly the runs behind `digest`.
-    pub fn matches_digest(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        digest: &RunDigest,
-    ) -> Result<bool, ReadError> {
-        if self.matched_hashes.contains(&digest.hash) {
-            return Ok(true);
-        }
-        let runs = self.read_runs(reader, &digest.ranges)?;
-        let is_match = runs.is_some_and(|runs| RunDigest::compute(runs) == *digest);
-        if is_match {
-            self.matched_hashes.truncate(MAX_MATCHED_HASH_COUNT - 1);
-            self.matched_hashes.push_front(digest.hash);
-        }
-        Ok(is_match)
-    }
-
-    /// Returns the runs that overlap `ranges`, unless some are missing or they are too large.
-    fn read_runs(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        ranges: &[DeltaRange],
-    ) -> Result<Option<Vec<Run>>, ReadError> {
-        let mut unread: FxHashMap<_, _> = ranges
-            .iter()
-            .map(|range| (range.actor, range.start..range.end))
-            .collect();
-        let (mut runs, mut byte_count) = (Vec::new(), 0);
-        for &DeltaRange { actor, .. } in ranges {
-            while let Some(sequence) = unread[&actor].clone().next() {
-                if sequence >= self.index.get_length(actor) || byte_count > MAX_DIGEST_BYTES {
-                    return Ok(None);
-                }
-                let entry = self.find_entry(reader, DeltaId::new(actor, sequence))?;
-                for mut run in entry.chunk.decode_runs()? {
-                    let range = DeltaRange::from(&run.header);
-                    if let Some(sequences) = unread.get_mut(&range.actor)
-                        && (range.start..range.end.min(sequences.end)).contains(&sequences.start)
+                host.discard_item(connection, candidate.item.take())?;
+                let (remainder, duplicate_run_count) = result?;
+                host.outbox.metrics.duplicate_run_count += duplicate_run_count as u64;
+                match remainder {
+                    None => host.acknowledge_step(connection),
+                    Some(upload)
+                        if upload.chunk.as_bytes().len() > MAX_REMAINDER_BYTES
+                            && !candidate.is_whole =>
                     {
-                        sequences.start = range.end;
-                        byte_count += size_of::<Run>() + run.body.get_byte_count();
-                        run.body.detach();
-                        runs.push(run);
+                        host.restart_negotiation(connection)
+                    }
+                    Some(upload) => {
+                        // If the new encoding is far larger, the background rewrite stores it in pieces.
+                        if upload.chunk.as_bytes().len() <= MAX_REMAINDER_BYTES {
+                            candidate.upload = upload;
+                        }
+                        candidate.is_redacted = true;
+                        host.submit_candidate(connection, candidate)
                     }
                 }
-                if unread[&actor].start == sequence {
-                    return Err(ReadError("an entry lacks a run of its ranges".into()));
-                }
-            }
-        }
-        Ok(Some(runs))
+            })
+        })
     }
+}
+
+/// Returns the redacted deltas of `chunk` that are not in `known`, and the number of known runs.
+/// Refuses a chunk that gives a known ID different content.
+fn remove_duplicates(
+    log: &mut LogReader<'_>,
+    known: &Locator,
+    chunk: Chunk,
+) -> Result<(Option<ValidUpload>, usize), Refusal> {
+    let lengths: FxHashMap<_, _> = known
+        .ranges
+        .iter()
+        .map(|range| (range.actor, range.end))
+        .collect();
+    let mut runs = decode_available_runs(&chunk)?;
+    // A client uploads its redactions first, so the log has every redaction that `runs` show. With
+    // the log's redactions applied, a duplicate must therefore be exactly equal.
+    log.redact_runs(&mut runs)?;
+    let (known_runs, new_runs) =
+        partition_runs(runs, |actor| lengths.get(&actor).copied().unwrap_or(0))?;
+    let known_count = known_runs.len();
+    let is_equal = match log.read_runs(known, 2 * MAX_CHUNK_BYTES)? {
+        Some((stored, true)) if chunk.has_transcript() => are_deltas_equal(stored, known_runs),
+        Some((stored, _)) => are_file_deltas_equal(&stored, &known_runs)?,
+        None => false,
+    };
+    if !is_equal {
+        return Err(Refusal::Invalid(format!(
+            "delta {} or a later one of its upload already exists with different content",
+            known.ranges[0].get_first_id()
+        )));
+    }
+    let remainder = (!new_runs.is_empty()).then(|| match chunk.has_transcript() {
+        true => ValidUpload::from_runs(new_runs),
+        false => ValidUpload::from_chunk(chunk.replace_file_runs(&new_runs, known_count == 0)),
+    });
+    Ok((remainder.transpose()?, known_count))
+}
+
+fn are_deltas_equal(left: Vec<Run>, right: Vec<Run>) -> bool {
+    left == right || RunDigest::compute(left) == RunDigest::compute(right)
+}
+
+/// Compares only what the files part of a chunk holds, apart from the extensions of messages.
+pub(super) fn are_file_deltas_equal(left: &[Run], right: &[Run]) -> Result<bool, DecodeError> {
+    let [left, right] = [left, right].map(|runs| {
+        let mut runs = runs.to_vec();
+        runs.retain(|run| !matches!(run.header.operation, Operation::ExtendMessage { .. }));
+        let chunks = Chunk::encode_all(&runs);
+        chunks
+            .iter()
+            .map(Chunk::decode_file_runs)
+            .collect::<Result<Vec<_>, _>>()
+    });
+    Ok(are_deltas_equal(left?.concat(), right?.concat()))
 }

@@ -2,30 +2,26 @@
 //! approximate offsets of each actor's runs. Loading reads a checkpoint and the entries after it.
 //!
 //! ```text
-//! checkpoint = version end varint(end_position) varint(packed_offset)
-//!              count actor* count (target_actor redaction_actor varint(sequence))*
+//! checkpoint = version end varint(end_position) varint(joined_offset) varint(unjoined_count)
+//!              count actor*
 //! actor      = id varint(length) varint(sample_position) count (varint(sequence) varint(offset))*
 //! ```
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
-
+use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
-use cdg_delta::{DecodeError, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::keys::build_checkpoint_key;
-use super::log::{Entry, ThreadLog};
-use crate::Cursor;
+use super::entry::{Entry, StoredChunk};
+use super::keys::ThreadKey;
+use super::log_reader::LogReader;
 use crate::cursor::{read_actor, write_actor};
-use crate::store::{ReadError, ShardReader};
-use crate::wire::write_list;
+use crate::store::ReadError;
+use crate::wire::{Uploaders, write_list};
+use crate::{Cursor, DeltaRange, DeltaRanges};
 
-const FORMAT_VERSION: u8 = 1;
-/// The search for a run reads about this much of the log.
-const SAMPLE_INTERVAL_BYTES: u64 = 32 << 10;
+const FORMAT_VERSION: u8 = 2;
 /// A checkpoint takes about 16 bytes a sample, so this keeps it under an eighth of the log writes.
 const CHECKPOINT_INTERVAL_BYTES_PER_SAMPLE: u64 = 128;
 
@@ -46,30 +42,49 @@ pub struct LogIndex {
     pub end: Cursor,
     pub end_position: u64,
     pub committed: Cursor,
-    /// The entries before this offset need no repacking.
-    pub packed_offset: u64,
-    /// The number of redactions that were appended since the index was loaded.
-    pub redaction_count: u64,
+    /// The entries before this offset need no joining.
+    pub joined_offset: u64,
+    /// The number of entries after `joined_offset`, approximately.
+    pub unjoined_count: u64,
     checkpoint_position: u64,
     sample_count: usize,
     actors: FxHashMap<ActorId, ActorRecord>,
-    /// The redactions that name runs beyond the log: for a target's actor and a redaction's actor,
-    /// the last named sequence number. Only checkpoints record this, so each redaction writes one.
-    early_redactions: BTreeMap<(ActorId, ActorId), u32>,
 }
 
-fn get_target_bounds(actor: ActorId) -> RangeInclusive<(ActorId, ActorId)> {
-    (actor, ActorId(0))..=(actor, ActorId(u64::MAX))
+/// What a job needs of the index to find the entries that hold some deltas.
+pub struct Locator {
+    /// In ascending order.
+    pub ranges: Vec<DeltaRange>,
+    /// In ascending order. Each of those entries ends at most [`Self::SAMPLE_INTERVAL_BYTES`] after
+    /// the entry at one of these offsets.
+    pub sample_offsets: Vec<u64>,
+}
+
+impl Locator {
+    pub const SAMPLE_INTERVAL_BYTES: u64 = 32 << 10;
+
+    pub fn overlaps(&self, ranges: &[DeltaRange]) -> bool {
+        ranges.iter().any(|range| {
+            let index = (self.ranges)
+                .partition_point(|own| (own.actor, own.end) <= (range.actor, range.start));
+            self.ranges
+                .get(index)
+                .is_some_and(|own| own.intersect(range).is_some())
+        })
+    }
 }
 
 impl LogIndex {
-    pub fn load(reader: &mut dyn ShardReader, log: &ThreadLog) -> Result<Self, ReadError> {
-        let mut index = match reader.get(log.shard, &build_checkpoint_key(&log.name))? {
+    pub fn load(log: &mut LogReader<'_>) -> Result<Self, ReadError> {
+        let mut index = match log
+            .reader
+            .get(log.shard, &ThreadKey::Checkpoint.build(&log.name, 0))?
+        {
             Some(checkpoint) => Self::decode_checkpoint(&checkpoint)?,
             None => Self::default(),
         };
-        log.scan_entries(reader, index.end.offset, |entry| {
-            index.append_entry(&entry);
+        log.scan_entries(index.end.offset, |entry| {
+            index.add_entry(&entry);
             index.commit_entry(&entry);
             true
         })?;
@@ -87,60 +102,68 @@ impl LogIndex {
             .map_or(0, |record| record.committed_length)
     }
 
-    /// Returns an offset at or shortly before the run with `id`, or `None` if the log lacks `id`.
-    pub fn find_search_offset(&self, id: DeltaId) -> Option<u64> {
-        let record = self
-            .actors
-            .get(&id.actor)
-            .filter(|record| id.sequence < record.length)?;
-        let count = record
-            .samples
-            .partition_point(|&(sequence, _)| sequence <= id.sequence);
-        record.samples[..count].last().map(|&(_, offset)| offset)
+    pub fn is_committed(&self, id: DeltaId) -> bool {
+        id.sequence < self.get_committed_length(id.actor)
     }
 
-    pub fn append_entry(&mut self, entry: &Entry) {
+    /// Returns a locator of the disjoint `ranges`.
+    pub fn create_locator(&self, mut ranges: Vec<DeltaRange>) -> Locator {
+        ranges.sort_unstable();
+        ranges.dedup_by(|range, previous| range.intersect(previous).is_some());
+        let mut sample_offsets = Vec::new();
+        for range in &ranges {
+            let samples = self
+                .actors
+                .get(&range.actor)
+                .map_or(&[][..], |record| &record.samples);
+            let start = samples.partition_point(|&(sequence, _)| sequence <= range.start);
+            let end = samples.partition_point(|&(sequence, _)| sequence < range.end);
+            sample_offsets.extend(
+                samples[start.saturating_sub(1)..end]
+                    .iter()
+                    .map(|sample| sample.1),
+            );
+        }
+        sample_offsets.sort_unstable();
+        Locator {
+            ranges,
+            sample_offsets,
+        }
+    }
+
+    /// Returns a new entry at the end of the log.
+    pub fn append_entry(
+        &mut self,
+        ranges: DeltaRanges,
+        uploaders: Uploaders,
+        chunk: StoredChunk,
+    ) -> Entry {
+        let entry = Entry {
+            start: self.end,
+            end: self.end.add_ranges(ranges.iter().copied()),
+            end_position: self.end_position + chunk.byte_count as u64,
+            ranges,
+            uploaders,
+            chunk,
+        };
+        self.add_entry(&entry);
+        entry
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
         (self.end, self.end_position) = (entry.end, entry.end_position);
+        self.unjoined_count += 1;
         for range in &entry.ranges {
             let record = self.actors.entry(range.actor).or_default();
             if record.samples.is_empty()
-                || entry.end_position > record.sample_position + SAMPLE_INTERVAL_BYTES
+                || entry.end_position > record.sample_position + Locator::SAMPLE_INTERVAL_BYTES
             {
                 record.samples.push((record.length, entry.start.offset));
                 record.sample_position = entry.end_position;
                 self.sample_count += 1;
             }
             record.length = range.end;
-            self.early_redactions
-                .extract_if(get_target_bounds(range.actor), |_, sequence| {
-                    *sequence < range.end
-                })
-                .for_each(drop);
         }
-    }
-
-    /// Records a redaction in the last appended entry.
-    pub fn add_redaction(&mut self, header: &RunHeader) {
-        self.redaction_count += 1;
-        for target in header
-            .operation
-            .list_redacted_ranges()
-            .iter()
-            .map(|range| range.delta)
-        {
-            if target.sequence >= self.get_length(target.actor) {
-                let key = (target.actor, header.id.actor);
-                let sequence = self.early_redactions.entry(key).or_default();
-                *sequence = target.sequence.max(*sequence);
-            }
-        }
-    }
-
-    /// Lists the redactions that name a run of `actor` which the log lacks.
-    pub fn list_early_redactions(&self, actor: ActorId) -> impl Iterator<Item = DeltaId> {
-        self.early_redactions
-            .range(get_target_bounds(actor))
-            .map(|(&(_, redaction_actor), _)| DeltaId::new(redaction_actor, 0))
     }
 
     pub fn commit_entry(&mut self, entry: &Entry) {
@@ -153,7 +176,6 @@ impl LogIndex {
     pub fn get_memory_bytes(&self) -> usize {
         self.actors.capacity() * size_of::<(ActorId, ActorRecord)>()
             + self.sample_count * size_of::<(u32, u64)>()
-            + self.early_redactions.len() * size_of::<(ActorId, ActorId, u32)>()
     }
 
     /// Returns whether the log has grown by at least `interval_bytes` since the last checkpoint.
@@ -169,7 +191,8 @@ impl LogIndex {
         self.end.encode(&mut output);
         for value in [
             self.end_position,
-            self.packed_offset,
+            self.joined_offset,
+            self.unjoined_count,
             self.actors.len() as u64,
         ] {
             write_varint(&mut output, value);
@@ -187,12 +210,6 @@ impl LogIndex {
                 },
             );
         }
-        write_varint(&mut output, self.early_redactions.len() as u64);
-        for (&(target_actor, redaction_actor), &sequence) in &self.early_redactions {
-            write_actor(&mut output, target_actor);
-            write_actor(&mut output, redaction_actor);
-            write_varint(&mut output, sequence.into());
-        }
         output
     }
 
@@ -200,12 +217,8 @@ impl LogIndex {
         let reader = &mut Reader::new(bytes);
         reader.expect_version(FORMAT_VERSION)?;
         let end = Cursor::decode(reader)?;
-        let (end_position, packed_offset) = (reader.read_varint()?, reader.read_varint()?);
-        if packed_offset > end.offset {
-            return Err(DecodeError::Invalid(
-                "packed_offset is past the end of the log",
-            ));
-        }
+        let (end_position, joined_offset) = (reader.read_varint()?, reader.read_varint()?);
+        let unjoined_count = reader.read_u32()?.into();
         let actors: FxHashMap<_, _> = reader.read_list("actor count", usize::MAX, |reader| {
             let (actor, length, sample_position) = (
                 read_actor(reader)?,
@@ -225,23 +238,16 @@ impl LogIndex {
                 },
             ))
         })?;
-        let early_redactions = reader.read_list("redaction count", usize::MAX, |reader| {
-            Ok((
-                (read_actor(reader)?, read_actor(reader)?),
-                reader.read_u32()?,
-            ))
-        })?;
         reader.expect_end()?;
         Ok(Self {
             end,
             end_position,
             committed: end,
-            packed_offset,
-            redaction_count: 0,
+            joined_offset,
+            unjoined_count,
             checkpoint_position: end_position,
             sample_count: actors.values().map(|record| record.samples.len()).sum(),
             actors,
-            early_redactions,
         })
     }
 }

@@ -3,49 +3,67 @@
 //! The leader of a shard is the single writer of its threads. It validates an upload against
 //! committed and proposed entries, assigns it log offsets and proposes it. Only when the proposal
 //! is applied does it acknowledge and broadcast the upload. Nothing here outlives leadership:
-//! all durable state is in the shard.
+//! all durable state is in the shard. The host itself reads no disk and decodes no chunk: jobs do.
 
 mod blobs;
-mod bulk_queue;
+mod cache;
 mod catalog;
+mod commit;
 mod config;
 mod delegation;
 mod downloads;
 mod duplicates;
+mod entry;
+mod fair_queue;
+mod fills;
 mod index;
+mod jobs;
+mod joining;
 mod keys;
-mod log;
+mod loading;
+mod log_reader;
+mod migration;
 mod offers;
 mod outbox;
+mod pieces;
 mod redaction;
-mod repack;
 mod requests;
+mod rewrite;
+mod scheduler;
 mod sessions;
 mod shards;
+mod streams;
 mod thread;
 mod thread_table;
 mod uploads;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use self::bulk_queue::BulkQueue;
+use self::cache::Cache;
 pub use self::config::{HostConfig, HostMetrics};
 use self::delegation::Balancer;
+use self::jobs::JobQueues;
+pub use self::jobs::{HostJob, HostJobResult, WORKER_COUNT};
+use self::joining::JoinQueue;
 pub use self::keys::ERASURE_VERSION_KEY;
-pub use self::log::read_thread_chunks;
+pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
 use self::outbox::{Credit, Outbox};
-use self::repack::RepackQueue;
-pub use self::repack::{RepackJob, RepackResult};
-use self::sessions::Session;
+use self::requests::RequestQueue;
+use self::scheduler::Scheduler;
+use self::sessions::{Session, SessionKind};
 use self::shards::Shard;
 pub use self::shards::ShardRoute;
 use self::thread_table::{ThreadId, ThreadTable};
-use crate::store::{ShardReader, WriteBatch};
+use self::uploads::UploadStep;
+use crate::store::WriteBatch;
 use crate::wire::{ClientFrame, ServerFrame};
-use crate::{Identity, Refusal, ShardId};
+use crate::{ClusterIdentity, Identity, Refusal, ShardId};
+
+/// How long a client waits for a node that has just started to learn the cluster's timeline.
+const STARTUP_RETRY_DELAY_MS: u32 = 50;
 
 /// Chosen by the driver, and never reused.
 pub type ConnectionId = u64;
@@ -79,12 +97,14 @@ struct Connection {
     session: Option<Session>,
     /// The number of barriers and requests that wait for a read index.
     pending_read_count: usize,
+    requests: RequestQueue,
 }
 
 /// In each turn of its loop, the driver passes inputs to the `handle_*` methods, calls
-/// [`Self::run_deferred_work`], and drains [`Self::poll_output`].
+/// [`Self::run_deferred_work`], and drains [`Self::poll_output`] and [`Self::poll_jobs`].
 pub struct Host {
     config: HostConfig,
+    cluster: Option<ClusterIdentity>,
     now_ms: u64,
     /// The source of proposal and read request IDs.
     last_operation_id: u64,
@@ -93,22 +113,26 @@ pub struct Host {
     threads: ThreadTable,
     outbox: Outbox,
     pending_bytes: usize,
-    /// Why the node accepts no writes at present.
+    /// While either reason is set, the node accepts no writes other than erasures.
     overload_reason: Option<&'static str>,
+    upload_refusal: Option<&'static str>,
     /// The shards with an open proposal.
     proposing_shards: Vec<ShardId>,
-    /// The sessions that have entries to download. Those with many move to `bulk_queue`.
-    download_queue: VecDeque<ConnectionId>,
-    bulk_queue: BulkQueue,
+    jobs: JobQueues,
+    cache: Cache,
+    scheduler: Scheduler,
     balancer: Balancer,
     /// The threads with unanswered offers.
     negotiating_threads: BTreeSet<ThreadId>,
-    repack_queue: RepackQueue,
+    /// The threads that may have unfinished uploads in pieces.
+    staging_threads: BTreeSet<ThreadId>,
+    join_queue: JoinQueue,
 }
 
 impl Host {
     pub fn new(config: HostConfig) -> Self {
         Self {
+            cluster: None,
             now_ms: 0,
             last_operation_id: 0,
             shards: (0..config.shard_count).map(|_| Shard::default()).collect(),
@@ -117,14 +141,50 @@ impl Host {
             outbox: Outbox::new(&config),
             pending_bytes: 0,
             overload_reason: None,
+            upload_refusal: None,
             proposing_shards: Vec::new(),
-            download_queue: VecDeque::new(),
-            bulk_queue: BulkQueue::default(),
+            jobs: JobQueues::default(),
+            cache: Cache::new(config.entry_cache_bytes),
+            scheduler: Scheduler::default(),
             balancer: Balancer::default(),
             negotiating_threads: BTreeSet::new(),
-            repack_queue: RepackQueue::default(),
+            staging_threads: BTreeSet::new(),
+            join_queue: JoinQueue::default(),
             config,
         }
+    }
+
+    /// No session opens before the first call. A new timeline ends all sessions, so that their
+    /// clients learn of it.
+    pub fn set_cluster(&mut self, cluster: ClusterIdentity) {
+        if self
+            .cluster
+            .replace(cluster)
+            .is_none_or(|previous| previous == cluster)
+        {
+            return;
+        }
+        let sessions = self
+            .connections
+            .iter()
+            .filter(|(_, state)| state.session.is_some());
+        for connection in BTreeSet::from_iter(sessions.map(|(&connection, _)| connection)) {
+            let reason = "the cluster has a new timeline".into();
+            self.refuse_connection(
+                connection,
+                Refusal::Retry {
+                    delay_ms: STARTUP_RETRY_DELAY_MS,
+                    reason,
+                },
+            );
+        }
+    }
+
+    fn get_cluster(&self) -> Result<ClusterIdentity, Refusal> {
+        self.cluster.ok_or_else(|| Refusal::Retry {
+            delay_ms: STARTUP_RETRY_DELAY_MS,
+            reason: "the node does not know the cluster's timeline yet".into(),
+        })
     }
 
     /// Registers a connection whose Hello frame the driver has authenticated.
@@ -136,6 +196,7 @@ impl Host {
             credit: Credit::default(),
             session: None,
             pending_read_count: 0,
+            requests: RequestQueue::default(),
         };
         self.connections.insert(connection, state);
     }
@@ -146,24 +207,18 @@ impl Host {
         };
         self.outbox.confirm_payload(&mut state.credit, u64::MAX);
         if let Some(session) = state.session {
-            self.end_session(connection, session.thread);
+            self.end_session(connection, session);
         }
     }
 
-    pub fn handle_frame(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        connection: ConnectionId,
-        frame: ClientFrame,
-    ) {
-        if let Err(refusal) = self.dispatch_frame(reader, connection, frame) {
+    pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
+        if let Err(refusal) = self.dispatch_frame(connection, frame) {
             self.refuse_connection(connection, refusal);
         }
     }
 
     fn dispatch_frame(
         &mut self,
-        reader: &mut dyn ShardReader,
         connection: ConnectionId,
         frame: ClientFrame,
     ) -> Result<(), Refusal> {
@@ -194,48 +249,75 @@ impl Host {
                 self.outbox.confirm_payload(&mut state.credit, byte_count);
                 self.schedule_download(connection);
             }
-            ClientFrame::Request { id, request } => {
-                self.handle_request(reader, connection, id, request)
-            }
-            // The session ends when the mismatch is confirmed or refuted.
-            _ if state.session.as_ref().is_some_and(Session::is_mismatched) => {}
+            ClientFrame::Request { id, request } => self.handle_request(connection, id, request),
             ClientFrame::Hello { .. } => {
                 return Err(Refusal::Invalid("unexpected Hello frame".into()));
             }
-            ClientFrame::Open {
-                thread,
-                downloaded,
-                acknowledged,
-            } => {
-                self.open_session(reader, connection, &thread, [downloaded, acknowledged])?;
+            frame if state.session.as_ref().is_some_and(Session::is_opening) => {
+                self.defer_frame(connection, frame)?
             }
-            ClientFrame::Fetch {
-                thread,
-                start,
-                end_offset,
-            } => self.handle_fetch(reader, connection, &thread, start, end_offset)?,
+            ClientFrame::Open(request) => self.open_session(connection, request)?,
+            ClientFrame::Fetch(request) => self.handle_fetch(connection, request)?,
             ClientFrame::Offer(lengths) => self.handle_offer(connection, lengths)?,
-            ClientFrame::Upload(upload) => self.handle_upload(reader, connection, *upload)?,
-            ClientFrame::Digest(digest) => self.handle_digest(reader, connection, &digest)?,
-            ClientFrame::BlobReceipt(receipt) => self.handle_blob_receipt(connection, receipt)?,
+            ClientFrame::Upload(upload) => self.handle_upload(connection, upload)?,
+            ClientFrame::Digest(digest) => {
+                self.admit_step(connection, UploadStep::Digest(digest))?
+            }
+            ClientFrame::Piece {
+                hash,
+                offset,
+                bytes,
+            } => self.admit_step(
+                connection,
+                UploadStep::Piece {
+                    hash,
+                    offset,
+                    bytes,
+                },
+            )?,
+            ClientFrame::Fill { offset, upload } => {
+                self.admit_step(connection, UploadStep::Fill { offset, upload })?
+            }
+            ClientFrame::BlobReceipt(receipt) => {
+                let context = self.get_session(connection, SessionKind::Host)?;
+                context.session.upload.next_proofs.blob_receipt = receipt;
+            }
+            ClientFrame::FormerUploaders(uploaders) => {
+                let context = self.get_session(connection, SessionKind::Host)?;
+                context.session.upload.next_proofs.former_uploaders = uploaders;
+            }
             ClientFrame::Barrier { id } => self.handle_barrier(connection, id)?,
             ClientFrame::Subscribe(is_subscribed) => {
                 self.handle_subscribe(connection, is_subscribed)?
             }
-            ClientFrame::Resume { offset } => self.handle_resume(connection, offset)?,
-            ClientFrame::StateHash(report) => self.handle_state_hash(reader, connection, report)?,
+            ClientFrame::SetDelivery(delivery) => self.handle_delivery(connection, delivery)?,
+            ClientFrame::ReadDeltas(ranges) => self.handle_read_deltas(connection, ranges)?,
+            ClientFrame::Resume {
+                position,
+                delegation_number,
+                has_failed,
+            } => self.handle_resume(connection, &position, delegation_number, has_failed)?,
+            ClientFrame::StateHash(report) => self.handle_state_hash(connection, report)?,
         }
         Ok(())
     }
 
-    /// While `reason` is set, uploads are refused with a retry delay. Downloads continue.
+    /// While `reason` is set, uploads are refused with a retry delay. Downloads, redactions and
+    /// deletions continue.
     pub fn set_overload(&mut self, reason: Option<&'static str>) {
         self.overload_reason = reason;
     }
 
+    /// As [`Self::set_overload`], for a lasting cause such as the disk reserve.
+    pub fn set_upload_refusal(&mut self, reason: Option<&'static str>) {
+        self.upload_refusal = reason;
+    }
+
     /// Advances the monotonic time. Call it every 10 to 100 ms.
     pub fn handle_tick(&mut self, now_ms: u64) {
-        self.now_ms = now_ms;
+        (self.now_ms, self.outbox.now_ms) = (now_ms, now_ms);
+        self.expire_pieces();
+        self.start_join();
         self.retry_read_requests();
         self.balance_downloads();
         for thread in self.negotiating_threads.clone() {
@@ -246,14 +328,16 @@ impl Host {
     /// Lets large downloads send `byte_count` more bytes, and finish the turn that exceeds them.
     /// Returns what they sent since the previous call. Before the first call they have no limit.
     pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
-        self.bulk_queue.replace_quota(byte_count)
+        self.scheduler.replace_quota(byte_count)
     }
 
-    /// Does a bounded amount of bulk work, so that live edits never wait long behind it. Returns
-    /// whether more is ready.
-    pub fn run_deferred_work(&mut self, reader: &mut dyn ShardReader) -> bool {
-        self.serve_downloads(reader);
-        !self.download_queue.is_empty() || self.bulk_queue.is_ready()
+    /// Does a bounded amount of bulk work, so that live edits never wait long behind it.
+    pub fn run_deferred_work(&mut self) {
+        self.serve_downloads();
+    }
+
+    pub fn has_deferred_work(&self) -> bool {
+        self.scheduler.is_ready()
     }
 
     pub fn poll_output(&mut self) -> Option<HostOutput> {
@@ -267,7 +351,7 @@ impl Host {
         HostMetrics {
             connection_count: self.connections.len() as u64,
             loaded_thread_count: self.threads.get_thread_count() as u64,
-            cached_bytes: self.threads.get_cached_bytes() as u64,
+            cached_bytes: (self.threads.get_cached_bytes() + self.cache.get_byte_count()) as u64,
             pending_bytes: self.pending_bytes as u64,
             ..self.outbox.metrics.clone()
         }

@@ -4,8 +4,9 @@
 //! a lease on their actors. The others' offers are answered when those deltas commit, or when the
 //! lease expires. Leases only save bandwidth: duplicate uploads are always safe.
 //!
-//! Large offers are also answered at a limited rate, so that the uploads of a storm do not all arrive
-//! on the node's link at once.
+//! Large offers are also answered at a limited rate, and only while the thread's backlog of
+//! uncommitted uploads is short, so that the uploads of a storm are neither refused nor all on the
+//! node's link at once.
 
 use std::ops::RangeInclusive;
 
@@ -27,6 +28,8 @@ const INVITED_DELTAS_PER_MS: u64 = 42_000;
 const MAX_INVITATION_LEAD_MS: u64 = 20;
 /// A smaller offer never waits. A larger one counts as the maximum, which fills a client's window.
 const PACED_DELTA_COUNTS: RangeInclusive<u64> = 1000..=2_000_000;
+/// Large offers wait while a thread's uncommitted writes exceed this fraction of the node's limit.
+const BUSY_PENDING_DIVISOR: usize = 8;
 
 type Offer = Vec<(ActorId, u32)>;
 
@@ -42,8 +45,8 @@ pub struct Negotiation {
     holders: FxHashMap<ActorId, (ConnectionId, u32)>,
     /// A waiting connection holds no lease, so offers cannot wait for each other.
     waiting_offers: Vec<(ConnectionId, Offer)>,
-    /// When the deltas invited so far are within the rate, multiplied by the rate.
-    invitation_clock: u64,
+    /// The rate limiter's virtual time, in deltas.
+    virtual_time_deltas: u64,
 }
 
 impl Negotiation {
@@ -85,7 +88,13 @@ impl Negotiation {
     }
 
     /// Returns whether the rate allows the upload of `offer` now, and if so counts its deltas.
-    fn try_invite_upload(&mut self, offer: &Offer, index: &LogIndex, now_ms: u64) -> bool {
+    fn try_invite_upload(
+        &mut self,
+        offer: &Offer,
+        index: &LogIndex,
+        now_ms: u64,
+        is_busy: bool,
+    ) -> bool {
         let delta_count: u64 = offer
             .iter()
             .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))))
@@ -93,10 +102,12 @@ impl Negotiation {
         if delta_count < *PACED_DELTA_COUNTS.start() {
             return true;
         }
-        if self.invitation_clock >= (now_ms + MAX_INVITATION_LEAD_MS) * INVITED_DELTAS_PER_MS {
+        if is_busy
+            || self.virtual_time_deltas >= (now_ms + MAX_INVITATION_LEAD_MS) * INVITED_DELTAS_PER_MS
+        {
             return false;
         }
-        self.invitation_clock = self.invitation_clock.max(now_ms * INVITED_DELTAS_PER_MS)
+        self.virtual_time_deltas = self.virtual_time_deltas.max(now_ms * INVITED_DELTAS_PER_MS)
             + delta_count.min(*PACED_DELTA_COUNTS.end());
         true
     }
@@ -131,14 +142,13 @@ impl Host {
         offer: Offer,
     ) -> Result<(), Refusal> {
         let context = self.get_session(connection, SessionKind::Host)?;
-        // A reader may learn that others have uploaded the deltas that it holds.
-        if offer
-            .iter()
-            .any(|&(actor, length)| length > context.thread.index.get_length(actor))
-        {
-            context.check_write_role()?;
-        }
         context.session.upload.is_refused = false;
+        // A reader may learn that others have uploaded the deltas that it holds, but gets no lease.
+        if !context.session.has_write_role {
+            let frame = create_inventory(&offer, &context.thread.index);
+            context.outbox.send_frame(connection, frame);
+            return Ok(());
+        }
         context.thread.negotiation.remove_connection(connection);
         context
             .thread
@@ -158,23 +168,29 @@ impl Host {
         let Some(thread) = self.threads.get_mut(id) else {
             return;
         };
+        let is_busy = thread.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR;
         let (negotiation, index) = (&mut thread.negotiation, &thread.index);
         for (connection, offer) in std::mem::take(&mut negotiation.waiting_offers) {
             if negotiation.is_blocked(&offer, index, self.now_ms)
-                || !negotiation.try_invite_upload(&offer, index, self.now_ms)
+                || !negotiation.try_invite_upload(&offer, index, self.now_ms, is_busy)
             {
                 negotiation.waiting_offers.push((connection, offer));
                 self.negotiating_threads.insert(id);
                 continue;
             }
-            let lengths = offer
-                .iter()
-                .map(|&(actor, _)| index.get_committed_length(actor))
-                .collect();
             self.outbox
-                .send_frame(connection, ServerFrame::Inventory { lengths });
+                .send_frame(connection, create_inventory(&offer, index));
             negotiation.grant_lease(connection, offer, index, self.now_ms);
         }
+    }
+}
+
+fn create_inventory(offer: &Offer, index: &LogIndex) -> ServerFrame {
+    let lengths = offer
+        .iter()
+        .map(|&(actor, _)| index.get_committed_length(actor));
+    ServerFrame::Inventory {
+        lengths: lengths.collect(),
     }
 }
 
@@ -188,7 +204,7 @@ mod tests {
         let mut count_invitations = |delta_count: u64, now_ms| {
             let offer = vec![(ActorId(1), delta_count as u32)];
             (0..100)
-                .filter(|_| negotiation.try_invite_upload(&offer, &index, now_ms))
+                .filter(|_| negotiation.try_invite_upload(&offer, &index, now_ms, false))
                 .count() as u64
         };
         assert_eq!(

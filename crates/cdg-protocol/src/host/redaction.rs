@@ -1,102 +1,229 @@
-//! Applies redactions to the log, whether they arrive after their targets or before them.
+//! Redaction is a record, then a background rewrite.
+//!
+//! The commit of a redaction changes no other entry. Its ranges are *pending* from then on: every
+//! read applies them, and a rewrite applies them to the stored entries in bounded steps. A range
+//! whose delta is not in the log yet stays pending until that delta arrives.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cdg_delta::Run;
-use cdg_delta::limits::{MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, check_limit};
-use cdg_graph::DeltaId;
+use bytes::Bytes;
+use cdg_delta::limits::TARGET_CHUNK_BYTES;
+use cdg_delta::{Run, TextRange};
 
-use super::log::Entry;
-use super::thread::Thread;
-use crate::Refusal;
-use crate::store::{ReadError, ShardReader};
+use super::Host;
+use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
+use super::index::Locator;
+use super::jobs::JobClass;
+use super::joining::is_joinable;
+use super::keys::ThreadKey;
+use super::log_reader::LogReader;
+use super::migration::write_format_1_erasure;
+use super::rewrite::LogWriter;
+use super::thread_table::ThreadId;
+use crate::store::{ReadError, WriteBatch};
+use crate::{DeltaRange, ThreadName};
 
-/// The redactions that name each run.
-type Targets<'a> = BTreeMap<DeltaId, Vec<&'a Run>>;
+/// The most deltas that one step looks for.
+const MAX_STEP_TARGET_COUNT: usize = 256;
 
-impl Thread {
-    /// Applies to `new_entry` its own `redactions` and the earlier ones that name it. Returns the
-    /// new versions of the earlier entries that `redactions` name.
-    pub fn redact_entries(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        new_entry: &mut Entry,
-        redactions: &[Run],
-    ) -> Result<Vec<Entry>, Refusal> {
-        let early_redactions = self.read_early_redactions(reader, new_entry)?;
-        redact_entry(
-            new_entry,
-            &mut list_targets(early_redactions.iter().chain(redactions)),
-        )?;
-        let mut targets = list_targets(redactions);
-        targets.retain(|id, _| id.sequence < self.index.get_length(id.actor));
-        let mut rewritten = Vec::new();
-        while let Some((&id, _)) = targets.first_key_value() {
-            let entry = self.find_entry(reader, id)?;
-            let mut entry = self.log.find_enclosing_entry(reader, entry)?;
-            redact_entry(&mut entry, &mut targets)?;
-            rewritten.push(entry);
-        }
-        Ok(rewritten)
+/// The redactions of a log. Clones share their memory.
+#[derive(Clone, Default)]
+pub(super) struct Redactions {
+    /// The start offset of each entry of redactions, in ascending order.
+    offsets: Arc<Vec<u64>>,
+    /// In ascending order, each with the offset of its entry.
+    pending_ranges: Arc<Vec<(TextRange, u64)>>,
+}
+
+impl Redactions {
+    pub fn list_offsets(&self) -> &[u64] {
+        &self.offsets
     }
 
-    fn read_early_redactions(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        new_entry: &Entry,
-    ) -> Result<Vec<Run>, ReadError> {
-        let actors = new_entry.ranges.iter().map(|range| range.actor);
-        let mut ids: BTreeSet<_> = actors
-            .flat_map(|actor| self.index.list_early_redactions(actor))
+    pub fn has_pending_ranges(&self) -> bool {
+        !self.pending_ranges.is_empty()
+    }
+
+    /// Adds the last entry of redactions, with its ranges if they are pending.
+    pub fn add_entry(&mut self, offset: u64, pending_ranges: Option<Vec<TextRange>>) {
+        Arc::make_mut(&mut self.offsets).push(offset);
+        if let Some(new_ranges) = pending_ranges {
+            let ranges = Arc::make_mut(&mut self.pending_ranges);
+            ranges.extend(new_ranges.into_iter().map(|range| (range, offset)));
+            ranges.sort();
+        }
+    }
+
+    /// Lists the pending ranges that name a delta of `deltas`.
+    pub fn list_pending_ranges(&self, deltas: &[DeltaRange]) -> Vec<TextRange> {
+        let list_ranges = |deltas: &DeltaRange| {
+            let (deltas, ranges) = (*deltas, &self.pending_ranges);
+            let start = ranges.partition_point(|(range, _)| range.delta < deltas.get_first_id());
+            let later_ranges = ranges[start..].iter().map(|&(range, _)| range);
+            later_ranges.take_while(move |range| deltas.contains(range.delta))
+        };
+        deltas.iter().flat_map(list_ranges).collect()
+    }
+
+    /// Removes the ranges that name one of the sorted deltas `rewritten`, of the entries before
+    /// `end_offset`. Returns the offsets of the entries that have no pending range left.
+    fn remove_ranges(&mut self, rewritten: &[DeltaRange], end_offset: u64) -> BTreeSet<u64> {
+        let mut finished_offsets = BTreeSet::new();
+        let mut rewritten = rewritten.iter().peekable();
+        Arc::make_mut(&mut self.pending_ranges).retain(|&(TextRange { delta, .. }, offset)| {
+            while (rewritten
+                .next_if(|range| (range.actor, range.end) <= (delta.actor, delta.sequence)))
+            .is_some()
+            {}
+            let is_applied =
+                offset < end_offset && rewritten.peek().is_some_and(|range| range.contains(delta));
+            finished_offsets.extend(is_applied.then_some(offset));
+            !is_applied
+        });
+        for (_, offset) in self.pending_ranges.iter() {
+            finished_offsets.remove(offset);
+        }
+        finished_offsets
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.offsets[..]) + size_of_val(&self.pending_ranges[..])
+    }
+}
+
+/// If the new `entry` consists of `redactions`, adds its record to `batch` and returns their ranges.
+pub(super) fn write_redaction_record(
+    batch: &mut WriteBatch,
+    thread: &ThreadName,
+    entry: &Entry,
+    redactions: &[Run],
+) -> Option<Vec<TextRange>> {
+    redactions.first()?;
+    let operations = redactions.iter().map(|run| &run.header.operation);
+    let ranges = Vec::from_iter(
+        operations
+            .flat_map(|operation| operation.list_redacted_ranges())
+            .copied(),
+    );
+    let (offset, is_pending) = (entry.start.offset, !ranges.is_empty());
+    batch.purge = true;
+    batch.put(
+        ThreadKey::Redaction.build(thread, offset),
+        Vec::from_iter(is_pending.then_some(1)),
+    );
+    if is_pending {
+        batch.put(
+            ThreadKey::Redaction.build_work_key(thread, offset),
+            Bytes::new(),
+        );
+    }
+    Some(ranges)
+}
+
+impl Host {
+    /// Starts to rewrite some of the entries that pending ranges name, if there are any.
+    pub(super) fn start_redaction_step(&mut self, id: ThreadId) {
+        let thread = &self.threads[id];
+        let groups = (thread.redactions.pending_ranges)
+            .chunk_by(|left, right| left.0.delta == right.0.delta);
+        let targets: Vec<_> = groups
+            .map(|ranges| ranges[0].0.delta)
+            .filter(|&delta| thread.index.is_committed(delta))
+            .map(|delta| DeltaRange {
+                actor: delta.actor,
+                start: delta.sequence,
+                end: delta.sequence + 1,
+            })
+            .take(MAX_STEP_TARGET_COUNT)
             .collect();
-        let mut runs = Vec::new();
-        while let Some(id) = ids.pop_first() {
-            let mut headers = self.find_entry(reader, id)?.chunk.decode_headers()?;
-            headers.retain(|header| header.id == id || ids.remove(&header.id));
-            runs.extend(headers.into_iter().map(Run::from));
+        if targets.is_empty() {
+            return;
         }
-        Ok(runs)
+        let (locator, end_offset) = (
+            thread.index.create_locator(targets),
+            thread.index.committed.offset,
+        );
+        let max_bytes = self.config.rewrite_step_bytes;
+        let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
+            Ok(rewrite_entries(log, writer, &locator, max_bytes)?)
+        };
+        self.start_rewrite(id, JobClass::Large, run, move |host, result| {
+            // After an error the ranges stay pending, and the next load of the thread tries again.
+            let Ok(rewritten) = result else {
+                return;
+            };
+            let (thread, mut batch) = (&mut host.threads[id], WriteBatch::default());
+            thread.rewrite.has_redaction_work = !rewritten.is_empty();
+            for offset in thread.redactions.remove_ranges(&rewritten, end_offset) {
+                batch.put(
+                    ThreadKey::Redaction.build(&thread.name, offset),
+                    Bytes::new(),
+                );
+                batch.delete(ThreadKey::Redaction.build_work_key(&thread.name, offset));
+            }
+            if !batch.operations.is_empty() {
+                write_format_1_erasure(&mut batch, &thread.name);
+                host.propose_write(id, batch, None);
+            }
+        });
     }
 }
 
-fn list_targets<'a>(redactions: impl IntoIterator<Item = &'a Run>) -> Targets<'a> {
-    let mut targets = Targets::new();
-    for run in redactions {
-        for range in run.header.operation.list_redacted_ranges() {
-            targets.entry(range.delta).or_default().push(run);
-        }
+/// Applies all pending ranges to the entries of `locator`, until their decoded size reaches
+/// `max_bytes`. Returns the deltas of the entries that it has covered, in ascending order.
+fn rewrite_entries(
+    log: &mut LogReader<'_>,
+    writer: &mut LogWriter,
+    locator: &Locator,
+    max_bytes: usize,
+) -> Result<Vec<DeltaRange>, ReadError> {
+    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    log.find_entries(locator, |log, entry| {
+        byte_count += rewrite_entry(log, writer, entry.clone())? + ENTRY_OVERHEAD_BYTES;
+        entries.push(entry);
+        Ok(byte_count < max_bytes)
+    })?;
+    for entry in find_enclosing_entries(log, &entries)? {
+        rewrite_entry(log, writer, entry)?;
     }
-    targets
+    let mut ranges = Vec::from_iter(entries.into_iter().flat_map(|entry| entry.ranges));
+    ranges.sort_unstable();
+    Ok(ranges)
 }
 
-/// Applies, attaches and removes those of `targets` that lie in `entry`.
-fn redact_entry(entry: &mut Entry, targets: &mut Targets) -> Result<(), Refusal> {
-    for range in &entry.ranges {
-        let ids = DeltaId::new(range.actor, range.start)..DeltaId::new(range.actor, range.end);
-        for run in targets
-            .extract_if(ids, |_, _| true)
-            .flat_map(|(_, runs)| runs)
-        {
-            entry.redactions.insert_run(run);
+/// Returns the decoded size of `entry`.
+fn rewrite_entry(
+    log: &mut LogReader<'_>,
+    writer: &mut LogWriter,
+    entry: Entry,
+) -> Result<usize, ReadError> {
+    let chunk = log.read_stored_chunk(&entry)?;
+    if let Some(redacted) = chunk.redact(&log.redactions.list_pending_ranges(&entry.ranges))? {
+        writer.replace_chunk(log, entry, &redacted, WriteBatch::default())?;
+    }
+    Ok(chunk.get_decoded_bytes())
+}
+
+/// Finds the later entries that repeat deltas of `entries`, which are in log order. A restored
+/// backup can have them within the span of one join.
+fn find_enclosing_entries(
+    log: &mut LogReader<'_>,
+    entries: &[Entry],
+) -> Result<Vec<Entry>, ReadError> {
+    let (mut enclosing, mut offset, mut position) = (Vec::new(), 0, 0);
+    for entry in entries.iter().filter(|entry| is_joinable(entry)) {
+        let max_position = entry.end_position + TARGET_CHUNK_BYTES as u64;
+        if position > max_position {
+            continue;
         }
+        offset = offset.max(entry.end.offset);
+        log.scan_entries(offset, |later| {
+            let is_enclosing = later.start.offset < offset;
+            (offset, position) = (later.end.offset, later.end_position);
+            enclosing.extend(is_enclosing.then_some(later));
+            position <= max_position
+        })?;
     }
-    if entry.redactions.is_empty() {
-        return Ok(());
-    }
-    let ranges = entry.redactions.list_ranges();
-    if let Some(chunk) = entry.chunk.redact(&ranges).map_err(ReadError::from)? {
-        entry.chunk = chunk;
-    }
-    // The entry must still fit in a frame.
-    let redaction_count = entry.redactions.list_runs().len();
-    check_limit(
-        "redaction count of one entry",
-        redaction_count,
-        MAX_CHUNK_RUN_COUNT,
-    )?;
-    Ok(check_limit(
-        "redacted entry size in bytes",
-        entry.encode().len(),
-        MAX_CHUNK_BYTES,
-    )?)
+    Ok(enclosing)
 }

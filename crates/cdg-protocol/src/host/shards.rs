@@ -5,13 +5,13 @@ use std::mem;
 
 use rustc_hash::FxHashSet;
 
-use super::keys::write_erasure_version;
-use super::log::ENTRY_OVERHEAD_BYTES;
+use super::entry::ENTRY_OVERHEAD_BYTES;
+use super::keys::{parse_thread_name, write_erasure_version};
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, HostOutput};
-use crate::store::{ShardReader, WriteBatch};
-use crate::wire::{BlobReceipt, Request, Response};
-use crate::{Cursor, Refusal, ShardId};
+use crate::store::WriteBatch;
+use crate::wire::{BlobReceipt, OpenRequest, Request, Response};
+use crate::{Refusal, ShardId, ThreadName};
 
 const NO_LEADER_RETRY_DELAY_MS: u32 = 50;
 /// Writes to one shard share a proposal up to this size.
@@ -44,7 +44,6 @@ pub(super) enum Completion {
         id: u64,
         is_erasure: bool,
     },
-    Nothing,
 }
 
 /// The proposal that a shard's small writes join until the driver polls for it.
@@ -74,7 +73,7 @@ struct ProposedWrite {
 /// What to do when a quorum has confirmed that the applied state is current.
 pub(super) enum ConfirmedRead {
     Barrier { id: u64 },
-    CursorCheck([Cursor; 2]),
+    CursorCheck(Box<OpenRequest>),
     Refusal(Refusal),
     Request { id: u64, request: Request },
 }
@@ -93,6 +92,13 @@ pub(super) struct Shard {
     /// The proposed thread deletions and blob redactions. The applied state does not show them, so
     /// operations that could undo them wait.
     pub pending_erasure_count: usize,
+    /// The threads of those deletions. It is cleared when no erasure is pending.
+    pub deleted_threads: Vec<ThreadName>,
+    /// Changes with every proposed erasure and every loss of leadership, which outdate the reads of
+    /// a running request.
+    pub erasure_epoch: u64,
+    /// The number of batches that this node has applied as a follower.
+    pub applied_count: u64,
     /// The fetches that wait for this follower to apply more of the log.
     pub stalled_fetches: BTreeSet<ConnectionId>,
     /// The receipts of the manifest parts whose files are known to be stored.
@@ -156,6 +162,7 @@ impl Host {
         {
             self.unload_shard(shard);
             self.shards[shard as usize].is_leader = true;
+            self.resume_background_work(shard, Vec::new());
         }
     }
 
@@ -168,11 +175,12 @@ impl Host {
         else {
             return;
         };
-        let route = state.route.clone();
+        let (route, erasure_epoch) = (state.route.clone(), state.erasure_epoch + 1);
         let state = mem::replace(
             state,
             Shard {
                 route,
+                erasure_epoch,
                 ..Shard::default()
             },
         );
@@ -206,6 +214,18 @@ impl Host {
         }
     }
 
+    /// Drops what this follower has read of the threads that the purging `batch` changes.
+    fn unload_erased_threads(&mut self, shard: ShardId, batch: &WriteBatch) {
+        let refusal = self.shards[shard as usize].create_redirect();
+        for operation in &batch.operations {
+            if let Some(name) = parse_thread_name(operation.get_fields().1)
+                && let Some(thread) = self.threads.find_id(shard, &name)
+            {
+                self.unload_thread(thread, &refusal);
+            }
+        }
+    }
+
     pub(super) fn propose_batch(
         &mut self,
         shard: ShardId,
@@ -218,16 +238,11 @@ impl Host {
         let state = &mut self.shards[shard as usize];
         let byte_count = batch.get_byte_count() + 2 * ENTRY_OVERHEAD_BYTES;
         match completion {
-            Completion::Thread(id) => {
-                self.threads
-                    .get_mut(id)
-                    .expect("the proposing thread is loaded")
-                    .pending_bytes += byte_count
-            }
+            Completion::Thread(id) => self.threads[id].pending_bytes += byte_count,
             Completion::Request { is_erasure, .. } => {
-                state.pending_erasure_count += usize::from(is_erasure)
+                state.pending_erasure_count += usize::from(is_erasure);
+                state.erasure_epoch += u64::from(is_erasure);
             }
-            Completion::Nothing => {}
         }
         self.pending_bytes += byte_count;
         let id = match &mut state.open_proposal {
@@ -275,11 +290,12 @@ impl Host {
             return;
         };
         if !state.is_leader {
+            state.applied_count += 1;
             for connection in mem::take(&mut state.stalled_fetches) {
-                self.schedule_download(connection);
+                self.resume_download(connection, None);
             }
             if batch.purge {
-                self.unload_shard(shard);
+                self.unload_erased_threads(shard, batch);
             }
             return;
         }
@@ -300,10 +316,13 @@ impl Host {
                     id,
                     is_erasure,
                 } => {
-                    self.shards[shard as usize].pending_erasure_count -= usize::from(is_erasure);
+                    let state = &mut self.shards[shard as usize];
+                    state.pending_erasure_count -= usize::from(is_erasure);
+                    if state.pending_erasure_count == 0 {
+                        state.deleted_threads.clear();
+                    }
                     self.answer_request(connection, id, Ok(Response::Done));
                 }
-                Completion::Nothing => {}
             }
         }
     }
@@ -361,12 +380,7 @@ impl Host {
     }
 
     /// Reports that a quorum confirmed `request`, and that the log is applied up to its index.
-    pub fn handle_read_confirmed(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        shard: ShardId,
-        request: u64,
-    ) {
+    pub fn handle_read_confirmed(&mut self, shard: ShardId, request: u64) {
         let Some(state) = self.shards.get_mut(shard as usize) else {
             return;
         };
@@ -381,11 +395,11 @@ impl Host {
             let result = match read {
                 ConfirmedRead::Barrier { id } => self.answer_barrier(connection, id),
                 ConfirmedRead::Refusal(refusal) => Err(refusal),
-                ConfirmedRead::CursorCheck(cursors) => {
-                    self.confirm_mismatch(reader, connection, cursors)
+                ConfirmedRead::CursorCheck(request) => {
+                    self.check_cursors(connection, request, true)
                 }
                 ConfirmedRead::Request { id, request } => {
-                    self.run_request(reader, connection, shard, id, request);
+                    self.queue_request(connection, shard, id, request);
                     Ok(())
                 }
             };

@@ -3,7 +3,7 @@
 use bytes::{Buf, Bytes, BytesMut};
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::limits::check_limit;
-use cdg_delta::{Chunk, DecodeError, StreamDecoder, StreamEncoder};
+use cdg_delta::{DecodeError, StreamDecoder, StreamEncoder};
 use cdg_graph::ActorId;
 
 use super::framing::{
@@ -11,14 +11,14 @@ use super::framing::{
     write_str,
 };
 use super::{
-    BlobReceipt, MAX_FRAME_BYTES, MAX_HELLO_BYTES, MAX_OFFER_COUNT, PREFACE, PROTOCOL_VERSION,
-    Request, RunDigest, Upload,
+    BlobReceipt, ContentHash, Delegation, Delivery, DownloadPosition, MAX_FRAME_BYTES,
+    MAX_HELLO_BYTES, MAX_OFFER_COUNT, MAX_PIECE_BYTES, PREFACE, PROTOCOL_VERSION, Request,
+    RunDigest, Upload, Uploaders, ValidUpload,
 };
 use crate::cursor::{read_actor, write_actor};
-use crate::{Cursor, Refusal, ThreadName};
+use crate::range::{read_ranges, write_ranges};
+use crate::{Cursor, DeltaRanges, ExpectedCluster, Refusal, ThreadName};
 
-/// The largest upload in the stream encoding. Its runs always fit in one chunk.
-const MAX_LIVE_FRAME_BYTES: usize = 256 << 10;
 /// The decoder reports [`ClientFrame::Progress`] after this many bytes of an incomplete frame.
 const PROGRESS_INTERVAL_BYTES: usize = 16 << 10;
 
@@ -26,7 +26,7 @@ mod tag {
     pub const HELLO: u8 = 1;
     pub const OPEN: u8 = 2;
     pub const OFFER: u8 = 3;
-    pub const UPLOAD_CHUNK: u8 = 4;
+    pub const UPLOAD: u8 = 4;
     pub const UPLOAD_RUNS: u8 = 5;
     pub const BARRIER: u8 = 6;
     pub const SUBSCRIBE: u8 = 7;
@@ -41,6 +41,11 @@ mod tag {
     pub const BLOB_RECEIPT: u8 = 16;
     pub const ROUTE: u8 = 32;
     pub const RELAYED: u8 = 33;
+    pub const FORMER_UPLOADERS: u8 = 17;
+    pub const PIECE: u8 = 18;
+    pub const FILL: u8 = 19;
+    pub const SET_DELIVERY: u8 = 20;
+    pub const READ_DELTAS: u8 = 21;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,16 +63,25 @@ pub enum ClientFrame {
     Route {
         thread: ThreadName,
     },
-    /// Starts a session with the host of `thread`. Both cursors must be prefixes of its log.
-    /// Downloads start at `downloaded`.
-    Open {
-        thread: ThreadName,
-        downloaded: Cursor,
-        acknowledged: Cursor,
-    },
+    /// Starts a session with the host of a thread.
+    Open(Box<OpenRequest>),
     /// Names actors with unacknowledged deltas, and their lengths. The reply is an inventory.
     Offer(Vec<(ActorId, u32)>),
-    Upload(Box<Upload>),
+    Upload(Upload),
+    /// The bytes at `offset` of the chunk with `hash`. They may repeat stored bytes, or be empty.
+    Piece {
+        hash: ContentHash,
+        offset: u32,
+        bytes: Bytes,
+    },
+    /// Supplies the deltas of the entry at `offset`, whose transcript the host lacks. It is
+    /// acknowledged like an upload, also if the host does not accept the text.
+    Fill {
+        offset: u64,
+        upload: Upload,
+    },
+    /// What the replica has recorded for the deltas of the next upload, which the cluster lost.
+    FormerUploaders(Uploaders),
     /// Is acknowledged like an upload, if the host has equal runs.
     Digest(RunDigest),
     /// Covers all the blobs that the next upload names.
@@ -78,20 +92,21 @@ pub enum ClientFrame {
     },
     /// Starts or stops the delivery of entries as they commit.
     Subscribe(bool),
+    SetDelivery(Delivery),
+    /// Asks for the whole entries that hold some deltas, ahead of other downloads.
+    ReadDeltas(DeltaRanges),
     /// Echoes a credit request, which lets the node send more.
     Credit(u64),
     Ping,
     /// A large frame is still arriving. It stands in for the pings queued behind that frame.
     Progress,
-    /// Asks a follower for the committed entries from `start` to `end_offset`.
-    Fetch {
-        thread: ThreadName,
-        start: Cursor,
-        end_offset: u64,
-    },
-    /// Ends a delegation: the host continues the download from `offset`.
+    /// Asks another node for a download that the host has delegated. It replaces an earlier fetch.
+    Fetch(Box<FetchRequest>),
+    /// Reports what the client got from elsewhere, and ends the delegation `delegation_number`.
     Resume {
-        offset: u64,
+        position: Box<DownloadPosition>,
+        delegation_number: u64,
+        has_failed: bool,
     },
     StateHash(StateHashReport),
     /// A request that needs no session. Responses may arrive in any order.
@@ -99,6 +114,35 @@ pub enum ClientFrame {
         id: u64,
         request: Request,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenRequest {
+    pub thread: ThreadName,
+    pub cluster: ExpectedCluster,
+    /// The downloaded and the acknowledged cursor. Both must be prefixes of the log.
+    pub cursors: [Cursor; 2],
+    pub position: DownloadPosition,
+}
+
+impl OpenRequest {
+    /// Returns the request of an empty store.
+    pub fn new(thread: ThreadName) -> Self {
+        Self {
+            thread,
+            cluster: ExpectedCluster::Any,
+            cursors: Default::default(),
+            position: DownloadPosition::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FetchRequest {
+    pub thread: ThreadName,
+    pub delegation: Delegation,
+    pub delivery: Delivery,
+    pub position: DownloadPosition,
 }
 
 /// A state hash, to be compared with those of other replicas.
@@ -136,15 +180,15 @@ impl ClientEncoder {
                 output.push(tag::HELLO);
                 write_str(output, token);
             }
-            ClientFrame::Open {
-                thread,
-                downloaded,
-                acknowledged,
-            } => {
+            ClientFrame::Open(request) => {
                 output.push(tag::OPEN);
-                write_str(output, thread.as_str());
-                downloaded.encode(output);
-                acknowledged.encode(output);
+                write_str(output, request.thread.as_str());
+                request.cluster.encode(output);
+                request
+                    .cursors
+                    .iter()
+                    .for_each(|cursor| cursor.encode(output));
+                request.position.encode(output);
             }
             ClientFrame::Offer(lengths) => {
                 output.push(tag::OFFER);
@@ -153,13 +197,39 @@ impl ClientEncoder {
                     write_varint(output, length.into());
                 });
             }
-            ClientFrame::Upload(upload) => {
-                let Some(runs) = &upload.live_runs else {
-                    output.push(tag::UPLOAD_CHUNK);
-                    return Some(upload.chunk.as_bytes());
-                };
+            ClientFrame::Upload(Upload::Runs(runs)) => {
                 output.push(tag::UPLOAD_RUNS);
                 self.runs.encode_runs(runs, output);
+            }
+            ClientFrame::Upload(upload) => {
+                output.push(tag::UPLOAD);
+                return upload.encode(output);
+            }
+            ClientFrame::Piece {
+                hash,
+                offset,
+                bytes,
+            } => {
+                output.push(tag::PIECE);
+                output.extend_from_slice(hash);
+                write_varint(output, (*offset).into());
+                return Some(bytes);
+            }
+            ClientFrame::Fill { offset, upload } => {
+                output.push(tag::FILL);
+                write_varint(output, *offset);
+                return upload.encode(output);
+            }
+            ClientFrame::FormerUploaders(uploaders) => {
+                output.push(tag::FORMER_UPLOADERS);
+                uploaders.encode(output);
+            }
+            ClientFrame::SetDelivery(delivery) => {
+                output.extend([tag::SET_DELIVERY, *delivery as u8])
+            }
+            ClientFrame::ReadDeltas(ranges) => {
+                output.push(tag::READ_DELTAS);
+                write_ranges(output, ranges);
             }
             ClientFrame::Digest(digest) => {
                 output.push(tag::DIGEST);
@@ -187,19 +257,22 @@ impl ClientEncoder {
             }
             ClientFrame::Ping => output.push(tag::PING),
             ClientFrame::Progress => output.push(tag::PROGRESS),
-            ClientFrame::Fetch {
-                thread,
-                start,
-                end_offset,
-            } => {
+            ClientFrame::Fetch(request) => {
                 output.push(tag::FETCH);
-                write_str(output, thread.as_str());
-                start.encode(output);
-                write_varint(output, *end_offset);
+                write_str(output, request.thread.as_str());
+                request.delegation.encode(output);
+                output.push(request.delivery as u8);
+                request.position.encode(output);
             }
-            ClientFrame::Resume { offset } => {
+            ClientFrame::Resume {
+                position,
+                delegation_number,
+                has_failed,
+            } => {
                 output.push(tag::RESUME);
-                write_varint(output, *offset);
+                position.encode(output);
+                write_varint(output, *delegation_number);
+                output.push((*has_failed).into());
             }
             ClientFrame::StateHash(report) => {
                 output.push(tag::STATE_HASH);
@@ -277,8 +350,15 @@ impl ServerDecoder {
             ));
         }
         if *version != PROTOCOL_VERSION {
+            let outdated_side = if *version < PROTOCOL_VERSION {
+                "this client"
+            } else {
+                "the cluster"
+            };
             return Err(Refusal::Invalid(format!(
-                "unsupported protocol version {version}: the server uses version {PROTOCOL_VERSION}"
+                "the client uses protocol version {version} and the server uses version \
+                 {PROTOCOL_VERSION}: upgrade cdg on {outdated_side}. Saved deltas are kept, and \
+                 upload after the upgrade"
             )));
         }
         input.advance(PREFACE.len() + 1);
@@ -288,35 +368,51 @@ impl ServerDecoder {
 
     fn read_fields(&mut self, bytes: &Bytes) -> Result<ClientFrame, DecodeError> {
         let reader = &mut Reader::new(bytes);
+        let check_size = |reader: &Reader<'_>| {
+            check_limit(
+                "upload size in bytes",
+                reader.get_remaining().len(),
+                MAX_PIECE_BYTES,
+            )
+        };
         let frame = match reader.read_u8()? {
             tag::HELLO => ClientFrame::Hello {
                 token: reader.read_str()?.to_owned(),
             },
-            tag::OPEN => ClientFrame::Open {
+            tag::OPEN => ClientFrame::Open(Box::new(OpenRequest {
                 thread: read_thread_name(reader)?,
-                downloaded: Cursor::decode(reader)?,
-                acknowledged: Cursor::decode(reader)?,
-            },
+                cluster: ExpectedCluster::decode(reader)?,
+                cursors: [Cursor::decode(reader)?, Cursor::decode(reader)?],
+                position: DownloadPosition::decode(reader)?,
+            })),
             tag::OFFER => ClientFrame::Offer(reader.read_list(
                 "offered actor count",
                 MAX_OFFER_COUNT,
                 |reader| Ok((read_actor(reader)?, reader.read_u32()?)),
             )?),
-            tag::UPLOAD_CHUNK => {
-                let chunk = Chunk::from_bytes(read_shared_bytes(reader, bytes))?;
-                ClientFrame::Upload(Upload::from_chunk(chunk)?.into())
-            }
+            tag::UPLOAD => ClientFrame::Upload(Upload::decode(reader, bytes)?.validate_if_small()?),
             tag::UPLOAD_RUNS => {
-                check_limit(
-                    "live frame size in bytes",
-                    bytes.len(),
-                    MAX_LIVE_FRAME_BYTES,
-                )?;
+                check_size(reader)?;
                 let runs = self
                     .runs
                     .decode_runs(std::mem::take(reader).get_remaining())?;
-                ClientFrame::Upload(Upload::from_runs(runs)?.into())
+                ClientFrame::Upload(Upload::Valid(ValidUpload::from_runs(runs)?.into()))
             }
+            tag::PIECE => ClientFrame::Piece {
+                hash: reader.read_array()?,
+                offset: reader.read_u32()?,
+                bytes: check_size(reader).map(|()| read_shared_bytes(reader, bytes))?,
+            },
+            tag::FILL => ClientFrame::Fill {
+                offset: reader.read_varint()?,
+                upload: Upload::decode(reader, bytes)?,
+            },
+            tag::FORMER_UPLOADERS => {
+                check_size(reader)?;
+                ClientFrame::FormerUploaders(Uploaders::decode(reader)?)
+            }
+            tag::SET_DELIVERY => ClientFrame::SetDelivery(Delivery::decode(reader)?),
+            tag::READ_DELTAS => ClientFrame::ReadDeltas(read_ranges(reader)?),
             tag::DIGEST => ClientFrame::Digest(RunDigest::decode(reader)?),
             tag::BLOB_RECEIPT => ClientFrame::BlobReceipt(BlobReceipt::decode(reader)?),
             tag::BARRIER => ClientFrame::Barrier {
@@ -332,13 +428,16 @@ impl ServerDecoder {
             },
             tag::PING => ClientFrame::Ping,
             tag::PROGRESS => ClientFrame::Progress,
-            tag::FETCH => ClientFrame::Fetch {
+            tag::FETCH => ClientFrame::Fetch(Box::new(FetchRequest {
                 thread: read_thread_name(reader)?,
-                start: Cursor::decode(reader)?,
-                end_offset: reader.read_varint()?,
-            },
+                delegation: Delegation::decode(reader)?,
+                delivery: Delivery::decode(reader)?,
+                position: DownloadPosition::decode(reader)?,
+            })),
             tag::RESUME => ClientFrame::Resume {
-                offset: reader.read_varint()?,
+                position: DownloadPosition::decode(reader)?.into(),
+                delegation_number: reader.read_varint()?,
+                has_failed: read_bool(reader)?,
             },
             tag::STATE_HASH => ClientFrame::StateHash(StateHashReport {
                 key: reader.read_array()?,

@@ -5,16 +5,16 @@
 //! ```
 
 use cdg_delta::binary::Reader;
-use cdg_delta::{DecodeError, Run, StreamEncoder};
+use cdg_delta::{DecodeError, DeltaHasher, Run};
 
-use super::{DeltaRanges, read_ranges, write_ranges};
-use crate::DeltaRange;
+use crate::range::{read_ranges, write_ranges};
+use crate::{DeltaRange, DeltaRanges};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunDigest {
     /// One range for each actor, sorted by actor.
     pub(crate) ranges: DeltaRanges,
-    /// Covers every header field, splice and character of the runs in `ranges`.
+    /// Covers every field of the deltas in `ranges`, however they are divided into runs.
     pub(crate) hash: [u8; 16],
 }
 
@@ -29,12 +29,9 @@ impl RunDigest {
                 ..DeltaRange::from(&runs[0].header)
             })
             .collect();
-        let (mut bytes, mut hash) = (Vec::new(), [0; 16]);
-        StreamEncoder::default().encode_runs(&runs, &mut bytes);
-        blake3::Hasher::new()
-            .update(&bytes)
-            .finalize_xof()
-            .fill(&mut hash);
+        let mut hasher = DeltaHasher::default();
+        runs.iter().for_each(|run| hasher.add_run(run));
+        let hash = hasher.finish();
         Self { ranges, hash }
     }
 

@@ -12,34 +12,42 @@
 
 mod client_frame;
 mod digest;
+mod download;
 mod framing;
 pub mod negotiation;
 mod receipt;
-mod redactions;
 mod request;
 mod server_frame;
 mod upload;
 mod uploaders;
 
-pub use client_frame::{ClientEncoder, ClientFrame, ServerDecoder, StateHashReport};
+pub use client_frame::{
+    ClientEncoder, ClientFrame, FetchRequest, OpenRequest, ServerDecoder, StateHashReport,
+};
 pub use digest::RunDigest;
+pub use download::{
+    Delegation, Delivery, DownloadPosition, ItemContent, ItemHeader, PartialItem, Stream,
+};
 pub use framing::get_frame_bytes;
 pub use receipt::{BlobKind, BlobReceipt};
-pub use redactions::Redactions;
 pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
-pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame};
-pub use upload::Upload;
-pub use uploaders::Uploaders;
+pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, SessionInfo};
+pub use upload::{ContentHash, Upload, ValidUpload, compute_content_hash};
+pub use uploaders::{UploaderRecord, Uploaders};
 
+pub(crate) use download::STREAM_COUNT;
 pub(crate) use framing::{read_shared_bytes, write_list};
-pub(crate) use upload::{DeltaRanges, read_ranges, write_ranges};
+pub(crate) use upload::{is_live_size, list_blobs};
+pub(crate) use uploaders::NameDecoder;
 
 /// The first bytes from a client. They distinguish the protocol from HTTP and TLS.
 pub const PREFACE: &[u8; 3] = b"\xCDG\0";
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 
 /// The largest frame: the largest chunk or blob, and its envelope.
 pub const MAX_FRAME_BYTES: usize = cdg_delta::limits::MAX_CHUNK_BYTES + (1 << 20);
+/// The most bytes of one chunk in a frame. A larger chunk travels in pieces.
+pub const MAX_PIECE_BYTES: usize = 256 << 10;
 /// The largest frame before authentication.
 pub const MAX_HELLO_BYTES: usize = 4096;
 /// The most actors in one offer.

@@ -8,14 +8,18 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cdg_delta::binary::{Reader, write_signed, write_varint};
-use cdg_delta::{Chunk, DecodeError, Run, StreamDecoder, StreamEncoder};
+use cdg_delta::{DecodeError, Run, StreamDecoder, StreamEncoder};
 
 use super::framing::{
     read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
 };
-use super::uploaders::{NameDecoder, NameEncoder, Uploaders};
-use super::{MAX_FRAME_BYTES, MAX_OFFER_COUNT, Redactions, Response};
-use crate::{Cursor, Refusal};
+use super::uploaders::{NameDecoder, NameEncoder};
+use super::{
+    Delegation, ItemContent, ItemHeader, MAX_FRAME_BYTES, MAX_OFFER_COUNT, PartialItem, Response,
+    Stream,
+};
+use crate::range::{read_ranges, write_ranges};
+use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal};
 
 /// A smaller payload is cheaper to copy than to write as its own buffer.
 const MIN_SHARED_BYTES: usize = 4096;
@@ -28,7 +32,7 @@ mod tag {
     pub const INVENTORY: u8 = 4;
     pub const ACKNOWLEDGED: u8 = 5;
     pub const UPLOADS_REFUSED: u8 = 6;
-    pub const CHUNK: u8 = 7;
+    pub const ITEM: u8 = 7;
     pub const RUNS: u8 = 8;
     pub const SKIP: u8 = 9;
     pub const BARRIER: u8 = 10;
@@ -41,6 +45,11 @@ mod tag {
     pub const DIGEST_MISMATCH: u8 = 17;
     pub const PROGRESS: u8 = 32;
     pub const RELAYED: u8 = 33;
+    pub const PIECE: u8 = 18;
+    pub const PIECE_STORED: u8 = 19;
+    pub const TRANSCRIPT_OFFSET: u8 = 20;
+    pub const READ_FINISHED: u8 = 21;
+    pub const MISSING_TRANSCRIPTS: u8 = 22;
 }
 
 /// How a client should reconnect if its host fails.
@@ -53,21 +62,38 @@ pub struct FailoverHint {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SessionInfo {
+    pub hint: FailoverHint,
+    pub cluster: ClusterIdentity,
+    /// The holder of the session's token.
+    pub user: Arc<str>,
+    pub has_write_role: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ServerFrame {
     /// The last frame of a connection.
     Refused(Refusal),
-    Opened(FailoverHint),
-    /// The quorum-confirmed log lacks a prefix that the client has seen. The last frame.
-    CursorMismatch,
+    Opened(SessionInfo),
+    /// The quorum-confirmed log lacks a prefix that the client has seen, or the store belongs to
+    /// another cluster. The last frame.
+    CursorMismatch {
+        cluster: ClusterIdentity,
+        is_expected_cluster: bool,
+    },
     /// The length of each offered actor in the committed log.
     Inventory {
         lengths: Vec<u32>,
     },
     /// The oldest unacknowledged upload is in the committed log that ends at `cursor`.
-    /// With `is_downloaded`, the client now holds that whole log.
+    /// With `is_appended`, the upload is that log's last entry, and none of its deltas was known.
     Acknowledged {
         cursor: Cursor,
-        is_downloaded: bool,
+        is_appended: bool,
+    },
+    /// Acknowledges a piece: the first `byte_count` bytes of its chunk are committed.
+    PieceStored {
+        byte_count: u32,
     },
     /// The host drops the session's uploads after the first `accepted_count`, until the next offer.
     UploadsRefused {
@@ -78,23 +104,32 @@ pub enum ServerFrame {
     DigestMismatch {
         accepted_count: u64,
     },
-    /// The next log entry, which ends at `end`. It may repeat runs that the client holds. With
-    /// `has_more`, the next entry follows as soon as there is credit.
-    Chunk {
-        end: Cursor,
-        has_more: bool,
-        uploaders: Uploaders,
-        redactions: Redactions,
-        chunk: Chunk,
+    /// The next item of a stream.
+    Item {
+        header: ItemHeader,
+        content: ItemContent,
     },
+    /// The bytes that follow the prefix `start` of the stream's next item.
+    Piece {
+        stream: Stream,
+        start: PartialItem,
+        bytes: Bytes,
+    },
+    /// The entries up to this offset have no further transcript parts.
+    TranscriptOffset(u64),
+    /// Ends the answer to [`super::ClientFrame::ReadDeltas`].
+    ReadFinished,
+    /// The start offset and the deltas of entries whose transcripts the host lacks.
+    MissingTranscripts(Vec<(u64, DeltaRanges)>),
     /// The next log entry, in the stream encoding.
     Runs {
         end: Cursor,
         uploader: Arc<str>,
         runs: Arc<Vec<Run>>,
     },
-    /// The entries up to `end` are this session's own uploads.
+    /// The entries from `start_offset` to `end` are this session's own uploads.
     Skip {
+        start_offset: u64,
         end: Cursor,
     },
     /// The log up to `offset` holds everything committed before barrier `id` arrived.
@@ -102,10 +137,12 @@ pub enum ServerFrame {
         id: u64,
         offset: u64,
     },
-    /// The client should fetch the entries up to `end_offset` from `address`, then resume.
+    /// The client should fetch from `address` in place of any earlier delegation, then resume. An
+    /// empty address means the one that the client dialed.
     Delegate {
         address: String,
-        end_offset: u64,
+        number: u64,
+        delegation: Delegation,
     },
     /// The client should stop its fetch, if it has one, and resume.
     Recall,
@@ -176,12 +213,22 @@ impl ServerEncoder {
                 output.push(tag::REFUSED);
                 write_refusal(output, refusal);
             }
-            ServerFrame::Opened(hint) => {
+            ServerFrame::Opened(info) => {
                 output.push(tag::OPENED);
-                write_str(output, hint.successor.as_deref().unwrap_or_default());
-                write_varint(output, hint.max_idle_delay_ms.into());
+                write_str(output, info.hint.successor.as_deref().unwrap_or_default());
+                write_varint(output, info.hint.max_idle_delay_ms.into());
+                info.cluster.encode(output);
+                write_str(output, &info.user);
+                output.push(info.has_write_role.into());
             }
-            ServerFrame::CursorMismatch => output.push(tag::CURSOR_MISMATCH),
+            ServerFrame::CursorMismatch {
+                cluster,
+                is_expected_cluster,
+            } => {
+                output.push(tag::CURSOR_MISMATCH);
+                cluster.encode(output);
+                output.push((*is_expected_cluster).into());
+            }
             ServerFrame::Inventory { lengths } => {
                 output.push(tag::INVENTORY);
                 write_list(output, lengths, |output, &length| {
@@ -190,10 +237,10 @@ impl ServerEncoder {
             }
             ServerFrame::Acknowledged {
                 cursor,
-                is_downloaded,
+                is_appended,
             } => {
                 self.write_tagged_cursor(output, tag::ACKNOWLEDGED, cursor);
-                output.push((*is_downloaded).into());
+                output.push((*is_appended).into());
             }
             ServerFrame::DigestMismatch { accepted_count } => {
                 output.push(tag::DIGEST_MISMATCH);
@@ -207,18 +254,35 @@ impl ServerEncoder {
                 write_varint(output, *accepted_count);
                 write_varint(output, (*delay_ms).into());
             }
-            ServerFrame::Chunk {
-                end,
-                has_more,
-                uploaders,
-                redactions,
-                chunk,
+            ServerFrame::Item { header, content } => {
+                output.push(tag::ITEM);
+                header.encode(output);
+                return content.encode(output);
+            }
+            ServerFrame::Piece {
+                stream,
+                start,
+                bytes,
             } => {
-                self.write_tagged_cursor(output, tag::CHUNK, end);
-                output.push((*has_more).into());
-                uploaders.encode(output);
-                redactions.encode(output);
-                return Some(chunk.as_bytes());
+                output.extend([tag::PIECE, *stream as u8]);
+                start.encode(output);
+                return Some(bytes);
+            }
+            ServerFrame::PieceStored { byte_count } => {
+                output.push(tag::PIECE_STORED);
+                write_varint(output, (*byte_count).into());
+            }
+            ServerFrame::TranscriptOffset(offset) => {
+                output.push(tag::TRANSCRIPT_OFFSET);
+                write_varint(output, *offset);
+            }
+            ServerFrame::ReadFinished => output.push(tag::READ_FINISHED),
+            ServerFrame::MissingTranscripts(entries) => {
+                output.push(tag::MISSING_TRANSCRIPTS);
+                write_list(output, entries, |output, (offset, ranges)| {
+                    write_varint(output, *offset);
+                    write_ranges(output, ranges);
+                });
             }
             ServerFrame::Runs {
                 end,
@@ -229,7 +293,10 @@ impl ServerEncoder {
                 self.uploaders.write_name(output, uploader);
                 self.runs.encode_runs(runs, output);
             }
-            ServerFrame::Skip { end } => self.write_tagged_cursor(output, tag::SKIP, end),
+            ServerFrame::Skip { start_offset, end } => {
+                self.write_tagged_cursor(output, tag::SKIP, end);
+                write_varint(output, *start_offset);
+            }
             ServerFrame::Barrier { id, offset } => {
                 output.push(tag::BARRIER);
                 write_varint(output, *id);
@@ -237,11 +304,13 @@ impl ServerEncoder {
             }
             ServerFrame::Delegate {
                 address,
-                end_offset,
+                number,
+                delegation,
             } => {
                 output.push(tag::DELEGATE);
                 write_str(output, address);
-                write_varint(output, *end_offset);
+                write_varint(output, *number);
+                delegation.encode(output);
             }
             ServerFrame::CreditRequest(byte_count) => {
                 output.push(tag::CREDIT_REQUEST);
@@ -300,12 +369,20 @@ impl ClientDecoder {
         let reader = &mut Reader::new(bytes);
         let frame = match reader.read_u8()? {
             tag::REFUSED => ServerFrame::Refused(read_refusal(reader)?),
-            tag::OPENED => ServerFrame::Opened(FailoverHint {
-                successor: Some(reader.read_str()?.to_owned())
-                    .filter(|address| !address.is_empty()),
-                max_idle_delay_ms: reader.read_u32()?,
+            tag::OPENED => ServerFrame::Opened(SessionInfo {
+                hint: FailoverHint {
+                    successor: Some(reader.read_str()?.to_owned())
+                        .filter(|address| !address.is_empty()),
+                    max_idle_delay_ms: reader.read_u32()?,
+                },
+                cluster: ClusterIdentity::decode(reader)?,
+                user: reader.read_str()?.into(),
+                has_write_role: read_bool(reader)?,
             }),
-            tag::CURSOR_MISMATCH => ServerFrame::CursorMismatch,
+            tag::CURSOR_MISMATCH => ServerFrame::CursorMismatch {
+                cluster: ClusterIdentity::decode(reader)?,
+                is_expected_cluster: read_bool(reader)?,
+            },
             tag::INVENTORY => ServerFrame::Inventory {
                 lengths: reader.read_list(
                     "offered actor count",
@@ -315,7 +392,7 @@ impl ClientDecoder {
             },
             tag::ACKNOWLEDGED => ServerFrame::Acknowledged {
                 cursor: self.read_cursor(reader)?,
-                is_downloaded: read_bool(reader)?,
+                is_appended: read_bool(reader)?,
             },
             tag::DIGEST_MISMATCH => ServerFrame::DigestMismatch {
                 accepted_count: reader.read_varint()?,
@@ -324,13 +401,25 @@ impl ClientDecoder {
                 accepted_count: reader.read_varint()?,
                 delay_ms: reader.read_u32()?,
             },
-            tag::CHUNK => ServerFrame::Chunk {
-                end: self.read_cursor(reader)?,
-                has_more: read_bool(reader)?,
-                uploaders: Uploaders::decode(reader)?,
-                redactions: Redactions::decode(reader)?,
-                chunk: Chunk::from_bytes(read_shared_bytes(reader, bytes))?,
+            tag::ITEM => ServerFrame::Item {
+                header: ItemHeader::decode(reader)?,
+                content: ItemContent::decode(reader, bytes)?,
             },
+            tag::PIECE => ServerFrame::Piece {
+                stream: Stream::decode(reader)?,
+                start: PartialItem::decode(reader)?,
+                bytes: read_shared_bytes(reader, bytes),
+            },
+            tag::PIECE_STORED => ServerFrame::PieceStored {
+                byte_count: reader.read_u32()?,
+            },
+            tag::TRANSCRIPT_OFFSET => ServerFrame::TranscriptOffset(reader.read_varint()?),
+            tag::READ_FINISHED => ServerFrame::ReadFinished,
+            tag::MISSING_TRANSCRIPTS => ServerFrame::MissingTranscripts(reader.read_list(
+                "entry count",
+                usize::MAX,
+                |reader| Ok((reader.read_varint()?, read_ranges(reader)?)),
+            )?),
             tag::RUNS => ServerFrame::Runs {
                 end: self.read_cursor(reader)?,
                 uploader: self.uploaders.read_name(reader)?,
@@ -341,6 +430,7 @@ impl ClientDecoder {
             },
             tag::SKIP => ServerFrame::Skip {
                 end: self.read_cursor(reader)?,
+                start_offset: reader.read_varint()?,
             },
             tag::BARRIER => ServerFrame::Barrier {
                 id: reader.read_varint()?,
@@ -348,7 +438,8 @@ impl ClientDecoder {
             },
             tag::DELEGATE => ServerFrame::Delegate {
                 address: reader.read_str()?.to_owned(),
-                end_offset: reader.read_varint()?,
+                number: reader.read_varint()?,
+                delegation: Delegation::decode(reader)?,
             },
             tag::CREDIT_REQUEST => ServerFrame::CreditRequest(reader.read_varint()?),
             tag::RECALL => ServerFrame::Recall,

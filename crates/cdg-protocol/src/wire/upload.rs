@@ -1,152 +1,143 @@
-//! An upload, with the summary that lets the host accept it without reading its runs.
+//! The forms of an upload, and its validation.
+//!
+//! ```text
+//! upload = 0 chunk | 1 hash
+//! ```
 
 use std::sync::Arc;
 
-use cdg_delta::binary::{Reader, write_varint};
-use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
-use cdg_delta::{BlobId, Chunk, DecodeError, Operation, Run, RunHeader};
-use cdg_graph::DeltaId;
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
+use bytes::Bytes;
+use cdg_delta::binary::Reader;
+use cdg_delta::limits::check_limit;
+use cdg_delta::{BlobId, Chunk, DecodeError, Operation, Run};
 
-use super::{BlobKind, write_list};
-use crate::cursor::{read_actor, write_actor};
-use crate::{Cursor, DeltaRange};
+use super::{BlobKind, MAX_PIECE_BYTES, read_shared_bytes};
+use crate::RunSummary;
 
 // Within these limits, the stream encoding is smaller than a chunk.
 const MAX_LIVE_RUN_COUNT: usize = 16;
 const MAX_LIVE_PARENT_COUNT: usize = 64;
 const MAX_LIVE_BODY_BYTES: usize = 512;
+/// The decoder validates a chunk up to this decoded size. A larger one waits for authorization.
+const MAX_SMALL_DECODED_BYTES: usize = 16 << 10;
 
-/// One range for each actor, in order of first appearance.
-pub(crate) type DeltaRanges = SmallVec<[DeltaRange; 1]>;
+/// The first 128 bits of the BLAKE3 hash of an encoded chunk.
+pub type ContentHash = [u8; 16];
 
-pub(crate) fn write_ranges(output: &mut Vec<u8>, ranges: &[DeltaRange]) {
-    write_list(output, ranges, |output, range| {
-        write_actor(output, range.actor);
-        write_varint(output, range.start.into());
-        write_varint(output, range.end.into());
-    });
+pub fn compute_content_hash(bytes: &[u8]) -> ContentHash {
+    blake3::hash(bytes).as_bytes().as_chunks().0[0]
 }
 
-pub(crate) fn read_ranges(reader: &mut Reader<'_>) -> Result<DeltaRanges, DecodeError> {
-    reader.read_list("actor count", MAX_CHUNK_RUN_COUNT, |reader| {
-        Ok(DeltaRange {
-            actor: read_actor(reader)?,
-            start: reader.read_u32()?,
-            end: reader.read_u32()?,
-        })
-    })
-}
-
-/// Structurally valid runs in causal order. Each actor's runs are consecutive.
+/// Runs in causal order. Each actor's are consecutive, and redactions are not mixed with others.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Upload {
+pub enum Upload {
+    /// Travels in the stream encoding.
+    Runs(Vec<Run>),
+    /// After a restore, it may lack its transcript.
+    Chunk(Chunk),
+    /// A chunk that was sent in pieces.
+    Pieces(ContentHash),
+    /// What the decoder makes of a small upload.
+    Valid(Box<ValidUpload>),
+}
+
+impl Upload {
+    /// Returns the payload that must follow.
+    pub(super) fn encode(&self, output: &mut Vec<u8>) -> Option<&Bytes> {
+        output.push(matches!(self, Self::Pieces(_)).into());
+        match self {
+            Self::Runs(runs) => output.extend_from_slice(Chunk::encode(runs).as_bytes()),
+            Self::Chunk(chunk) => return Some(chunk.as_bytes()),
+            Self::Pieces(hash) => output.extend_from_slice(hash),
+            Self::Valid(upload) => return Some(upload.chunk.as_bytes()),
+        }
+        None
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>, source: &Bytes) -> Result<Self, DecodeError> {
+        if reader.read_u8()? != 0 {
+            return reader.read_array().map(Self::Pieces);
+        }
+        let bytes = read_shared_bytes(reader, source);
+        check_limit("upload size in bytes", bytes.len(), MAX_PIECE_BYTES)?;
+        Chunk::from_bytes(bytes).map(Self::Chunk)
+    }
+
+    pub(super) fn validate_if_small(self) -> Result<Self, DecodeError> {
+        match self {
+            Self::Chunk(chunk) if chunk.get_decoded_bytes() <= MAX_SMALL_DECODED_BYTES => {
+                Ok(Self::Valid(ValidUpload::from_chunk(chunk)?.into()))
+            }
+            upload => Ok(upload),
+        }
+    }
+}
+
+/// A chunk whose runs are structurally valid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ValidUpload {
     pub(crate) chunk: Chunk,
     /// The decoded runs, if they are few enough to travel in the stream encoding.
     pub(crate) live_runs: Option<Arc<Vec<Run>>>,
-    pub(crate) ranges: DeltaRanges,
-    /// The deltas that the host must already hold: the latest of each actor.
-    pub(crate) dependencies: SmallVec<[DeltaId; 2]>,
-    pub(crate) redactions: Vec<Run>,
-    /// The blobs that the runs name, without repeats.
-    pub(crate) blobs: Vec<(BlobKind, BlobId)>,
-    /// The cursor of a log that holds only these runs.
-    pub(crate) suffix: Cursor,
+    pub(crate) summary: RunSummary,
     /// The time of the first run.
     pub(crate) time_ms: u64,
 }
 
-impl Upload {
+impl ValidUpload {
     /// `runs` must be valid and fit in one chunk.
-    pub fn from_runs(runs: Vec<Run>) -> Result<Self, DecodeError> {
+    pub(crate) fn from_runs(runs: Vec<Run>) -> Result<Self, DecodeError> {
         Self::from_decoded_chunk(Chunk::encode(&runs), runs)
     }
 
-    /// Validates every run of `chunk`.
+    /// Validates every run of `chunk`, and its transcript if it has one.
     pub fn from_chunk(chunk: Chunk) -> Result<Self, DecodeError> {
-        let runs = chunk.decode_runs()?;
+        let runs = crate::slicing::decode_available_runs(&chunk)?;
         Self::from_decoded_chunk(chunk, runs)
     }
 
-    pub(crate) fn from_decoded_chunk(chunk: Chunk, runs: Vec<Run>) -> Result<Self, DecodeError> {
-        let first_run = runs
-            .first()
-            .ok_or(DecodeError::Invalid("upload has no runs"))?;
-        let headers = runs.iter().map(|run| &run.header);
-        let mut upload = Self {
-            chunk,
-            live_runs: None,
-            ranges: SmallVec::new(),
-            dependencies: SmallVec::new(),
-            redactions: Vec::new(),
-            blobs: Vec::new(),
-            suffix: Cursor::from_headers(headers.clone()),
-            time_ms: first_run.header.time_ms,
-        };
-        upload.summarize_headers(headers)?;
-        upload.live_runs = is_live_size(&runs).then(|| Arc::new(runs));
-        Ok(upload)
-    }
-
-    fn summarize_headers<'a>(
-        &mut self,
-        headers: impl Iterator<Item = &'a RunHeader>,
-    ) -> Result<(), DecodeError> {
-        let mut range_indexes = FxHashMap::<_, usize>::default();
-        let mut dependencies = FxHashMap::default();
-        for header in headers {
-            for id in header.list_dependencies() {
-                let index = range_indexes.get(&id.actor);
-                if index.is_none_or(|&index| id.sequence >= self.ranges[index].end) {
-                    let latest = dependencies.entry(id.actor).or_insert(id);
-                    *latest = id.max(*latest);
-                }
-            }
-            let range = DeltaRange::from(header);
-            let index = *range_indexes
-                .entry(range.actor)
-                .or_insert(self.ranges.len());
-            match self.ranges.get_mut(index) {
-                None => self.ranges.push(range),
-                Some(previous) if previous.end == range.start => previous.end = range.end,
-                Some(_) => return Err(DecodeError::Invalid("an actor's runs are not consecutive")),
-            }
-            if header.is_redaction() {
-                self.redactions.push(header.clone().into());
-            }
-            for &blob in header.list_blobs() {
-                self.blobs.push((BlobKind::from_header(header), blob));
-            }
+    fn from_decoded_chunk(chunk: Chunk, runs: Vec<Run>) -> Result<Self, DecodeError> {
+        let summary = RunSummary::from_runs(&runs)?;
+        let redaction_count = summary.redactions.len();
+        if redaction_count > 0 && (redaction_count < runs.len() || !chunk.has_transcript()) {
+            return Err(DecodeError::Invalid(
+                "redactions must be uploaded complete and without other runs",
+            ));
         }
-        self.blobs.sort_unstable();
-        self.blobs.dedup();
-        self.dependencies = dependencies.into_values().collect();
-        Ok(())
-    }
-
-    pub fn get_byte_count(&self) -> usize {
-        self.chunk.as_bytes().len()
-    }
-
-    pub fn get_delta_count(&self) -> u64 {
-        self.ranges.iter().map(DeltaRange::get_delta_count).sum()
+        Ok(Self {
+            summary,
+            time_ms: runs[0].header.time_ms,
+            live_runs: (chunk.has_transcript() && is_live_size(&runs)).then(|| Arc::new(runs)),
+            chunk,
+        })
     }
 }
 
-fn is_live_size(runs: &[Run]) -> bool {
+/// Lists the blobs that the runs of `summary` name, without repeats.
+pub(crate) fn list_blobs(summary: &RunSummary) -> Vec<(BlobKind, BlobId)> {
+    let mut blobs = Vec::new();
+    for header in &summary.blob_headers {
+        let kind = BlobKind::from_header(header);
+        blobs.extend(header.list_blobs().iter().map(|&id| (kind, id)));
+    }
+    blobs.sort_unstable();
+    blobs.dedup();
+    blobs
+}
+
+pub(crate) fn is_live_size(runs: &[Run]) -> bool {
     let has_small_header = |run: &Run| {
         run.header.parents.len() <= MAX_LIVE_PARENT_COUNT
             && !matches!(
                 run.header.operation,
-                Operation::Import { .. } | Operation::Redact { .. }
+                Operation::Import { .. }
+                    | Operation::Redact { .. }
+                    | Operation::Git(_)
+                    | Operation::MarkConflict { .. }
             )
     };
+    let body_bytes = || runs.iter().map(|run| run.body.get_byte_count());
     runs.len() <= MAX_LIVE_RUN_COUNT
         && runs.iter().all(has_small_header)
-        && runs
-            .iter()
-            .map(|run| run.body.get_byte_count())
-            .sum::<usize>()
-            <= MAX_LIVE_BODY_BYTES
+        && body_bytes().sum::<usize>() <= MAX_LIVE_BODY_BYTES
 }

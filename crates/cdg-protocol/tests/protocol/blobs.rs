@@ -177,8 +177,8 @@ fn host_refuses_a_delta_unless_the_cluster_has_all_its_blobs() {
         if let Some(receipt) = receipt {
             world.exchange_frames(&mut connection, ClientFrame::BlobReceipt(receipt));
         }
-        let upload = Upload::from_runs(write_blob_runs(kind, blob)).unwrap();
-        world.exchange_frames(&mut connection, ClientFrame::Upload(upload.into()));
+        let upload = Upload::Runs(write_blob_runs(kind, blob));
+        world.exchange_frames(&mut connection, ClientFrame::Upload(upload));
         !world.list_host_runs().is_empty()
     };
     let (kind, part_id) = (BlobKind::ManifestPart, BlobId::compute(&part));

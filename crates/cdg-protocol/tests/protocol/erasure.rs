@@ -227,22 +227,61 @@ fn thread_list_is_paged_and_filtered_by_prefix() {
 }
 
 #[test]
-fn repack_that_overlaps_a_redaction_does_not_restore_its_text() {
+fn join_that_overlaps_a_redaction_does_not_restore_its_text() {
     let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
-    world.runs_repack_jobs = false;
+    let _open_session = world.open_raw_session(WRITER_TOKEN);
+    world.job_duration_ms = 200;
     let secret = writer.write_message("secret");
     upload_runs(&mut world, WRITER_TOKEN, vec![secret.clone()]);
     for _ in 0..10 {
         upload_runs(&mut world, WRITER_TOKEN, vec![writer.write_message("line")]);
     }
-    let node = &mut world.nodes[0];
-    let job = node.host.poll_repack_job(&mut node.shards).unwrap();
     let redaction = write_redaction(&mut writer, secret.header.id, 0, 6);
     upload_runs(&mut world, WRITER_TOKEN, vec![redaction]);
-    world.nodes[0].host.handle_repack_result(job.run());
-    world.runs_repack_jobs = true;
-    world.advance_time(100);
-    let packed_runs = world.list_host_chunks()[0].decode_runs().unwrap();
-    assert!(packed_runs.len() > 1);
-    assert_ne!(packed_runs[0].body.get_text(), "secret");
+    assert_eq!(world.list_host_chunks().len(), 12);
+    world.advance_time(500);
+    assert!(world.list_host_chunks()[0].get_run_count() > 1);
+    assert_eq!(world.list_stored_runs()[0].body.get_text(), "******");
+}
+
+#[test]
+fn large_redaction_is_served_at_once_and_rewritten_in_small_steps_across_a_failover() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    world.piece_bytes = 512;
+    let (author, mut ranges) = (world.add_replica(), Vec::new());
+    for _ in 0..60 {
+        let message = writer.write_random_message(5000);
+        ranges.push(TextRange {
+            delta: message.header.id,
+            offset: 2,
+            length: 5,
+        });
+        world.save_run(author, message);
+        world.sync_replica(author).unwrap();
+    }
+    world.job_duration_ms = 20;
+    world.nodes.iter_mut().for_each(|node| {
+        node.host
+            .set_upload_refusal(Some("the disk is nearly full"))
+    });
+    world.save_run(author, writer.write_redaction(&ranges, &[]));
+    world.sync_replica(author).unwrap();
+    let count_rewritten = |world: &World| {
+        let runs = world.list_stored_runs();
+        runs.iter()
+            .filter(|run| run.body.get_text().contains('*'))
+            .count()
+    };
+    let reader = world.add_replica();
+    world.start_sync(reader);
+    world.wait_until(|world| count_rewritten(world) >= 30);
+    assert_exact_erasure(&world.list_replica_runs(reader));
+    assert_exact_erasure(&world.list_host_runs());
+
+    world.cut_connections();
+    world.replicas.clear();
+    world.elect_leader(1);
+    world.wait_until(|world| count_rewritten(world) == 60);
+    assert_exact_erasure(&world.list_stored_runs());
+    assert!(world.max_batch_bytes < 4096, "{}", world.max_batch_bytes);
 }

@@ -24,6 +24,7 @@ fn stuck_reader_receives_only_its_window() {
 #[test]
 fn overloaded_host_bounds_its_memory_and_drains_every_backlog() {
     let mut world = World::new_tiny();
+    world.piece_bytes = 40_000;
     for actor in 0..20 {
         let (replica, mut writer) = (world.add_replica(), Writer::new(actor));
         for _ in 0..3 {
@@ -49,8 +50,8 @@ fn one_thread_cannot_take_all_capacity() {
     world.has_quorum = false;
     let mut frames = Vec::new();
     for _ in 0..50 {
-        let upload = Upload::from_runs(vec![writer.write_message("line")]).unwrap();
-        frames.extend(world.exchange_frames(&mut busy, ClientFrame::Upload(upload.into())));
+        let upload = Upload::Runs(vec![writer.write_message("line")]);
+        frames.extend(world.exchange_frames(&mut busy, ClientFrame::Upload(upload)));
     }
     let [ServerFrame::UploadsRefused { accepted_count, .. }] = frames[..] else {
         panic!("unexpected frames {frames:?}")
@@ -102,6 +103,8 @@ fn downloads_move_away_from_a_slow_follower() {
 fn bulk_quota_holds_only_large_downloads_and_is_shared_between_threads() {
     let mut world = World::with_config(HostConfig {
         min_delegated_bytes: u64::MAX,
+        piece_bytes: 16 << 10,
+        download_window_bytes: 16 << 10,
         ..HostConfig::new_tiny(SHARD_COUNT)
     });
     let threads = [

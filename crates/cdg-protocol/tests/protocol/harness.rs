@@ -6,24 +6,25 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use cdg_delta::{Chunk, Run};
 use cdg_protocol::client::{
-    ClientConfig, ClientOutput, MemoryStore, SocketId, SyncClient, SyncError, SyncReport,
+    ClientConfig, ClientOutput, MemoryStore, SocketId, SyncClient, SyncError, SyncReport, Until,
 };
 use cdg_protocol::host::{
-    ConnectionId, Host, HostConfig, HostMetrics, HostOutput, ShardRoute, read_thread_chunks,
+    ConnectionId, Host, HostConfig, HostJobResult, HostMetrics, HostOutput, ShardRoute,
+    WORKER_COUNT, read_stored_chunks, read_thread_chunks,
 };
 use cdg_protocol::store::{MemoryShards, WriteBatch};
 use cdg_protocol::wire::{
-    ClientDecoder, ClientEncoder, ClientFrame, Request, Response, ServerDecoder, ServerEncoder,
-    ServerFrame,
+    ClientDecoder, ClientEncoder, ClientFrame, OpenRequest, Request, Response, ServerDecoder,
+    ServerEncoder, ServerFrame,
 };
-use cdg_protocol::{Cursor, Identity, Refusal, ThreadName, get_thread_shard};
+use cdg_protocol::{ClusterIdentity, Identity, Refusal, ThreadName, get_thread_shard};
 
 pub const SHARD_COUNT: u32 = 2;
 pub const THREAD: &str = "project/thread";
 /// A test token is `USER:ROLE`, for the project of [`THREAD`].
 pub const WRITER_TOKEN: &str = "writer:write";
 const HOST_COUNT: usize = 3;
-const SYNC_TIMEOUT_MS: u64 = 20_000;
+pub const SYNC_TIMEOUT_MS: u64 = 20_000;
 
 pub struct Node {
     pub host: Host,
@@ -34,6 +35,8 @@ pub struct Node {
     pub is_lagging: bool,
     /// The time between two turns of the node.
     pub turn_interval_ms: u64,
+    /// The results of each busy worker, and the time at which the host gets them.
+    job_results: BTreeMap<u8, (u64, Vec<HostJobResult>)>,
 }
 
 pub struct Replica {
@@ -66,7 +69,13 @@ pub struct World {
     pub leader: usize,
     /// Without a quorum, proposals and read indexes wait.
     pub has_quorum: bool,
-    pub runs_repack_jobs: bool,
+    /// The time between the snapshot of a job and its result.
+    pub job_duration_ms: u64,
+    pub cluster: ClusterIdentity,
+    /// For the clients that are added later.
+    pub piece_bytes: usize,
+    /// The size of the largest batch that was proposed.
+    pub max_batch_bytes: usize,
     replication_queue: VecDeque<HostOutput>,
     pipes: BTreeMap<ConnectionId, Pipe>,
     raw_inputs: BTreeMap<ConnectionId, BytesMut>,
@@ -96,6 +105,7 @@ impl World {
             is_silent: false,
             is_lagging: false,
             turn_interval_ms: 1,
+            job_results: BTreeMap::new(),
         };
         let mut world = Self {
             now_ms: 0,
@@ -103,7 +113,10 @@ impl World {
             replicas: Vec::new(),
             leader: 0,
             has_quorum: true,
-            runs_repack_jobs: true,
+            job_duration_ms: 0,
+            cluster: ClusterIdentity::default(),
+            piece_bytes: usize::MAX,
+            max_batch_bytes: 0,
             replication_queue: VecDeque::new(),
             pipes: BTreeMap::new(),
             raw_inputs: BTreeMap::new(),
@@ -141,6 +154,7 @@ impl World {
     }
 
     pub fn restore_backup(&mut self, backup: &MemoryShards) {
+        self.cluster.timeline += 1;
         self.cut_connections();
         self.nodes
             .iter_mut()
@@ -162,12 +176,16 @@ impl World {
 
     pub fn add_replica_with(&mut self, thread: &str, token: &str, store: MemoryStore) -> usize {
         let servers = (0..HOST_COUNT).map(|node| node.to_string()).collect();
-        let client = SyncClient::new(ClientConfig::new(
+        let config = ClientConfig::new(
             servers,
             token.into(),
             parse_name(thread),
             self.replicas.len() as u64,
-        ));
+        );
+        let client = SyncClient::new(ClientConfig {
+            piece_bytes: self.piece_bytes,
+            ..config
+        });
         self.replicas.push(Replica {
             client,
             store,
@@ -186,14 +204,23 @@ impl World {
     }
 
     pub fn set_live(&mut self, replica: usize, is_live: bool) {
-        self.replicas[replica].client.set_live(is_live);
+        self.set_live_until(replica, is_live.then_some(Until::Complete));
+    }
+
+    pub fn set_live_until(&mut self, replica: usize, until: Option<Until>) {
+        self.replicas[replica].client.set_live_until(until);
         self.advance_replica(replica);
     }
 
     pub fn start_sync(&mut self, replica: usize) -> u64 {
-        let request = self.replicas[replica]
-            .client
-            .start_sync(self.now_ms, SYNC_TIMEOUT_MS);
+        self.start_sync_until(replica, Until::Complete)
+    }
+
+    pub fn start_sync_until(&mut self, replica: usize, until: Until) -> u64 {
+        let request =
+            self.replicas[replica]
+                .client
+                .start_sync_until(self.now_ms, SYNC_TIMEOUT_MS, until);
         self.advance_replica(replica);
         request
     }
@@ -237,7 +264,7 @@ impl World {
             .is_some_and(|deadline_ms| deadline_ms <= self.now_ms)
     }
 
-    fn advance_replica(&mut self, index: usize) {
+    pub fn advance_replica(&mut self, index: usize) {
         for _ in 0..100 {
             let Replica { client, store, .. } = &mut self.replicas[index];
             client.advance(self.now_ms, store);
@@ -330,6 +357,7 @@ impl World {
                         batch,
                     } => {
                         let batch = WriteBatch::decode(&batch.encode()).unwrap();
+                        self.max_batch_bytes = self.max_batch_bytes.max(batch.get_byte_count());
                         node.shards.apply(*shard, &batch);
                         node.host.handle_applied(
                             *shard,
@@ -338,8 +366,7 @@ impl World {
                         );
                     }
                     HostOutput::ReadIndex { shard, request } if index == self.leader => {
-                        node.host
-                            .handle_read_confirmed(&mut node.shards, *shard, *request);
+                        node.host.handle_read_confirmed(*shard, *request);
                     }
                     _ => {}
                 }
@@ -353,6 +380,7 @@ impl World {
             shards,
             is_silent: false,
             turn_interval_ms,
+            job_results,
             ..
         } = &mut self.nodes[index]
         else {
@@ -361,6 +389,7 @@ impl World {
         if !self.now_ms.is_multiple_of(*turn_interval_ms) {
             return;
         }
+        host.set_cluster(self.cluster);
         host.handle_tick(self.now_ms);
         for (&id, pipe) in self.pipes.iter_mut().filter(|(_, pipe)| pipe.node == index) {
             while let Some(frame) = pipe.decoder.decode_frame(&mut pipe.input).unwrap() {
@@ -376,15 +405,30 @@ impl World {
                             }),
                         );
                     }
-                    frame => host.handle_frame(shards, id, frame),
+                    frame => host.handle_frame(id, frame),
                 }
             }
         }
-        host.run_deferred_work(shards);
-        if self.runs_repack_jobs
-            && let Some(job) = host.poll_repack_job(shards)
-        {
-            host.handle_repack_result(job.run());
+        loop {
+            host.run_deferred_work();
+            for worker in 0..WORKER_COUNT {
+                job_results.entry(worker).or_insert_with(|| {
+                    let results = host
+                        .poll_jobs(worker)
+                        .into_iter()
+                        .map(|job| job.run(shards));
+                    (self.now_ms + self.job_duration_ms, results.collect())
+                });
+            }
+            job_results.retain(|_, (_, results)| !results.is_empty());
+            let finished =
+                Vec::from_iter(job_results.extract_if(.., |_, (end_ms, _)| *end_ms <= self.now_ms));
+            if finished.is_empty() {
+                break;
+            }
+            for result in finished.into_iter().flat_map(|(_, (_, results))| results) {
+                host.handle_job_result(result);
+            }
         }
         let mut woken_replicas = Vec::new();
         while let Some(output) = self.nodes[index].host.poll_output() {
@@ -436,11 +480,7 @@ impl World {
 
     pub fn open_raw_session(&mut self, token: &str) -> RawConnection {
         let mut connection = self.connect_raw(token);
-        let open = ClientFrame::Open {
-            thread: parse_name(THREAD),
-            downloaded: Cursor::default(),
-            acknowledged: Cursor::default(),
-        };
+        let open = ClientFrame::Open(OpenRequest::new(parse_name(THREAD)).into());
         assert!(matches!(
             self.exchange_frames(&mut connection, open)[..],
             [ServerFrame::Opened(_)]
@@ -461,9 +501,16 @@ impl World {
             .unwrap()
             .input
             .extend_from_slice(&bytes);
+        self.receive_frames(connection)
+    }
+
+    pub fn receive_frames(&mut self, connection: &mut RawConnection) -> Vec<ServerFrame> {
         self.advance_time(5);
         let input = self.raw_inputs.entry(connection.id).or_default();
-        std::iter::from_fn(|| connection.decoder.decode_frame(input).unwrap()).collect()
+        let frames = std::iter::from_fn(|| connection.decoder.decode_frame(input).unwrap());
+        frames
+            .filter(|frame| !matches!(frame, ServerFrame::CreditRequest(_)))
+            .collect()
     }
 
     pub fn send_request(&mut self, token: &str, request: Request) -> Result<Response, Refusal> {
@@ -497,6 +544,14 @@ impl World {
         .unwrap()
     }
 
+    /// Returns the runs of [`THREAD`] as the leader stores them, before pending redactions.
+    pub fn list_stored_runs(&self) -> Vec<Run> {
+        let (name, mut shards) = (parse_name(THREAD), self.nodes[self.leader].shards.clone());
+        decode_sorted_runs(
+            &read_stored_chunks(&mut shards, get_thread_shard(&name, SHARD_COUNT), &name).unwrap(),
+        )
+    }
+
     /// Syncs every replica twice, and checks that each then holds exactly the host's runs.
     pub fn assert_convergence(&mut self) {
         let replicas = 0..self.replicas.len();
@@ -514,11 +569,19 @@ impl World {
     }
 }
 
+/// Returns one run for each delta that has its transcript, so that joins make no difference.
 fn decode_sorted_runs(chunks: &[Chunk]) -> Vec<Run> {
-    let mut runs: Vec<_> = chunks
-        .iter()
-        .flat_map(|chunk| chunk.decode_runs().unwrap())
-        .collect();
+    let mut runs = Vec::new();
+    for chunk in chunks.iter().filter(|chunk| chunk.has_transcript()) {
+        let mut unsplit = chunk.decode_runs().unwrap();
+        while let Some(run) = unsplit.pop() {
+            let (start, end) = (run.header.id.sequence, run.header.get_end_sequence());
+            match start.midpoint(end) {
+                middle if middle == start => runs.push(run),
+                middle => unsplit.extend([run.slice(start..middle), run.slice(middle..end)]),
+            }
+        }
+    }
     runs.sort_by_key(|run| run.header.id);
     runs
 }

@@ -3,9 +3,13 @@
 mod blobs;
 mod erasure;
 mod faults;
+mod files_first;
 mod flow_control;
 mod harness;
+mod joining;
+mod pieces;
 mod random;
+mod restore;
 mod sessions;
 mod validation;
 mod wire;

@@ -1,6 +1,7 @@
 //! Random edits, redactions, copies and faults, with every host limit tiny.
 
 use cdg_graph::DeltaId;
+use cdg_protocol::client::Until;
 use rand::prelude::*;
 
 use crate::erasure::{assert_exact_erasure, write_redaction};
@@ -21,6 +22,7 @@ fn every_saved_delta_reaches_every_replica() {
 fn run_seed(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new_tiny();
+    (world.piece_bytes, world.job_duration_ms) = (600, seed % 3);
     let mut writers = vec![Writer::new(world.add_replica() as u64)];
     let mut backup = world.nodes[0].shards.clone();
     let mut saved_ids: Vec<DeltaId> = Vec::new();
@@ -28,13 +30,17 @@ fn run_seed(seed: u64) {
         let replica = random.random_range(0..writers.len());
         match random.random_range(0..100) {
             0..60 => {
-                let known_id = world
-                    .list_replica_runs(replica)
-                    .choose(&mut random)
-                    .map(|run| run.header.id);
+                let runs = world.list_replica_runs(replica).into_iter();
+                let messages = runs.filter(|run| run.header.operation.has_message_text());
+                let known_id = messages.choose(&mut random).map(|run| run.header.id);
                 let writer = &mut writers[replica];
-                let has_cause = std::mem::replace(&mut writer.parent, known_id).is_some();
+                let has_cause = writer.parent.is_some();
+                let is_typing = has_cause && random.random_bool(0.3);
+                if !is_typing {
+                    writer.parent = known_id;
+                }
                 let run = match known_id {
+                    _ if is_typing => writer.write_keystroke(0),
                     Some(id) if has_cause && random.random_bool(0.05) => {
                         write_redaction(writer, id, random.random_range(0..8), 2)
                     }
@@ -48,7 +54,9 @@ fn run_seed(seed: u64) {
                 world.save_run(replica, run);
             }
             60..70 => world.set_live(replica, random.random_bool(0.7)),
-            70..80 => drop(world.start_sync(replica)),
+            70..74 => drop(world.start_sync(replica)),
+            74..78 => drop(world.start_sync_until(replica, Until::Files)),
+            78..80 => world.set_live_until(replica, Some(Until::Files)),
             80..88 => world.has_quorum = random.random_bool(0.7),
             88..91 => world.cut_connections(),
             91..94 => world.elect_leader(random.random_range(0..3)),

@@ -1,5 +1,6 @@
 //! Sync without faults, and the bytes that it takes.
 
+use cdg_protocol::UploaderRecord;
 use cdg_protocol::client::MemoryStore;
 
 use crate::harness::{THREAD, WRITER_TOKEN, World};
@@ -33,7 +34,7 @@ fn replicas_exchange_deltas_and_learn_the_uploader() {
     );
     assert_eq!(
         world.replicas[second].store.get_uploader(message.header.id),
-        Some("joelle")
+        Some(&UploaderRecord::new("joelle".into()))
     );
     world.assert_convergence();
 }
@@ -115,7 +116,7 @@ fn shared_unsynced_prefix_is_uploaded_once() {
 }
 
 #[test]
-fn cursors_and_uploaders_survive_repacking() {
+fn cursors_and_uploaders_survive_joining() {
     let mut world = World::new_tiny();
     let users = ["ann", "bob"];
     let replicas = users.map(|user| {
@@ -136,7 +137,7 @@ fn cursors_and_uploaders_survive_repacking() {
         let id = run.header.id;
         assert_eq!(
             world.replicas[reader].store.get_uploader(id),
-            Some(users[id.actor.0 as usize])
+            Some(&UploaderRecord::new(users[id.actor.0 as usize].into()))
         );
     }
 }

@@ -14,10 +14,7 @@ use crate::writer::Writer;
 pub fn upload_runs(world: &mut World, token: &str, runs: Vec<Run>) -> Option<ServerFrame> {
     let mut connection = world.open_raw_session(token);
     world
-        .exchange_frames(
-            &mut connection,
-            ClientFrame::Upload(Upload::from_runs(runs).unwrap().into()),
-        )
+        .exchange_frames(&mut connection, ClientFrame::Upload(Upload::Runs(runs)))
         .pop()
 }
 
@@ -58,17 +55,24 @@ fn known_id_with_different_content_is_refused() {
             body: RunBody::from_text("two"),
             ..original.clone()
         };
-        for run in [other_author, other_text] {
-            assert_invalid(
-                upload_runs(&mut world, WRITER_TOKEN, vec![run]),
-                "different content",
+        let uploads = [other_author, other_text, original].map(|run| {
+            let mut connection = world.open_raw_session(WRITER_TOKEN);
+            let replies = world.exchange_frames(
+                &mut connection,
+                ClientFrame::Upload(Upload::Runs(vec![run])),
             );
-        }
-        let reply = upload_runs(&mut world, WRITER_TOKEN, vec![original]);
-        assert_eq!(
-            matches!(reply, Some(ServerFrame::Acknowledged { .. })),
-            has_quorum
-        );
+            assert_eq!(replies.len(), usize::from(has_quorum));
+            (connection, replies)
+        });
+        world.has_quorum = true;
+        let [first, second, equal] = uploads.map(|(mut connection, mut replies)| {
+            replies
+                .pop()
+                .or(world.receive_frames(&mut connection).pop())
+        });
+        assert_invalid(first, "different content");
+        assert_invalid(second, "different content");
+        assert!(matches!(equal, Some(ServerFrame::Acknowledged { .. })));
     }
 }
 
@@ -81,7 +85,9 @@ fn store_that_reused_an_id_gets_no_acknowledgement() {
             let mut runs = vec![Writer::new(1).write_message(committed_text)];
             let redaction = write_redaction(&mut Writer::new(2), runs[0].header.id, 0, 1);
             runs.extend(has_redaction.then_some(redaction));
-            upload_runs(&mut world, WRITER_TOKEN, runs.clone());
+            for run in &runs {
+                upload_runs(&mut world, WRITER_TOKEN, vec![run.clone()]);
+            }
 
             let (replica, mut writer) = (world.add_replica(), Writer::new(1));
             world.save_run(replica, writer.write_message(text));

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cdg_delta::{BlobId, Chunk};
-use cdg_graph::ActorId;
+use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::wire::{
-    BlobContent, BlobKind, BlobReceipt, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob,
-    FailoverHint, PREFACE, PROTOCOL_VERSION, Redactions, Request, Response, RunDigest,
-    ServerDecoder, ServerEncoder, ServerFrame, StateHashReport, ThreadSummary, Upload, Uploaders,
+    BlobContent, BlobKind, BlobReceipt, ClientDecoder, ClientEncoder, ClientFrame, Delegation,
+    Delivery, DownloadPosition, EncodedBlob, FailoverHint, FetchRequest, ItemContent, ItemHeader,
+    OpenRequest, PREFACE, PROTOCOL_VERSION, PartialItem, Request, Response, RunDigest,
+    ServerDecoder, ServerEncoder, ServerFrame, SessionInfo, StateHashReport, Stream, ThreadSummary,
+    Upload, Uploaders, ValidUpload,
 };
-use cdg_protocol::{Cursor, Refusal};
+use cdg_protocol::{ClusterIdentity, Cursor, DeltaRange, ExpectedCluster, Refusal};
 use rand::prelude::*;
 
 use crate::harness::{THREAD, parse_name};
@@ -20,6 +22,30 @@ const CURSOR: Cursor = Cursor {
     offset: 300,
     hash: u64::MAX - 5,
 };
+const CLUSTER: ClusterIdentity = ClusterIdentity {
+    id: [5; 16],
+    timeline: u64::MAX,
+};
+const RANGE: DeltaRange = DeltaRange {
+    actor: ActorId(7),
+    start: 1,
+    end: 200,
+};
+const PARTIAL_ITEM: PartialItem = PartialItem {
+    id: 8,
+    byte_count: 900,
+};
+const POSITION: DownloadPosition = DownloadPosition {
+    entry_offset: 300,
+    transcript_offset: 200,
+    redaction_offset: 400,
+    partial_items: [PARTIAL_ITEM; 4],
+};
+const DELEGATION: Delegation = Delegation {
+    stream: Stream::Transcripts,
+    end_offset: 400,
+    redaction_count: 2,
+};
 
 fn list_client_frames() -> Vec<ClientFrame> {
     let (thread, mut writer) = (parse_name(THREAD), Writer::new(1));
@@ -27,11 +53,11 @@ fn list_client_frames() -> Vec<ClientFrame> {
         ClientFrame::Hello {
             token: "secret".into(),
         },
-        ClientFrame::Open {
-            thread: thread.clone(),
-            downloaded: Cursor::default(),
-            acknowledged: CURSOR,
-        },
+        ClientFrame::Open(Box::new(OpenRequest {
+            cluster: ExpectedCluster::Id(CLUSTER.id),
+            cursors: [Cursor::default(), CURSOR],
+            ..OpenRequest::new(thread.clone())
+        })),
         ClientFrame::Offer(vec![(ActorId(7), 70_000)]),
         ClientFrame::Barrier { id: 1 },
         ClientFrame::Subscribe(true),
@@ -42,12 +68,29 @@ fn list_client_frames() -> Vec<ClientFrame> {
         ClientFrame::BlobReceipt(BlobReceipt::default()),
         ClientFrame::Ping,
         ClientFrame::Progress,
-        ClientFrame::Fetch {
+        ClientFrame::Fetch(Box::new(FetchRequest {
             thread: thread.clone(),
-            start: CURSOR,
-            end_offset: 400,
+            delegation: DELEGATION,
+            delivery: Delivery::FilesFirst,
+            position: POSITION,
+        })),
+        ClientFrame::Resume {
+            position: POSITION.into(),
+            delegation_number: 3,
+            has_failed: true,
         },
-        ClientFrame::Resume { offset: 400 },
+        ClientFrame::SetDelivery(Delivery::Paused),
+        ClientFrame::ReadDeltas([RANGE].into()),
+        ClientFrame::FormerUploaders(Uploaders::default()),
+        ClientFrame::Piece {
+            hash: [3; 16],
+            offset: 700,
+            bytes: Bytes::from("piece"),
+        },
+        ClientFrame::Fill {
+            offset: 5,
+            upload: Upload::Pieces([3; 16]),
+        },
         ClientFrame::StateHash(StateHashReport {
             key: [1; 16],
             hash: [2; 16],
@@ -58,8 +101,13 @@ fn list_client_frames() -> Vec<ClientFrame> {
         writer.write_message(&"long".repeat(200)),
         writer.write_keystroke(3),
     ];
-    frames
-        .extend(runs.map(|run| ClientFrame::Upload(Upload::from_runs(vec![run]).unwrap().into())));
+    frames.extend(runs.map(|run| {
+        ClientFrame::Upload(Upload::Valid(
+            ValidUpload::from_chunk(Chunk::encode(&[run]))
+                .unwrap()
+                .into(),
+        ))
+    }));
     let requests = [
         Request::Admin(Bytes::from("{}")),
         Request::ListThreads {
@@ -101,30 +149,55 @@ fn list_client_frames() -> Vec<ClientFrame> {
 fn list_server_frames() -> Vec<ServerFrame> {
     let mut writer = Writer::new(1);
     let mut frames = vec![
-        ServerFrame::Opened(FailoverHint::default()),
-        ServerFrame::Opened(FailoverHint {
-            successor: Some("node:1".into()),
-            max_idle_delay_ms: 300,
+        ServerFrame::Opened(SessionInfo {
+            hint: FailoverHint {
+                successor: Some("node:1".into()),
+                max_idle_delay_ms: 300,
+            },
+            cluster: CLUSTER,
+            user: "ann".into(),
+            has_write_role: true,
         }),
-        ServerFrame::CursorMismatch,
+        ServerFrame::CursorMismatch {
+            cluster: CLUSTER,
+            is_expected_cluster: true,
+        },
         ServerFrame::Inventory {
             lengths: vec![0, 70_000],
         },
         ServerFrame::Acknowledged {
             cursor: Cursor::default(),
-            is_downloaded: true,
+            is_appended: true,
         },
         ServerFrame::UploadsRefused {
             accepted_count: 2,
             delay_ms: 100,
         },
-        ServerFrame::Chunk {
-            end: CURSOR,
-            has_more: true,
-            uploaders: Uploaders::default(),
-            redactions: Redactions::default(),
-            chunk: Chunk::encode(&[writer.write_message("one")]),
+        ServerFrame::Item {
+            header: ItemHeader::Entry {
+                end: CURSOR,
+                uploaders: Uploaders::default(),
+                has_more: true,
+            },
+            content: ItemContent::Inline(Bytes::from("chunk")),
         },
+        ServerFrame::Item {
+            header: ItemHeader::Transcript {
+                first_id: DeltaId::new(ActorId(7), 1),
+                end_offset: 9,
+                has_more: false,
+            },
+            content: ItemContent::Pieces(8),
+        },
+        ServerFrame::Piece {
+            stream: Stream::Requested,
+            start: PARTIAL_ITEM,
+            bytes: Bytes::from("piece"),
+        },
+        ServerFrame::PieceStored { byte_count: 700 },
+        ServerFrame::TranscriptOffset(9),
+        ServerFrame::ReadFinished,
+        ServerFrame::MissingTranscripts(vec![(4, [RANGE].into())]),
         ServerFrame::Runs {
             end: CURSOR,
             uploader: "ann".into(),
@@ -135,11 +208,15 @@ fn list_server_frames() -> Vec<ServerFrame> {
             uploader: "ann".into(),
             runs: Arc::new(vec![writer.write_keystroke(2)]),
         },
-        ServerFrame::Skip { end: CURSOR },
+        ServerFrame::Skip {
+            start_offset: 299,
+            end: CURSOR,
+        },
         ServerFrame::Barrier { id: 1, offset: 2 },
         ServerFrame::Delegate {
             address: "a:1".into(),
-            end_offset: 3,
+            number: 3,
+            delegation: DELEGATION,
         },
         ServerFrame::CreditRequest(4),
         ServerFrame::DigestMismatch { accepted_count: 2 },
@@ -268,7 +345,12 @@ fn invalid_openings_are_refused_at_once() {
     assert!(
         decode_opening(&[PROTOCOL_VERSION + 1])
             .to_string()
-            .contains("unsupported protocol version")
+            .contains("upgrade cdg on the cluster")
+    );
+    assert!(
+        decode_opening(&[1])
+            .to_string()
+            .contains("upgrade cdg on this client")
     );
     assert!(matches!(
         decode_opening(&[PROTOCOL_VERSION, 0xff, 0x7f]),

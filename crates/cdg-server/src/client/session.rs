@@ -139,9 +139,10 @@ impl Client {
                 (state.is_relayed, state.is_final) = (true, is_final)
             }
             _ if !self.is_admitted => return Err(self.context.create_full_refusal()),
-            ClientFrame::Open { ref thread, .. } | ClientFrame::Route { ref thread }
-                if state.relay.is_none() =>
-            {
+            ClientFrame::Open(ref request) if state.relay.is_none() => {
+                state.relay = self.open_relay(state, &request.thread).await?.map(Box::new);
+            }
+            ClientFrame::Route { ref thread } if state.relay.is_none() => {
                 state.relay = self.open_relay(state, thread).await?.map(Box::new);
             }
             _ => {}

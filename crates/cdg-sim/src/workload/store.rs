@@ -1,10 +1,12 @@
 //! A client store that can be full, and that checks what the sync client writes to it.
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, Run};
-use cdg_graph::ActorId;
-use cdg_protocol::DeltaRange;
-use cdg_protocol::client::{MemoryStore, Progress, ReplicaStore, StoreError, SyncState};
+use cdg_delta::{BlobId, Run, RunHeader};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::client::{
+    MemoryStore, Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
+};
+use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
 
 use crate::{Check, Violation};
 
@@ -41,7 +43,7 @@ impl ReplicaStore for CheckedStore<'_> {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>, StoreError> {
+    ) -> Result<Vec<Payload>, StoreError> {
         self.store
             .read_unacknowledged(get_sent_length, max_bytes.min(MAX_READ_BYTES))
     }
@@ -53,17 +55,36 @@ impl ReplicaStore for CheckedStore<'_> {
         self.store.read_unacknowledged_redactions(get_sent_length)
     }
 
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
+    fn read_payload(&mut self, id: DeltaId) -> Result<Option<Payload>, StoreError> {
+        self.store.read_payload(id)
+    }
+
+    fn list_uploaders(
+        &mut self,
+        range: DeltaRange,
+    ) -> Result<Vec<(DeltaRange, UploaderRecord)>, StoreError> {
+        self.store.list_uploaders(range)
+    }
+
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>, StoreError> {
+        self.store.list_pending_transcripts()
+    }
+
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError> {
+        self.store.list_blob_headers()
+    }
+
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64, StoreError> {
         self.check_space()?;
         let result = self.store.commit_progress(progress);
         result.inspect_err(|error| self.violation = Some(Violation::new(Check::CausalOrder, error)))
     }
 
     /// The simulated cluster is never restored from a backup, so no cursor may become invalid.
-    fn reset_progress(&mut self) -> Result<(), StoreError> {
+    fn reset_progress(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
         let detail = "the host's log does not contain a cursor that the host has issued";
         self.violation = Some(Violation::new(Check::Durability, detail));
-        self.store.reset_progress()
+        self.store.reset_progress(cluster)
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {

@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_PARENT_COUNT, MAX_RUN_BYTES};
 use cdg_protocol::Refusal;
 use cdg_protocol::wire::{
-    ClientFrame, EncodedBlob, MAX_FRAME_BYTES, MAX_HELLO_BYTES, Request, ServerFrame,
+    ClientFrame, EncodedBlob, MAX_FRAME_BYTES, MAX_HELLO_BYTES, OpenRequest, Request, ServerFrame,
 };
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 use serde_json::json;
@@ -93,11 +93,9 @@ fn oversized_input_is_refused() {
 #[test]
 fn malformed_frames_and_missing_parents_are_refused_and_change_nothing() {
     let cluster = start_capped_node("");
-    let open = encode_frame(ClientFrame::Open {
-        thread: THREAD.parse().unwrap(),
-        downloaded: Default::default(),
-        acknowledged: Default::default(),
-    });
+    let open = encode_frame(ClientFrame::Open(
+        OpenRequest::new(THREAD.parse().unwrap()).into(),
+    ));
     check_node_still_serves(&cluster);
     let mut damaged_upload = encode_message_upload("text".into(), 0);
     *damaged_upload.last_mut().unwrap() ^= 1;

@@ -1,6 +1,6 @@
 //! Listing and deleting threads.
 
-use cdg_protocol::wire::{ClientFrame, ServerFrame};
+use cdg_protocol::wire::{ClientFrame, OpenRequest, ServerFrame};
 use cdg_testkit::{Cluster, ClusterOptions, run_command, run_json_command};
 
 use crate::raw_connection::{RawConnection, encode_frame, encode_message_upload};
@@ -27,11 +27,7 @@ fn listing_merges_the_pages_of_all_shards() {
             .map(|_| RawConnection::open(&cluster))
             .collect();
         for (connection, name) in connections.iter_mut().zip(batch) {
-            let open = ClientFrame::Open {
-                thread: name.parse().unwrap(),
-                downloaded: Default::default(),
-                acknowledged: Default::default(),
-            };
+            let open = ClientFrame::Open(OpenRequest::new(name.parse().unwrap()).into());
             connection
                 .send_bytes(&encode_frame(open))
                 .send_bytes(&upload);

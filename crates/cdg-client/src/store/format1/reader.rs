@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, Run};
 use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::client::SyncState;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, Row};
 
@@ -27,6 +28,7 @@ use super::DATABASE_FILE;
 use super::vfs::{read_file_header, register_vfs};
 use crate::store::error::{IoContext, Result};
 use crate::store::record::FORMAT_VERSION;
+use crate::store::sync_progress::STATE_KEY;
 use crate::{Batch, Store, StoreError, Upload};
 
 /// Bounds the wait for a format 1 process that is writing.
@@ -221,6 +223,15 @@ impl Format1Store {
             (batch.metadata).push((row.get("key")?, row.get("value")?));
             Ok(())
         })?;
+        let lengths = batch
+            .acknowledged
+            .iter()
+            .map(|id| (id.actor, id.sequence + 1));
+        batch.metadata.retain(|(key, _)| key != STATE_KEY);
+        batch.metadata.push((
+            STATE_KEY.into(),
+            Some(SyncState::from_format_1(lengths).to_bytes()),
+        ));
         // An upload would acknowledge its range, although the stored deltas may differ from it.
         let mut uploads = Vec::new();
         self.visit_rows("SELECT * FROM uploaders", |row| {

@@ -1,0 +1,52 @@
+//! One large download for all the processes that share a store.
+//!
+//! A session needs the store's lease only while more items are on their way, so live edits and small
+//! syncs never touch it. Without the lease it pauses, and follows the store's progress.
+
+use super::ReplicaStore;
+
+const RENEWAL_INTERVAL_MS: u64 = 250;
+const POLL_INTERVAL_MS: u64 = 20;
+
+#[derive(Default)]
+pub struct LeaseState {
+    /// Whether the last attempt got the lease, and the time of the next attempt.
+    attempt: Option<(bool, u64)>,
+    /// Whether another process may have stored what the session has not received.
+    pub is_store_ahead: bool,
+}
+
+impl LeaseState {
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        self.attempt.map(|(_, next_ms)| next_ms)
+    }
+
+    /// Acquires, renews or releases the lease, and returns whether the session may download.
+    pub fn update(
+        &mut self,
+        now_ms: u64,
+        store: &mut dyn ReplicaStore,
+        is_downloading: bool,
+        has_uncommitted: bool,
+    ) -> bool {
+        match self.attempt {
+            None if !is_downloading => {}
+            Some((true, _)) if !is_downloading && !has_uncommitted => {
+                store.release_download_lease();
+                self.attempt = None;
+            }
+            Some((_, next_ms)) if now_ms < next_ms => {}
+            previous => {
+                let is_held = store.acquire_download_lease();
+                let interval_ms = if is_held {
+                    RENEWAL_INTERVAL_MS
+                } else {
+                    POLL_INTERVAL_MS
+                };
+                self.is_store_ahead |= !matches!(previous, Some((true, _)));
+                self.attempt = Some((is_held, now_ms + interval_ms));
+            }
+        }
+        self.attempt.is_none_or(|(is_held, _)| is_held)
+    }
+}

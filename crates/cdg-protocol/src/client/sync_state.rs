@@ -1,0 +1,115 @@
+//! What a store records about its cluster and its thread's log.
+//!
+//! ```text
+//! state = version varint(generation) expected_cluster varint(timeline) downloaded acknowledged
+//!         varint(transcript_offset) varint(redaction_offset)
+//! ```
+
+use cdg_delta::DecodeError;
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_graph::ActorId;
+
+use crate::{ClusterId, Cursor, DeltaRange, ExpectedCluster};
+
+const FORMAT_VERSION: u8 = 2;
+
+/// The default is the state of a store that has never synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SyncState {
+    /// Counts resets, so that progress from before a reset is not recorded after it.
+    generation: u64,
+    pub(super) cluster: ExpectedCluster,
+    /// The timeline on which the cluster is known to hold the store's blobs.
+    pub(super) timeline: u64,
+    /// The store holds this prefix of the log, possibly without some transcripts.
+    pub(super) downloaded: Cursor,
+    /// This prefix of the log holds every delta that the store counts as acknowledged.
+    pub(super) acknowledged: Cursor,
+    /// The transcripts of the entries before this offset were delivered, if the host had them.
+    pub(super) transcript_offset: u64,
+    /// The store holds the redactions before this offset, which may be beyond `downloaded`.
+    pub(super) redaction_offset: u64,
+}
+
+impl SyncState {
+    /// Returns the state of a migrated store, given the acknowledged length of every actor. If those
+    /// deltas are no prefix of the log, the next sync negotiates again.
+    pub fn from_format_1(acknowledged_lengths: impl IntoIterator<Item = (ActorId, u32)>) -> Self {
+        let ranges: Vec<_> = acknowledged_lengths
+            .into_iter()
+            .filter(|&(_, end)| end > 0)
+            .map(|(actor, end)| DeltaRange {
+                actor,
+                start: 0,
+                end,
+            })
+            .collect();
+        let cursor = Cursor::default().add_ranges(ranges.iter().copied());
+        Self {
+            cluster: ranges.first().map_or(ExpectedCluster::Any, |range| {
+                ExpectedCluster::HolderOf(range.get_first_id())
+            }),
+            downloaded: cursor,
+            acknowledged: cursor,
+            transcript_offset: cursor.offset,
+            ..Self::default()
+        }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut output = vec![FORMAT_VERSION];
+        write_varint(&mut output, self.generation);
+        self.cluster.encode(&mut output);
+        write_varint(&mut output, self.timeline);
+        self.downloaded.encode(&mut output);
+        self.acknowledged.encode(&mut output);
+        write_varint(&mut output, self.transcript_offset);
+        write_varint(&mut output, self.redaction_offset);
+        output
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        reader.expect_version(FORMAT_VERSION)?;
+        let state = Self {
+            generation: reader.read_varint()?,
+            cluster: ExpectedCluster::decode(reader)?,
+            timeline: reader.read_varint()?,
+            downloaded: Cursor::decode(reader)?,
+            acknowledged: Cursor::decode(reader)?,
+            transcript_offset: reader.read_varint()?,
+            redaction_offset: reader.read_varint()?,
+        };
+        reader.expect_end().map(|()| state)
+    }
+
+    /// Takes the cluster and the further cursors of `other`. Returns false, and changes nothing, if
+    /// a reset lies between the two states or they name different clusters.
+    #[must_use]
+    pub fn merge(&mut self, other: &Self) -> bool {
+        use ExpectedCluster::Id;
+        if self.generation != other.generation
+            || matches!((self.cluster, other.cluster), (Id(id), Id(other_id)) if id != other_id)
+        {
+            return false;
+        }
+        if self.cluster == ExpectedCluster::Any || matches!(other.cluster, Id(_)) {
+            (self.cluster, self.timeline) = (other.cluster, other.timeline);
+        }
+        self.downloaded.advance_to(other.downloaded);
+        self.acknowledged.advance_to(other.acknowledged);
+        self.transcript_offset = self.transcript_offset.max(other.transcript_offset);
+        self.redaction_offset = self.redaction_offset.max(other.redaction_offset);
+        true
+    }
+
+    /// Forgets the log, and makes `cluster` the store's cluster.
+    pub fn reset(&mut self, cluster: ClusterId) {
+        *self = Self {
+            generation: self.generation + 1,
+            cluster: ExpectedCluster::Id(cluster),
+            timeline: self.timeline,
+            ..Self::default()
+        };
+    }
+}

@@ -1,0 +1,288 @@
+//! Turns a store's unacknowledged saves into uploads.
+//!
+//! Consecutive saves are joined, so a backlog costs the same however it was saved. Redactions go
+//! first, so the host never holds placeholders without their redaction. Deltas whose IDs the host has
+//! are replaced by a digest, so only equal content is acknowledged.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, Chunk, DecodeError, Run, join_runs};
+use cdg_graph::ActorId;
+use rustc_hash::FxHashMap;
+
+use super::blob_upload::BlobUpload;
+use super::{Payload, ReplicaStore, StoreError};
+use crate::slicing::{RunCollector, get_decoded_bytes, partition_runs};
+use crate::wire::{BlobKind, ClientFrame, RunDigest, Upload, Uploaders, is_live_size, list_blobs};
+use crate::{DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
+
+/// The decoded size of one read. It holds a typical backlog, which compresses best as a whole.
+const READ_BYTES: usize = 4 << 20;
+/// Stored chunks below this decoded size are encoded again, because they compress poorly.
+const MIN_UNCHANGED_CHUNK_BYTES: usize = 32 << 10;
+/// The decoded size at which a digest takes no further run.
+const DIGEST_BYTES: usize = 2 << 20;
+
+/// The deltas that a frame's acknowledgement covers.
+#[derive(Default)]
+pub struct SentDeltas {
+    pub ranges: DeltaRanges,
+    /// What the host records if it lacked them. It is empty for a digest.
+    pub uploaders: Vec<(DeltaRange, UploaderRecord)>,
+}
+
+impl SentDeltas {
+    pub fn get_uploaded_count(&self) -> u64 {
+        self.uploaders
+            .iter()
+            .map(|(range, _)| range.get_delta_count())
+            .sum()
+    }
+}
+
+pub struct QueuedUpload {
+    /// An upload, a digest or a fill.
+    pub frame: ClientFrame,
+    pub deltas: SentDeltas,
+    pub blobs: Vec<(BlobKind, BlobId)>,
+    /// `Some` if another user has uploaded some of the deltas before.
+    pub former_uploaders: Option<Uploaders>,
+}
+
+impl QueuedUpload {
+    fn new(frame: ClientFrame, ranges: DeltaRanges) -> Self {
+        let deltas = SentDeltas {
+            ranges,
+            uploaders: Vec::new(),
+        };
+        Self {
+            frame,
+            deltas,
+            blobs: Vec::new(),
+            former_uploaders: None,
+        }
+    }
+
+    /// Returns no bytes if the frame has no chunk.
+    pub fn get_chunk_bytes(&self) -> Bytes {
+        match &self.frame {
+            ClientFrame::Upload(Upload::Chunk(chunk))
+            | ClientFrame::Fill {
+                upload: Upload::Chunk(chunk),
+                ..
+            } => chunk.as_bytes().clone(),
+            _ => Bytes::new(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct UploadQueue {
+    pub uploads: VecDeque<QueuedUpload>,
+    pub user: Arc<str>,
+    /// A reader sends only digests.
+    pub is_read_only: bool,
+    /// The length of each actor in the uploads that are queued, in flight or just acknowledged.
+    pub sent_lengths: FxHashMap<ActorId, u32>,
+    /// The host's length of each offered actor of which it has unacknowledged deltas.
+    pub host_lengths: FxHashMap<ActorId, u32>,
+    /// The cause may be a redaction that the store lacks, so the host must see the deltas.
+    pub has_digest_mismatch: bool,
+}
+
+fn get_length(lengths: &FxHashMap<ActorId, u32>, actor: ActorId) -> u32 {
+    lengths.get(&actor).copied().unwrap_or(0)
+}
+
+impl UploadQueue {
+    /// Queues the next unsent saves and adds their blobs to `blobs`. Returns false if there are none.
+    pub fn read_saves(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        blobs: &mut BlobUpload,
+    ) -> Result<bool, StoreError> {
+        if self.is_read_only && (self.host_lengths.is_empty() || self.has_digest_mismatch) {
+            return Ok(false);
+        }
+        let get_sent_length = |actor| get_length(&self.sent_lengths, actor);
+        let payloads = store.read_unacknowledged(&get_sent_length, READ_BYTES)?;
+        if payloads.is_empty() {
+            return Ok(false);
+        }
+        // Read after the saves, so this includes every redaction that they show.
+        let redactions = store.read_unacknowledged_redactions(&get_sent_length)?;
+        if !redactions.is_empty() {
+            // A node that refuses other uploads still accepts a small redaction.
+            for run in redactions {
+                self.sent_lengths.insert(run.header.id.actor, 1);
+                self.queue_runs(store, blobs, vec![run])?;
+            }
+            return Ok(true);
+        }
+        // Listed after the read, so an actor that is absent here is acknowledged, not newer.
+        let starts = FxHashMap::from_iter(
+            store
+                .list_unacknowledged()?
+                .iter()
+                .map(|range| (range.actor, range.start)),
+        );
+        let mut loose_runs = Vec::new();
+        for payload in payloads {
+            let get_start = |actor| {
+                starts.get(&actor).map_or(u32::MAX, |&start| {
+                    start.max(get_length(&self.sent_lengths, actor))
+                })
+            };
+            if let Payload::Chunk(chunk) = &payload
+                && let Some(summary) = self.summarize_if_unchanged(chunk, get_start)?
+            {
+                self.queue_runs(store, blobs, std::mem::take(&mut loose_runs))?;
+                summary
+                    .ranges
+                    .iter()
+                    .for_each(|range| self.mark_sent(*range));
+                self.queue_upload(store, blobs, Upload::Chunk(chunk.clone()), summary)?;
+                continue;
+            }
+            let (_, runs) = partition_runs(payload.into_runs()?, get_start)?;
+            runs.iter()
+                .for_each(|run| self.mark_sent((&run.header).into()));
+            loose_runs.extend(runs);
+        }
+        self.queue_runs(store, blobs, loose_runs).map(|()| true)
+    }
+
+    fn mark_sent(&mut self, range: DeltaRange) {
+        let length = self.sent_lengths.entry(range.actor).or_default();
+        *length = range.end.max(*length);
+    }
+
+    /// Returns the summary of a chunk that is sent as it is stored. Only the host can slice one that
+    /// lacks its transcript.
+    fn summarize_if_unchanged(
+        &self,
+        chunk: &Chunk,
+        get_start: impl Fn(ActorId) -> u32,
+    ) -> Result<Option<RunSummary>, DecodeError> {
+        if chunk.has_transcript() && chunk.get_decoded_bytes() < MIN_UNCHANGED_CHUNK_BYTES {
+            return Ok(None);
+        }
+        let summary = RunSummary::from_chunk(chunk)?;
+        let is_new = |range: &DeltaRange| {
+            range.start >= get_start(range.actor).max(get_length(&self.host_lengths, range.actor))
+        };
+        let is_unchanged = summary.redactions.is_empty() && summary.ranges.iter().all(is_new);
+        Ok((is_unchanged || !chunk.has_transcript()).then_some(summary))
+    }
+
+    fn queue_runs(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        blobs: &mut BlobUpload,
+        runs: Vec<Run>,
+    ) -> Result<(), StoreError> {
+        let (mut known_runs, new_runs) =
+            partition_runs(runs, |actor| get_length(&self.host_lengths, actor))?;
+        if !self.has_digest_mismatch {
+            self.queue_digests(std::mem::take(&mut known_runs));
+        }
+        for runs in [known_runs, new_runs].map(join_runs) {
+            for group in Chunk::group_runs(&runs) {
+                let upload = match is_live_size(group) {
+                    true => Upload::Runs(group.to_vec()),
+                    false => Upload::Chunk(Chunk::encode(group)),
+                };
+                self.queue_upload(store, blobs, upload, RunSummary::from_runs(group)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_digests(&mut self, runs: Vec<Run>) {
+        let (mut group, mut byte_count) = (Vec::new(), 0);
+        let mut runs = runs.into_iter();
+        while let Some(run) = runs.next() {
+            byte_count += get_decoded_bytes(&run);
+            group.push(run);
+            if byte_count >= DIGEST_BYTES || runs.as_slice().is_empty() {
+                let digest = RunDigest::compute(std::mem::take(&mut group));
+                let ranges = digest.ranges.clone();
+                self.uploads
+                    .push_back(QueuedUpload::new(ClientFrame::Digest(digest), ranges));
+                byte_count = 0;
+            }
+        }
+    }
+
+    fn queue_upload(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        blobs: &mut BlobUpload,
+        upload: Upload,
+        summary: RunSummary,
+    ) -> Result<(), StoreError> {
+        if self.is_read_only {
+            // A later digest of these actors would acknowledge the deltas that are left out.
+            for range in &summary.ranges {
+                self.host_lengths.remove(&range.actor);
+            }
+            return Ok(());
+        }
+        for header in summary
+            .blob_headers
+            .iter()
+            .chain(summary.redactions.iter().map(|run| &run.header))
+        {
+            blobs.add_header(header);
+        }
+        let mut records = Vec::new();
+        for &range in &summary.ranges {
+            let former_records = store.list_uploaders(range)?.into_iter();
+            records.extend(
+                former_records.map(|(range, record)| (range, record.to_restored(&self.user))),
+            );
+        }
+        let uploaders = Uploaders::from_records(
+            &summary.ranges,
+            records,
+            &UploaderRecord::new(self.user.clone()),
+        );
+        self.uploads.push_back(QueuedUpload {
+            frame: ClientFrame::Upload(upload),
+            blobs: list_blobs(&summary),
+            deltas: SentDeltas {
+                uploaders: uploaders.list_records(&summary.ranges),
+                ranges: summary.ranges,
+            },
+            former_uploaders: uploaders.get_only_user().is_none().then_some(uploaders),
+        });
+        Ok(())
+    }
+
+    /// Queues a fill of the host's entry at `offset`, and returns false if the store lacks its text.
+    pub fn read_fill(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        offset: u64,
+        ranges: &[DeltaRange],
+    ) -> Result<bool, StoreError> {
+        let mut collector = RunCollector::new(ranges);
+        while let Some(id) = collector.get_missing_id() {
+            let run_count = collector.runs.len();
+            if let Some(payload) = store.read_payload(id)?.filter(Payload::has_transcript) {
+                collector.add_runs(&payload.into_runs()?)?;
+            }
+            if collector.runs.len() == run_count {
+                return Ok(false);
+            }
+        }
+        let upload = Upload::Chunk(Chunk::encode(&collector.runs));
+        self.uploads.push_back(QueuedUpload::new(
+            ClientFrame::Fill { offset, upload },
+            DeltaRanges::new(),
+        ));
+        Ok(true)
+    }
+}

@@ -1,0 +1,138 @@
+//! A thread's writes, from their proposal to their commit.
+
+use std::sync::Arc;
+
+use cdg_delta::{Run, TextRange};
+
+use super::entry::Entry;
+use super::jobs::Continuation;
+use super::keys::ThreadKey;
+use super::shards::Completion;
+use super::thread_table::ThreadId;
+use super::{ConnectionId, Host};
+use crate::ThreadName;
+use crate::range::write_ranges;
+use crate::store::WriteBatch;
+use crate::wire::ServerFrame;
+
+/// A proposed change to a thread.
+pub(super) struct PendingWrite {
+    append: Option<Append>,
+    /// They run in order after the commit.
+    continuations: Vec<Continuation>,
+}
+
+/// A new entry at the end of the log.
+pub(super) struct Append {
+    pub entry: Entry,
+    pub live_runs: Option<Arc<Vec<Run>>>,
+    /// `Some` for an entry of redactions.
+    pub redacted_ranges: Option<Vec<TextRange>>,
+    /// The session whose upload has exactly the entry's deltas, if there is one.
+    pub connection: Option<ConnectionId>,
+}
+
+/// Adds to `batch` a new `entry`, and the record that its transcript is missing if it is.
+pub(super) fn write_new_entry(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
+    batch.put(
+        ThreadKey::Entry.build(thread, entry.end.offset),
+        entry.encode(),
+    );
+    if !entry.chunk.has_transcript {
+        let mut value = Vec::new();
+        write_ranges(&mut value, &entry.ranges);
+        batch.put(
+            ThreadKey::MissingTranscript.build(thread, entry.start.offset),
+            value,
+        );
+    }
+}
+
+impl Host {
+    pub(super) fn propose_write(
+        &mut self,
+        id: ThreadId,
+        batch: WriteBatch,
+        append: Option<Append>,
+    ) {
+        self.threads.mark_active(id);
+        let thread = &mut self.threads[id];
+        thread.pending.push_back(PendingWrite {
+            append,
+            continuations: Vec::new(),
+        });
+        let shard = thread.shard;
+        self.propose_batch(shard, batch, Completion::Thread(id));
+    }
+
+    /// Runs `continuation` once the thread's proposed writes are committed, unless it is unloaded.
+    pub(super) fn run_after_commit(
+        &mut self,
+        id: ThreadId,
+        continuation: impl FnOnce(&mut Host) + Send + 'static,
+    ) {
+        match self.threads[id].pending.back_mut() {
+            Some(write) => write.continuations.push(Box::new(continuation)),
+            None => continuation(self),
+        }
+    }
+
+    /// Completes the oldest pending write of a thread, whose proposal counted `byte_count` bytes.
+    pub(super) fn commit_write(&mut self, id: ThreadId, byte_count: usize) {
+        // A deletion unloads a thread that may have pending writes.
+        let Some(thread) = self.threads.get_mut(id) else {
+            return;
+        };
+        let write = thread
+            .pending
+            .pop_front()
+            .expect("each proposal of a thread has a pending write");
+        thread.pending_bytes -= byte_count;
+        if let Some(append) = write.append {
+            self.commit_append(id, append);
+        }
+        for continuation in write.continuations {
+            continuation(self);
+        }
+        self.answer_offers(id);
+        self.release_thread(id);
+    }
+
+    fn commit_append(&mut self, id: ThreadId, append: Append) {
+        let (thread, entry) = (&mut self.threads[id], append.entry);
+        thread.index.commit_entry(&entry);
+        let is_redaction = append.redacted_ranges.is_some();
+        if is_redaction {
+            thread
+                .redactions
+                .add_entry(entry.start.offset, append.redacted_ranges);
+        }
+        let is_redacted = !thread
+            .redactions
+            .list_pending_ranges(&entry.ranges)
+            .is_empty();
+        if is_redaction || is_redacted {
+            thread.rewrite.has_redaction_work = true;
+            self.start_next_rewrite(id);
+        }
+        if is_redaction {
+            self.invalidate_cache(id);
+        }
+        if let Some(context) = append
+            .connection
+            .and_then(|connection| self.find_session(connection))
+        {
+            context.session.download.skip_own_entry(&entry);
+            let frame = ServerFrame::Acknowledged {
+                cursor: entry.end,
+                is_appended: true,
+            };
+            context.outbox.send_frame(context.connection, frame);
+        }
+        if !entry.chunk.has_transcript {
+            self.record_missing_transcript(id, &entry);
+        }
+        self.broadcast_entry(id, entry, append.live_runs, !is_redacted);
+        self.schedule_join(id);
+    }
+}

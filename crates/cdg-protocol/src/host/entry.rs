@@ -1,0 +1,173 @@
+//! One entry of a thread's log.
+//!
+//! ```text
+//! entry   = version start varint(end_position) count (actor start end)* uploaders
+//!           varint(4 * files_bytes + 2 * has_transcript + has_pieces) content
+//! content = chunk | varint(item number) varint(byte count) checksum
+//! ```
+//!
+//! An entry's key holds its end offset, so the first key above an offset has the delta there.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::{Chunk, DecodeError};
+
+use crate::cursor::mix_bits;
+use crate::range::{read_ranges, write_ranges};
+use crate::wire::{Uploaders, read_shared_bytes};
+use crate::{Cursor, DeltaRanges};
+
+const FORMAT_VERSION: u8 = 2;
+/// The memory that an entry or a frame takes beside its chunk, approximately.
+pub(super) const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// Names the pieces of one large chunk within its thread.
+pub(super) type ItemNumber = u64;
+
+#[derive(Clone, Debug)]
+pub(super) enum Content {
+    Inline(Bytes),
+    Pieces(ItemNumber),
+}
+
+/// An encoded chunk, with what is needed to serve its parts without parsing it.
+#[derive(Clone, Debug)]
+pub(super) struct StoredChunk {
+    pub content: Content,
+    pub byte_count: usize,
+    /// Where a transcript part that can be separated starts, or else `byte_count`.
+    pub files_bytes: usize,
+    pub has_transcript: bool,
+    /// The chunk's last checksum, which depends on all its bytes.
+    checksum: [u8; 4],
+}
+
+impl From<&Chunk> for StoredChunk {
+    fn from(chunk: &Chunk) -> Self {
+        let files_bytes = chunk.split_transcript().0.as_bytes().len();
+        Self::new_inline(
+            chunk.as_bytes().clone(),
+            files_bytes,
+            chunk.has_transcript(),
+        )
+    }
+}
+
+impl StoredChunk {
+    /// Returns a chunk that reads only the pieces of the files part.
+    pub fn to_files_part(&self) -> Self {
+        Self {
+            byte_count: self.files_bytes,
+            ..self.clone()
+        }
+    }
+
+    fn new_inline(bytes: Bytes, files_bytes: usize, has_transcript: bool) -> Self {
+        Self {
+            byte_count: bytes.len(),
+            files_bytes,
+            has_transcript,
+            checksum: bytes.last_chunk().copied().unwrap_or_default(),
+            content: Content::Inline(bytes),
+        }
+    }
+}
+
+/// Consecutive deltas of the log.
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    pub start: Cursor,
+    pub end: Cursor,
+    /// The total size of the uploads up to `end`. It estimates distances in the log.
+    pub end_position: u64,
+    pub ranges: DeltaRanges,
+    pub uploaders: Uploaders,
+    pub chunk: StoredChunk,
+}
+
+impl Entry {
+    pub fn contains_offset(&self, offset: u64) -> bool {
+        (self.start.offset..self.end.offset).contains(&offset)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let chunk_bytes = match &self.chunk.content {
+            Content::Inline(bytes) => bytes.len(),
+            Content::Pieces(_) => 0,
+        };
+        chunk_bytes + size_of_val(&self.ranges[..]) + ENTRY_OVERHEAD_BYTES
+    }
+
+    /// Returns an ID of the bytes `range` of the chunk that is equal on all nodes.
+    pub fn compute_item_id(&self, range: &Range<usize>) -> u64 {
+        let checksum = u32::from_le_bytes(self.chunk.checksum).into();
+        [checksum, range.start as u64, range.end as u64]
+            .into_iter()
+            .fold(self.end.hash, |id, word| mix_bits(id ^ word))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(self.get_memory_bytes() - ENTRY_OVERHEAD_BYTES + 64);
+        output.push(FORMAT_VERSION);
+        self.start.encode(&mut output);
+        write_varint(&mut output, self.end_position);
+        write_ranges(&mut output, &self.ranges);
+        self.uploaders.encode(&mut output);
+        let code = 4 * self.chunk.files_bytes as u64 + 2 * u64::from(self.chunk.has_transcript);
+        match &self.chunk.content {
+            Content::Inline(bytes) => {
+                write_varint(&mut output, code);
+                output.extend_from_slice(bytes);
+            }
+            Content::Pieces(number) => {
+                for value in [code + 1, *number, self.chunk.byte_count as u64] {
+                    write_varint(&mut output, value);
+                }
+                output.extend_from_slice(&self.chunk.checksum);
+            }
+        }
+        output
+    }
+
+    pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        reader.expect_version(FORMAT_VERSION)?;
+        let (start, end_position) = (Cursor::decode(reader)?, reader.read_varint()?);
+        let (ranges, uploaders) = (read_ranges(reader)?, Uploaders::decode(reader)?);
+        let code = reader.read_u32()?;
+        let (files_bytes, has_transcript) = (code as usize / 4, code & 2 != 0);
+        let chunk = if code & 1 == 0 {
+            StoredChunk::new_inline(
+                read_shared_bytes(reader, bytes),
+                files_bytes,
+                has_transcript,
+            )
+        } else {
+            StoredChunk {
+                content: Content::Pieces(reader.read_varint()?),
+                byte_count: reader.read_u32()? as usize,
+                files_bytes,
+                has_transcript,
+                checksum: reader.read_array()?,
+            }
+        };
+        if ranges.is_empty()
+            || files_bytes > chunk.byte_count
+            || start.offset.max(end_position) > u64::MAX / 2
+        {
+            return Err(DecodeError::Invalid(
+                "the sizes of a log entry are inconsistent",
+            ));
+        }
+        Ok(Self {
+            start,
+            end: start.add_ranges(ranges.iter().copied()),
+            end_position,
+            ranges,
+            uploaders,
+            chunk,
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! A queue that is fair between threads.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::thread_table::ThreadId;
+
+/// Serves threads in round-robin order, and the items of each thread in arrival order. A storm
+/// therefore delays another thread as much as one session would.
+pub(super) struct FairQueue<T> {
+    threads: VecDeque<ThreadId>,
+    items: FxHashMap<ThreadId, VecDeque<T>>,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self {
+            threads: VecDeque::new(),
+            items: FxHashMap::default(),
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.len()
+    }
+
+    pub fn push_item(&mut self, thread: ThreadId, item: T) {
+        let items = self.items.entry(thread).or_default();
+        if items.is_empty() {
+            self.threads.push_back(thread);
+        }
+        items.push_back(item);
+    }
+
+    pub fn pop_item(&mut self) -> Option<T> {
+        let thread = self.threads.pop_front()?;
+        let items = self.items.get_mut(&thread)?;
+        let item = items.pop_front();
+        if items.is_empty() {
+            self.items.remove(&thread);
+        } else {
+            self.threads.push_back(thread);
+        }
+        item
+    }
+}

@@ -1,0 +1,200 @@
+//! Loading a thread from its shard, on first use or because it has unfinished background work.
+
+use std::collections::BTreeMap;
+
+use cdg_delta::DecodeError;
+use cdg_delta::binary::Reader;
+
+use super::Host;
+use super::catalog::{self, ThreadStatus};
+use super::entry::ItemNumber;
+use super::index::LogIndex;
+use super::jobs::JobClass;
+use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
+use super::log_reader::LogReader;
+use super::migration::has_format_1_entries;
+use super::pieces::ItemState;
+use super::redaction::Redactions;
+use super::sessions::create_deletion_refusal;
+use super::thread::Thread;
+use super::thread_table::ThreadId;
+use crate::range::read_ranges;
+use crate::store::{ReadError, ShardReader, WriteBatch};
+use crate::wire::{MAX_ITEM_COUNT, StateHashReport};
+use crate::{DeltaRanges, Refusal, ShardId, ThreadName};
+
+/// The small keys of a thread.
+#[derive(Default)]
+pub(super) struct Records {
+    pub redactions: Redactions,
+    pub items: Vec<(ItemNumber, ItemState)>,
+    missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    state_hashes: BTreeMap<u8, StateHashReport>,
+}
+
+pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError> {
+    let (mut records, mut redactions) = (Records::default(), Vec::new());
+    let start = ThreadKey::MissingTranscript.build(&log.name, 0);
+    let end = ThreadKey::Item.build(&log.name, u64::MAX);
+    log.scan_keys(&start, &end, |key, value| {
+        let [kind, number @ ..] = *key.last_chunk::<9>().ok_or(DecodeError::Truncated)?;
+        let (number, reader) = (u64::from_be_bytes(number), &mut Reader::new(&value));
+        if kind == ThreadKey::MissingTranscript as u8 {
+            records
+                .missing_transcripts
+                .insert(number, read_ranges(reader)?);
+        } else if kind == ThreadKey::Redaction as u8 {
+            redactions.push((number, !value.is_empty()));
+        } else if kind == ThreadKey::StateHash as u8 {
+            let (key, hash) = (reader.read_array()?, reader.read_array()?);
+            records
+                .state_hashes
+                .insert(key[0], StateHashReport { key, hash });
+        } else {
+            records.items.push((number, ItemState::decode(reader)?));
+        }
+        Ok(true)
+    })?;
+    for (offset, is_pending) in redactions {
+        let ranges = is_pending
+            .then(|| log.read_redacted_ranges(offset))
+            .transpose()?;
+        records.redactions.add_entry(offset, ranges);
+    }
+    Ok(records)
+}
+
+/// Returns no index if the thread must be migrated first. A follower gets an empty one.
+fn read_thread(
+    log: &mut LogReader<'_>,
+    is_leader: bool,
+) -> Result<(Option<LogIndex>, Records), Refusal> {
+    let index = match catalog::read_status(log.reader, log.shard, &log.name)? {
+        ThreadStatus::Deleted => return Err(create_deletion_refusal(&log.name)),
+        ThreadStatus::Present if has_format_1_entries(log)? => None,
+        ThreadStatus::Present if is_leader => Some(LogIndex::load(log)?),
+        _ => Some(LogIndex::default()),
+    };
+    Ok((index, read_records(log)?))
+}
+
+impl Host {
+    /// Returns the thread `name`, and starts to load it if it is not in memory.
+    pub(super) fn find_or_load_thread(
+        &mut self,
+        shard: ShardId,
+        name: &ThreadName,
+    ) -> Result<ThreadId, Refusal> {
+        if let Some(id) = self.threads.find_id(shard, name) {
+            return Ok(id);
+        }
+        if self.shards[shard as usize].deleted_threads.contains(name) {
+            return Err(Refusal::Retry {
+                delay_ms: 0,
+                reason: format!("the deletion of thread {name} is not committed yet"),
+            });
+        }
+        let id = self.threads.insert(Thread::new(shard, name.clone()));
+        self.load_thread(id);
+        Ok(id)
+    }
+
+    pub(super) fn load_thread(&mut self, id: ThreadId) {
+        let shard = self.threads[id].shard as usize;
+        let is_leader = self.shards[shard].is_leader;
+        let run = move |log: &mut LogReader<'_>| read_thread(log, is_leader);
+        self.spawn_log_job(id, JobClass::Read, run, move |host, result| match result {
+            Ok((Some(index), records)) => host.install_thread(id, index, records, is_leader),
+            Ok((None, records)) if is_leader => {
+                host.threads[id].items.skip_numbers(&records.items);
+                host.migrate_thread(id);
+            }
+            Ok((None, _)) => host.unload_thread(id, &host.shards[shard].create_redirect()),
+            Err(refusal) => host.unload_thread(id, &refusal),
+        });
+    }
+
+    fn install_thread(
+        &mut self,
+        id: ThreadId,
+        index: LogIndex,
+        mut records: Records,
+        is_leader: bool,
+    ) {
+        let thread = &mut self.threads[id];
+        // A backup may hold the records of an entry that was appended after it had read the log.
+        let mut cleanup = WriteBatch::default();
+        for offset in records
+            .missing_transcripts
+            .split_off(&index.end.offset)
+            .into_keys()
+        {
+            cleanup.delete(ThreadKey::MissingTranscript.build(&thread.name, offset));
+        }
+        (thread.index, thread.redactions) = (index, records.redactions);
+        (thread.missing_transcripts, thread.state_hashes) =
+            (records.missing_transcripts, records.state_hashes);
+        let continuations = thread.load_continuations.take();
+        if is_leader {
+            thread.rewrite.has_redaction_work = true;
+            self.install_items(id, records.items, &mut cleanup);
+            if !cleanup.operations.is_empty() {
+                self.propose_write(id, cleanup, None);
+            }
+            self.start_next_rewrite(id);
+        }
+        for continuation in continuations.into_iter().flatten() {
+            continuation(self);
+        }
+        self.release_thread(id);
+    }
+
+    pub(super) fn release_thread(&mut self, id: ThreadId) {
+        self.threads
+            .release_thread(id, self.config.thread_cache_bytes);
+    }
+
+    /// Removes a thread from memory, and closes its sessions with `refusal`. It must have no
+    /// proposed writes, unless it is deleted or its shard's leadership is lost.
+    pub(super) fn unload_thread(&mut self, id: ThreadId, refusal: &Refusal) {
+        self.cache.remove_thread(id);
+        for connection in self
+            .threads
+            .remove(id)
+            .into_iter()
+            .flat_map(|thread| thread.sessions)
+        {
+            self.refuse_connection(connection, refusal.clone());
+        }
+    }
+
+    /// Loads the threads, from the key `start` on, whose work an earlier host left unfinished.
+    pub(super) fn resume_background_work(&mut self, shard: ShardId, start: Vec<u8>) {
+        let run = move |reader: &mut dyn ShardReader| {
+            let mut keys = Vec::new();
+            let result = reader.scan(
+                shard,
+                WORK_BOUNDS.0.max(&start),
+                WORK_BOUNDS.1,
+                &mut |key, _| {
+                    keys.push(key.to_vec());
+                    keys.len() < MAX_ITEM_COUNT
+                },
+            );
+            // After a failed read the node stops leading, and the next host repeats the scan.
+            result.map_or(Vec::new(), |()| keys)
+        };
+        self.spawn_job(shard, None, JobClass::Read, run, move |host, keys| {
+            if !host.shards[shard as usize].is_leader {
+                return;
+            }
+            for name in keys.iter().filter_map(|key| parse_thread_name(key)) {
+                // The only error is a deletion, which ends the thread's work.
+                let _ = host.find_or_load_thread(shard, &name);
+            }
+            if let Some(last_key) = keys.get(MAX_ITEM_COUNT - 1) {
+                host.resume_background_work(shard, [last_key, &[0][..]].concat());
+            }
+        });
+    }
+}

@@ -1,0 +1,322 @@
+//! Large chunks, which are uploaded and stored in pieces.
+//!
+//! Each piece is its own write. A chunk takes effect only when a log entry names its *item*, and its
+//! pieces are never copied. An unfinished item is erased when it expires, and by every redaction of
+//! its thread, because its text cannot be searched.
+//!
+//! ```text
+//! item state = 0 | 1 hash varint(byte count) | 2 varint(start offset of its entry)
+//! ```
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::limits::{MAX_CHUNK_BYTES, check_limit};
+use cdg_delta::{Chunk, DecodeError};
+
+use super::entry::ItemNumber;
+use super::jobs::JobClass;
+use super::keys::{ThreadKey, build_piece_key};
+use super::log_reader::LogReader;
+use super::sessions::SessionKind;
+use super::thread_table::ThreadId;
+use super::{ConnectionId, Host};
+use crate::store::WriteBatch;
+use crate::wire::{ContentHash, ServerFrame, compute_content_hash};
+use crate::{Refusal, ThreadName};
+
+/// Beyond this many unfinished items in a thread, the least recently used one is erased.
+const MAX_UNFINISHED_ITEM_COUNT: usize = 1024;
+/// A chunk that is larger than this when decoded, or a quarter of it when not, needs a large job.
+const MAX_DECODE_JOB_BYTES: usize = 8 << 20;
+/// More item numbers than one rewrite uses.
+const RESERVED_NUMBER_COUNT: u64 = 1 << 20;
+
+pub(super) enum ItemState {
+    /// A rewrite is storing the pieces. Another host starts that rewrite again.
+    Rewriting,
+    Uploading {
+        hash: ContentHash,
+        byte_count: usize,
+    },
+    Finished {
+        entry_offset: u64,
+    },
+}
+
+impl ItemState {
+    /// Adds the state of the item `number` to `batch`.
+    pub fn write(&self, batch: &mut WriteBatch, thread: &ThreadName, number: ItemNumber) {
+        let (mut value, work_key) = (Vec::new(), ThreadKey::Item.build_work_key(thread, number));
+        match self {
+            Self::Rewriting => value.push(0),
+            Self::Uploading { hash, byte_count } => {
+                value.push(1);
+                value.extend_from_slice(hash);
+                write_varint(&mut value, *byte_count as u64);
+            }
+            Self::Finished { entry_offset } => {
+                value.push(2);
+                write_varint(&mut value, *entry_offset);
+            }
+        }
+        batch.put(ThreadKey::Item.build(thread, number), value);
+        match self {
+            Self::Finished { .. } => batch.delete(work_key),
+            _ => batch.put(work_key, Bytes::new()),
+        }
+    }
+
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match reader.read_u8()? {
+            0 => Ok(Self::Rewriting),
+            1 => Ok(Self::Uploading {
+                hash: reader.read_array()?,
+                byte_count: reader.read_u32()? as usize,
+            }),
+            2 => Ok(Self::Finished {
+                entry_offset: reader.read_varint()?,
+            }),
+            _ => Err(DecodeError::Invalid("unknown item state")),
+        }
+    }
+}
+
+pub(super) fn write_item_erasure(batch: &mut WriteBatch, thread: &ThreadName, number: ItemNumber) {
+    batch.purge = true;
+    batch.delete_range(
+        build_piece_key(thread, number, 0),
+        build_piece_key(thread, number, u32::MAX),
+    );
+    batch.delete(ThreadKey::Item.build(thread, number));
+    batch.delete(ThreadKey::Item.build_work_key(thread, number));
+}
+
+/// The proposed pieces of an upload that is not in the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct StagedItem {
+    pub hash: ContentHash,
+    pub number: ItemNumber,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct ItemTable {
+    next_number: ItemNumber,
+    /// Each with the time of its last use.
+    unfinished: BTreeMap<ContentHash, (StagedItem, u64)>,
+}
+
+impl ItemTable {
+    pub fn has_unfinished(&self) -> bool {
+        !self.unfinished.is_empty()
+    }
+
+    pub fn find_item(&self, hash: ContentHash) -> Option<StagedItem> {
+        self.unfinished.get(&hash).map(|&(item, _)| item)
+    }
+
+    /// Makes new numbers larger than those of the stored `items`, which are in ascending order.
+    pub fn skip_numbers(&mut self, items: &[(ItemNumber, ItemState)]) {
+        let min_number = items
+            .last()
+            .map_or(0, |(number, _)| number.saturating_add(1));
+        self.next_number = self.next_number.max(min_number);
+    }
+
+    /// Returns the first of the numbers that one rewrite may use.
+    pub fn reserve_numbers(&mut self) -> ItemNumber {
+        self.next_number += RESERVED_NUMBER_COUNT;
+        self.next_number - RESERVED_NUMBER_COUNT
+    }
+
+    /// Gives `item` to the entry that starts at `entry_offset`.
+    pub fn finish_item(
+        &mut self,
+        batch: &mut WriteBatch,
+        thread: &ThreadName,
+        item: StagedItem,
+        entry_offset: u64,
+    ) {
+        self.unfinished.remove(&item.hash);
+        ItemState::Finished { entry_offset }.write(batch, thread, item.number);
+    }
+}
+
+/// A client's chunk, for a job to read.
+pub(super) enum ChunkSource {
+    Inline(Chunk),
+    Staged(StagedItem),
+}
+
+impl ChunkSource {
+    pub fn get_item(&self) -> Option<StagedItem> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Staged(item) => Some(*item),
+        }
+    }
+
+    pub fn get_job_class(&self) -> JobClass {
+        let decoded_bytes = match self {
+            Self::Inline(chunk) => chunk.get_decoded_bytes(),
+            Self::Staged(item) => 4 * item.byte_count,
+        };
+        if decoded_bytes > MAX_DECODE_JOB_BYTES {
+            JobClass::Large
+        } else {
+            JobClass::Decode
+        }
+    }
+
+    /// Returns `None` if the pieces were erased, or do not have their hash.
+    pub fn read_chunk(self, log: &mut LogReader<'_>) -> Result<Option<Chunk>, Refusal> {
+        let item = match self {
+            Self::Inline(chunk) => return Ok(Some(chunk)),
+            Self::Staged(item) => item,
+        };
+        let bytes = log.read_pieces(item.number, 0..item.byte_count)?;
+        let bytes = bytes.filter(|bytes| compute_content_hash(bytes) == item.hash);
+        Ok(bytes.map(Chunk::from_bytes).transpose()?)
+    }
+}
+
+impl Host {
+    /// Adopts the unfinished uploads of a loaded thread, and adds to `cleanup` the erasure of the
+    /// items that nothing will use.
+    pub(super) fn install_items(
+        &mut self,
+        id: ThreadId,
+        items: Vec<(ItemNumber, ItemState)>,
+        cleanup: &mut WriteBatch,
+    ) {
+        let thread = &mut self.threads[id];
+        thread.items.skip_numbers(&items);
+        for (number, state) in items {
+            match state {
+                ItemState::Finished { entry_offset } if entry_offset < thread.index.end.offset => {}
+                ItemState::Uploading { hash, byte_count }
+                    if thread.items.find_item(hash).is_none() =>
+                {
+                    let item = StagedItem {
+                        hash,
+                        number,
+                        byte_count,
+                    };
+                    thread.items.unfinished.insert(hash, (item, self.now_ms));
+                    self.staging_threads.insert(id);
+                }
+                _ => write_item_erasure(cleanup, &thread.name, number),
+            }
+        }
+    }
+
+    pub(super) fn store_piece(
+        &mut self,
+        connection: ConnectionId,
+        hash: ContentHash,
+        offset: usize,
+        bytes: Bytes,
+    ) -> Result<(), Refusal> {
+        let (now_ms, end) = (self.now_ms, offset + bytes.len());
+        check_limit("chunk size in bytes", end, MAX_CHUNK_BYTES)?;
+        let context = self.get_session(connection, SessionKind::Host)?;
+        let (id, name, table) = (
+            context.session.thread,
+            &context.thread.name,
+            &mut context.thread.items,
+        );
+        let stored = table.find_item(hash);
+        let stored_bytes = stored.map_or(0, |item| item.byte_count);
+        if offset > stored_bytes {
+            return self.restart_negotiation(connection);
+        }
+        if end > stored_bytes {
+            let number = stored.map_or_else(|| table.reserve_numbers(), |item| item.number);
+            table.unfinished.insert(
+                hash,
+                (
+                    StagedItem {
+                        hash,
+                        number,
+                        byte_count: end,
+                    },
+                    now_ms,
+                ),
+            );
+            let mut batch = WriteBatch::default();
+            batch.put(
+                build_piece_key(name, number, end as u32),
+                bytes.slice(stored_bytes - offset..),
+            );
+            ItemState::Uploading {
+                hash,
+                byte_count: end,
+            }
+            .write(&mut batch, name, number);
+            let is_full = table.unfinished.len() > MAX_UNFINISHED_ITEM_COUNT;
+            let oldest = is_full
+                .then(|| {
+                    table
+                        .unfinished
+                        .values()
+                        .min_by_key(|(_, used_ms)| *used_ms)
+                })
+                .flatten();
+            let oldest = oldest.map(|&(item, _)| item);
+            self.propose_write(id, batch, None);
+            self.staging_threads.insert(id);
+            self.discard_item(connection, oldest)?;
+        }
+        let byte_count = end.max(stored_bytes) as u32;
+        self.send_after_commit(connection, ServerFrame::PieceStored { byte_count })
+    }
+
+    /// Erases `item` of the session's thread, if it is still unfinished.
+    pub(super) fn discard_item(
+        &mut self,
+        connection: ConnectionId,
+        item: Option<StagedItem>,
+    ) -> Result<(), Refusal> {
+        let id = self
+            .get_session(connection, SessionKind::Host)?
+            .session
+            .thread;
+        if let Some(item) = item {
+            self.erase_unfinished_items(id, |other, _| other.number == item.number);
+        }
+        Ok(())
+    }
+
+    /// Erases the unfinished items for which `is_selected`, given the time of their last use.
+    pub(super) fn erase_unfinished_items(
+        &mut self,
+        id: ThreadId,
+        is_selected: impl Fn(StagedItem, u64) -> bool,
+    ) {
+        let (thread, mut batch) = (&mut self.threads[id], WriteBatch::default());
+        for (_, (item, _)) in (thread.items.unfinished)
+            .extract_if(.., |_, (item, used_ms)| is_selected(*item, *used_ms))
+        {
+            write_item_erasure(&mut batch, &thread.name, item.number);
+        }
+        if batch.purge {
+            self.propose_write(id, batch, None);
+        }
+    }
+
+    pub(super) fn expire_pieces(&mut self) {
+        let (now_ms, expiry_ms) = (self.now_ms, self.config.piece_expiry_ms);
+        for id in std::mem::take(&mut self.staging_threads) {
+            if self
+                .threads
+                .get_mut(id)
+                .is_some_and(|thread| thread.items.has_unfinished())
+            {
+                self.staging_threads.insert(id);
+                self.erase_unfinished_items(id, |_, used_ms| used_ms + expiry_ms <= now_ms);
+            }
+        }
+    }
+}

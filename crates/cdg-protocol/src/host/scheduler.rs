@@ -1,0 +1,235 @@
+//! The order in which a node serves its sessions' downloads.
+//!
+//! Replies and live edits are sent at once. Then come small downloads, then the files of large ones,
+//! then their transcripts. The last two share the driver's quota, and are fair between threads.
+
+use std::collections::VecDeque;
+
+use super::cache::{CacheKey, CacheValue};
+use super::entry::Entry;
+use super::fair_queue::FairQueue;
+use super::sessions::{SessionContext, SessionKind};
+use super::{ConnectionId, Host};
+use crate::wire::{Delivery, Stream};
+
+/// The payload that a session receives in one round-robin turn.
+const TURN_BYTES: usize = 256 << 10;
+/// The number of small turns, and of large ones, in one call of [`Host::run_deferred_work`].
+const TURN_COUNT: usize = 8;
+/// While files are waiting, transcripts get one of this many turns, so that no sync starves.
+const TRANSCRIPT_TURN_INTERVAL: u64 = 32;
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Priority {
+    Small,
+    Files,
+    Transcripts,
+}
+
+/// How a session's turn ended.
+enum Turn {
+    /// The session is at its target or out of credit. A later event schedules it again.
+    Blocked,
+    /// The session needs a turn of this priority next.
+    Requeue(Priority),
+    Read(CacheKey),
+    Delegate(Stream),
+}
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    /// Every download starts here, and moves on if it turns out to be large.
+    small: VecDeque<ConnectionId>,
+    files: FairQueue<ConnectionId>,
+    transcripts: FairQueue<ConnectionId>,
+    large_turn_count: u64,
+    /// `None` if the driver sets no quota.
+    quota_bytes: Option<usize>,
+    sent_bytes: usize,
+}
+
+impl Scheduler {
+    pub fn replace_quota(&mut self, byte_count: usize) -> usize {
+        self.quota_bytes = Some(byte_count);
+        std::mem::take(&mut self.sent_bytes)
+    }
+
+    fn has_quota(&self) -> bool {
+        self.quota_bytes.is_none_or(|quota| self.sent_bytes < quota)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        let thread_count = self.files.get_thread_count() + self.transcripts.get_thread_count();
+        !self.small.is_empty() || (thread_count > 0 && self.has_quota())
+    }
+
+    /// Returns the next large download, unless the quota is used up.
+    fn pop_large_download(&mut self) -> Option<(ConnectionId, Priority)> {
+        self.has_quota().then_some(())?;
+        let mut queues = [
+            (&mut self.files, Priority::Files),
+            (&mut self.transcripts, Priority::Transcripts),
+        ];
+        if self.large_turn_count % TRANSCRIPT_TURN_INTERVAL == TRANSCRIPT_TURN_INTERVAL - 1 {
+            queues.reverse();
+        }
+        let next = queues
+            .into_iter()
+            .find_map(|(queue, priority)| Some((queue.pop_item()?, priority)));
+        self.large_turn_count += u64::from(next.is_some());
+        next
+    }
+}
+
+impl SessionContext<'_> {
+    /// Returns the priority of the rest of `stream` from `entry` on, and whether it is a *fan-out*:
+    /// so large that other nodes should share it.
+    fn classify_download(&self, stream: Stream, entry: &Entry) -> (Priority, bool) {
+        let download = &self.session.download;
+        let has_transcripts = stream == Stream::Transcripts
+            || (stream == Stream::Entries
+                && download.delivery == Delivery::Whole
+                && self.is_separated(entry));
+        let priority = if has_transcripts {
+            Priority::Transcripts
+        } else {
+            Priority::Files
+        };
+        // Another node has no index, and is only asked for large downloads.
+        if self.session.kind == SessionKind::Fetch {
+            return (priority, false);
+        }
+        let is_sequential = matches!(stream, Stream::Entries | Stream::Transcripts);
+        let later_bytes = self
+            .thread
+            .index
+            .end_position
+            .saturating_sub(entry.end_position);
+        let byte_count =
+            entry.chunk.byte_count as u64 + if is_sequential { later_bytes } else { 0 };
+        // The thread's other sessions probably lack as much.
+        let session_count = self.thread.sessions.len() as u64;
+        // Another node cannot skip the session's own uploads, so they must be a small share.
+        let is_fan_out = is_sequential
+            && byte_count >= self.config.min_delegated_bytes
+            && byte_count * (session_count - 1) >= self.config.min_fan_out_bytes
+            && byte_count >= 4 * download.count_own_bytes(entry.start.offset) as u64;
+        let is_large = byte_count * session_count >= self.config.min_bulk_bytes;
+        (
+            if is_large { priority } else { Priority::Small },
+            is_fan_out,
+        )
+    }
+
+    /// Sends frames of at most `priority`, and adds their size to `sent_bytes`.
+    fn run_turn(&mut self, priority: Priority, may_delegate: bool, sent_bytes: &mut usize) -> Turn {
+        while let Some((stream, offset)) = self
+            .select_stream()
+            .filter(|_| self.outbox.has_credit(self.credit))
+        {
+            if self.skip_own_range(stream, offset) {
+                continue;
+            }
+            let entry = match self.find_entry(offset) {
+                Ok(entry) => entry,
+                Err(key) => return Turn::Read(key),
+            };
+            let (needed_priority, is_fan_out) = self.classify_download(stream, &entry);
+            if is_fan_out && may_delegate {
+                return Turn::Delegate(stream);
+            }
+            if needed_priority > priority || *sent_bytes >= TURN_BYTES {
+                return Turn::Requeue(needed_priority);
+            }
+            match self.send_next_frame(stream, &entry) {
+                Ok(byte_count) => *sent_bytes += byte_count,
+                Err(key) => {
+                    self.session.download.read_result.entry = Some(entry);
+                    return Turn::Read(key);
+                }
+            }
+        }
+        Turn::Blocked
+    }
+}
+
+impl Host {
+    pub(super) fn schedule_download(&mut self, connection: ConnectionId) {
+        if let Some(context) = self.find_session(connection)
+            && !context.session.download.is_scheduled
+            && context.select_stream().is_some()
+        {
+            context.session.download.is_scheduled = true;
+            self.scheduler.small.push_back(connection);
+        }
+    }
+
+    /// Schedules a download that has waited for a read, which returned `value`.
+    pub(super) fn resume_download(&mut self, connection: ConnectionId, value: Option<CacheValue>) {
+        if let Some(download) = self
+            .find_session(connection)
+            .map(|context| &mut context.session.download)
+        {
+            match value {
+                Some(CacheValue::Entry(entry)) => download.read_result.entry = Some(entry),
+                Some(CacheValue::Block(key, bytes)) => {
+                    download.read_result.block = Some((key, bytes))
+                }
+                None => {}
+            }
+            download.is_scheduled = false;
+            self.schedule_download(connection);
+        }
+    }
+
+    pub(super) fn serve_downloads(&mut self) {
+        let mut small_bytes = 0;
+        while small_bytes < TURN_COUNT * TURN_BYTES
+            && let Some(connection) = self.scheduler.small.pop_front()
+        {
+            small_bytes += self
+                .serve_turn(connection, Priority::Small)
+                .max(TURN_BYTES / TURN_COUNT);
+        }
+        for _ in 0..TURN_COUNT {
+            if let Some((connection, priority)) = self.scheduler.pop_large_download() {
+                let sent_bytes = self.serve_turn(connection, priority);
+                self.scheduler.sent_bytes = self.scheduler.sent_bytes.saturating_add(sent_bytes);
+            }
+        }
+    }
+
+    /// Returns the size of what the session received.
+    fn serve_turn(&mut self, connection: ConnectionId, priority: Priority) -> usize {
+        let (mut sent_bytes, mut may_delegate) = (0, true);
+        while let Some(mut context) = self.find_session(connection) {
+            let (thread, turn) = (
+                context.session.thread,
+                context.run_turn(priority, may_delegate, &mut sent_bytes),
+            );
+            context.report_skipped_transcripts();
+            context.session.download.is_scheduled = !matches!(turn, Turn::Blocked);
+            match turn {
+                Turn::Blocked if context.select_stream().is_none() => {
+                    context.session.download.read_result = Default::default()
+                }
+                Turn::Blocked => {}
+                Turn::Requeue(Priority::Small) => self.scheduler.small.push_back(connection),
+                Turn::Requeue(Priority::Files) => {
+                    self.scheduler.files.push_item(thread, connection)
+                }
+                Turn::Requeue(Priority::Transcripts) => {
+                    self.scheduler.transcripts.push_item(thread, connection)
+                }
+                Turn::Read(key) => self.request_read(thread, key, connection),
+                Turn::Delegate(stream) => {
+                    self.delegate_download(connection, stream);
+                    may_delegate = false;
+                    continue;
+                }
+            }
+            break;
+        }
+        sent_bytes
+    }
+}

@@ -1,0 +1,134 @@
+//! Selects ranges of deltas from runs, however those were joined.
+
+use cdg_delta::limits::MAX_JOINED_RUN_BYTES;
+use cdg_delta::{Chunk, DecodeError, Run};
+use cdg_graph::{ActorId, DeltaId};
+use rustc_hash::FxHashMap;
+
+use crate::DeltaRange;
+
+/// Decodes complete runs, or runs without times and message text if `chunk` lacks its transcript.
+pub(crate) fn decode_available_runs(chunk: &Chunk) -> Result<Vec<Run>, DecodeError> {
+    if chunk.has_transcript() {
+        chunk.decode_runs()
+    } else {
+        chunk.decode_file_runs()
+    }
+}
+
+/// Returns the approximate memory of a decoded run, or the cost of hashing it.
+pub(crate) fn get_decoded_bytes(run: &Run) -> usize {
+    size_of::<Run>() + run.body.get_byte_count() + run.header.get_delta_count() as usize
+}
+
+/// Returns the deltas of `run` with sequence numbers in `start..end`, if it has any.
+///
+/// A few bytes can encode billions of deltas, and slicing takes memory for each. So a run that is
+/// too long to have been joined, and that no correct replica divides, is an error.
+pub(crate) fn slice_run(run: &Run, start: u32, end: u32) -> Result<Option<Run>, DecodeError> {
+    let whole = DeltaRange::from(&run.header);
+    let Some(part) = whole.intersect(&DeltaRange {
+        start,
+        end,
+        ..whole
+    }) else {
+        return Ok(None);
+    };
+    let sequences = part.start..part.end;
+    Ok(Some(if part == whole {
+        run.clone()
+    } else if whole.get_delta_count() > MAX_JOINED_RUN_BYTES as u64 {
+        return Err(DecodeError::Invalid("a range divides a single save"));
+    } else if run.body.get_byte_count() == 0 {
+        // Message text from a chunk without its transcript.
+        run.header.slice(sequences).into()
+    } else {
+        run.slice(sequences)
+    }))
+}
+
+/// Divides `runs` into the deltas below `get_length` of their actor, and the others.
+pub(crate) fn partition_runs(
+    runs: Vec<Run>,
+    get_length: impl Fn(ActorId) -> u32,
+) -> Result<(Vec<Run>, Vec<Run>), DecodeError> {
+    let (mut earlier_runs, mut later_runs) = (Vec::new(), Vec::new());
+    if (runs.iter()).all(|run| get_length(run.header.id.actor) <= run.header.id.sequence) {
+        return Ok((earlier_runs, runs));
+    }
+    for run in &runs {
+        let length = get_length(run.header.id.actor);
+        earlier_runs.extend(slice_run(run, 0, length)?);
+        later_runs.extend(slice_run(run, length, u32::MAX)?);
+    }
+    Ok((earlier_runs, later_runs))
+}
+
+/// Collects each delta of some ranges once, from runs that arrive in each actor's order.
+pub(crate) struct RunCollector {
+    remaining: FxHashMap<ActorId, DeltaRange>,
+    pub runs: Vec<Run>,
+    pub decoded_bytes: usize,
+}
+
+impl RunCollector {
+    pub fn new(ranges: &[DeltaRange]) -> Self {
+        Self {
+            remaining: ranges.iter().map(|range| (range.actor, *range)).collect(),
+            runs: Vec::new(),
+            decoded_bytes: 0,
+        }
+    }
+
+    /// Returns the next delta of some range that is not complete.
+    pub fn get_missing_id(&self) -> Option<DeltaId> {
+        self.remaining.values().next().map(DeltaRange::get_first_id)
+    }
+
+    pub fn add_runs(&mut self, runs: &[Run]) -> Result<(), DecodeError> {
+        for run in runs {
+            if let Some(range) = self.remaining.get_mut(&run.header.id.actor)
+                && run.header.contains(range.get_first_id())
+                && let Some(mut part) = slice_run(run, range.start, range.end)?
+            {
+                range.start = part.header.get_end_sequence();
+                if range.start == range.end {
+                    self.remaining.remove(&run.header.id.actor);
+                }
+                part.body.detach();
+                self.decoded_bytes += get_decoded_bytes(&part);
+                self.runs.push(part);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the deltas of `chunk`, taken from the disjoint `runs`, with the chunk's order and run
+/// boundaries.
+pub(crate) fn align_runs(chunk: &Chunk, mut runs: Vec<Run>) -> Result<Vec<Run>, DecodeError> {
+    runs.sort_by_key(|run| run.header.id);
+    let align_run = |range: DeltaRange| {
+        let index = runs.partition_point(|run| run.header.get_last_id() < range.get_first_id());
+        let parts: Vec<_> = runs[index..]
+            .iter()
+            .take_while(|run| run.header.id.actor == range.actor)
+            .map_while(|run| slice_run(run, range.start, range.end).transpose())
+            .collect::<Result<_, _>>()?;
+        let is_joinable =
+            parts.len() == 1 || range.get_delta_count() <= MAX_JOINED_RUN_BYTES as u64;
+        is_joinable
+            .then(|| Run::concatenate(&parts))
+            .flatten()
+            .filter(|run| DeltaRange::from(&run.header) == range)
+            .ok_or(DecodeError::Invalid(
+                "the deltas do not match the chunk's runs",
+            ))
+    };
+    let headers = chunk.decode_structure()?;
+    headers
+        .iter()
+        .map(DeltaRange::from)
+        .map(align_run)
+        .collect()
+}

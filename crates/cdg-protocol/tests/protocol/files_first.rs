@@ -1,0 +1,201 @@
+//! Files arrive before transcripts, and text that a restore has lost is filled by any holder.
+
+use cdg_delta::{Chunk, Run, RunBody};
+use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError, Until};
+use cdg_protocol::host::HostConfig;
+use cdg_protocol::wire::{ClientFrame, Upload};
+
+use crate::erasure::{assert_exact_erasure, write_redaction};
+use crate::harness::{SHARD_COUNT, SYNC_TIMEOUT_MS, THREAD, WRITER_TOKEN, World};
+use crate::validation::upload_runs;
+use crate::writer::Writer;
+
+const AUTHOR: usize = 0;
+
+/// Adds the replica [`AUTHOR`], which syncs `count` large messages one by one.
+fn sync_messages(world: &mut World, count: usize) -> Vec<Run> {
+    let (author, mut writer) = (world.add_replica(), Writer::new(1));
+    let messages = Vec::from_iter((0..count).map(|_| writer.write_random_message(40_000)));
+    for message in &messages {
+        world.save_run(author, message.clone());
+        world.sync_replica(author).unwrap();
+    }
+    messages
+}
+
+/// Adds a replica that disconnects as soon as it is ready.
+fn add_ready_replica(world: &mut World) -> usize {
+    let replica = world.add_replica();
+    let request = world.start_sync_until(replica, Until::Files);
+    world.finish_sync(replica, request).unwrap();
+    world.set_live(replica, false);
+    replica
+}
+
+fn count_pending(world: &World, replica: usize) -> usize {
+    let chunks = world.replicas[replica].store.list_chunks();
+    chunks
+        .iter()
+        .filter(|chunk| !chunk.has_transcript())
+        .count()
+}
+
+fn fetch_transcript(world: &mut World, replica: usize, message: &Run) -> Result<(), SyncError> {
+    let client = &mut world.replicas[replica].client;
+    let request = client.fetch_transcripts(world.now_ms, SYNC_TIMEOUT_MS, vec![message.header.id]);
+    world.advance_replica(replica);
+    world.finish_sync(replica, request).map(drop)
+}
+
+#[test]
+fn transcripts_keep_arriving_after_the_replica_is_ready() {
+    let mut world = World::new();
+    let messages = sync_messages(&mut world, 100);
+    let reader = world.add_replica();
+    let request = world.start_sync_until(reader, Until::Files);
+    let report = world.finish_sync(reader, request).unwrap();
+    assert!(
+        report.downloaded_count == 100 && report.bytes_received < 300_000,
+        "{report:?}"
+    );
+    world.cut_connections();
+    world.wait_until(|world| count_pending(world, reader) == 0);
+    assert!(world.list_replica_runs(reader) == messages);
+    assert!(world.replicas[reader].client.get_status().bytes_received < 3_100_000);
+}
+
+#[test]
+fn transcripts_of_one_session_do_not_delay_the_files_of_another() {
+    let mut world = World::with_config(HostConfig {
+        shard_count: SHARD_COUNT,
+        min_delegated_bytes: u64::MAX,
+        ..HostConfig::default()
+    });
+    sync_messages(&mut world, 50);
+    for _ in 0..10 {
+        world.nodes[0].host.replace_bulk_quota(0);
+        let reader = world.add_replica();
+        let request = world.start_sync_until(reader, Until::Files);
+        world.advance_time(20);
+        for _ in 0..3 {
+            if world.replicas[reader].store.get_delta_count() < 50 {
+                world.nodes[0].host.replace_bulk_quota(1);
+                world.advance_time(5);
+            }
+        }
+        assert_eq!(
+            world.finish_sync(reader, request).unwrap().downloaded_count,
+            50
+        );
+        assert_eq!(count_pending(&world, reader), 50);
+    }
+}
+
+#[test]
+fn requested_transcript_arrives_ahead_of_the_others() {
+    let mut world = World::new_tiny();
+    let messages = sync_messages(&mut world, 10);
+    let reader = add_ready_replica(&mut world);
+    fetch_transcript(&mut world, reader, &messages[9]).unwrap();
+    assert!(world.list_replica_runs(reader).contains(&messages[9]));
+    assert!(count_pending(&world, reader) >= 8);
+}
+
+#[test]
+fn redaction_applies_to_a_transcript_that_is_pending() {
+    for is_redacted_by_reader in [false, true] {
+        let mut world = World::new_tiny();
+        let messages = sync_messages(&mut world, 3);
+        let reader = add_ready_replica(&mut world);
+        let redactor = if is_redacted_by_reader {
+            reader
+        } else {
+            AUTHOR
+        };
+        world.save_run(
+            redactor,
+            write_redaction(&mut Writer::new(2), messages[2].header.id, 3, 4),
+        );
+        world.assert_convergence();
+        assert_eq!(world.list_replica_runs(reader).len(), 4);
+        assert_exact_erasure(&world.list_replica_runs(reader));
+    }
+}
+
+/// Restores an empty backup, and syncs a replica that has edited on top of a message whose text it
+/// never got. Returns that replica and the message.
+fn lose_transcript(world: &mut World) -> (usize, Run) {
+    let message = sync_messages(world, 1).remove(0);
+    let (editor, mut writer) = (add_ready_replica(world), Writer::new(2));
+    writer.parent = Some(message.header.id);
+    world.save_run(editor, writer.write_message("reply"));
+    world.restore_backup(&Default::default());
+    assert_eq!(world.sync_replica(editor).unwrap().uploaded_count, 2);
+    (editor, message)
+}
+
+#[test]
+fn holder_fills_the_transcript_that_a_restore_has_lost() {
+    let mut world = World::new_tiny();
+    let (editor, message) = lose_transcript(&mut world);
+    let result = fetch_transcript(&mut world, editor, &message);
+    assert!(
+        matches!(&result, Err(SyncError::Unavailable(text)) if text.contains("lost")),
+        "{result:?}"
+    );
+
+    let forgery = Run {
+        body: RunBody::from_text("forged".repeat(500)),
+        ..message.clone()
+    };
+    let mut connection = world.open_raw_session("root:admin");
+    let upload = Upload::Chunk(Chunk::encode(&[forgery]));
+    world.exchange_frames(&mut connection, ClientFrame::Fill { offset: 0, upload });
+    world.elect_leader(1);
+    assert!(!world.list_host_chunks()[0].has_transcript());
+
+    world.sync_replica(AUTHOR).unwrap();
+    assert!(world.list_host_runs()[0] == message);
+    world.assert_convergence();
+    assert_eq!(
+        world.replicas[editor].store.list_pending_transcripts(),
+        Ok(Vec::new())
+    );
+}
+
+#[test]
+fn only_the_author_or_an_administrator_fills_text_that_was_redacted_after_its_digest() {
+    for token in ["author:write", "root:admin"] {
+        let mut world = World::new_tiny();
+        let (_, message) = lose_transcript(&mut world);
+        world.save_run(
+            AUTHOR,
+            write_redaction(&mut Writer::new(3), message.header.id, 3, 4),
+        );
+        world.sync_replica(AUTHOR).unwrap();
+        assert!(!world.list_host_chunks()[0].has_transcript());
+        world.add_replica_with(THREAD, token, world.replicas[AUTHOR].store.clone());
+        world.assert_convergence();
+        assert_eq!(world.list_host_runs().len(), 3);
+        assert_exact_erasure(&world.list_stored_runs());
+    }
+}
+
+#[test]
+fn chunk_without_its_transcript_may_straddle_the_restored_log() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    let (messages, mut store) = (
+        [(); 2].map(|()| writer.write_random_message(40_000)),
+        MemoryStore::default(),
+    );
+    store.save_chunk(Chunk::encode(&messages)).unwrap();
+    let author = world.add_replica_with(THREAD, WRITER_TOKEN, store);
+    world.sync_replica(author).unwrap();
+    let editor = add_ready_replica(&mut world);
+    world.restore_backup(&Default::default());
+    upload_runs(&mut world, WRITER_TOKEN, messages[..1].to_vec());
+    world.sync_replica(editor).unwrap();
+    assert!(!world.list_host_chunks()[1].has_transcript());
+    world.assert_convergence();
+    assert!(world.list_host_runs() == messages);
+}

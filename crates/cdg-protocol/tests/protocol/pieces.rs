@@ -1,0 +1,103 @@
+//! Large deltas travel and are stored in pieces.
+
+use cdg_protocol::get_thread_shard;
+use cdg_protocol::store::ShardReader;
+use cdg_protocol::wire::{ClientFrame, MAX_PIECE_BYTES, ServerFrame, Upload};
+
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
+use crate::validation::upload_runs;
+use crate::writer::Writer;
+
+const SECRET: &[u8] = b"unfinished secret";
+
+#[test]
+fn large_delta_resumes_at_a_byte_offset_in_both_directions() {
+    let mut world = World::new();
+    let (author, reader) = (world.add_replica(), world.add_replica());
+    world.save_run(author, Writer::new(1).write_random_message(40_000_000));
+    let chunk_bytes = world.replicas[author].store.list_chunks()[0]
+        .as_bytes()
+        .len() as u64;
+    let count_bytes = |world: &World, replica: usize| {
+        let status = world.replicas[replica].client.get_status();
+        status.bytes_sent + status.bytes_received
+    };
+    for replica in [author, reader] {
+        let request = world.start_sync(replica);
+        world.wait_until(|world| count_bytes(world, replica) > chunk_bytes / 2);
+        assert_eq!(world.list_host_chunks().len(), replica);
+        world.cut_connections();
+        world.elect_leader(replica + 1);
+        world.finish_sync(replica, request).unwrap();
+        assert!(count_bytes(&world, replica) < chunk_bytes * 11 / 10);
+    }
+    assert!(world.max_batch_bytes < MAX_PIECE_BYTES + 1024);
+    world.assert_convergence();
+}
+
+fn upload_secret_piece(world: &mut World, next_frame: Option<ClientFrame>) -> Vec<ServerFrame> {
+    let mut connection = world.open_raw_session(WRITER_TOKEN);
+    let piece = ClientFrame::Piece {
+        hash: [1; 16],
+        offset: 0,
+        bytes: SECRET.into(),
+    };
+    let byte_count = SECRET.len() as u32;
+    assert_eq!(
+        world.exchange_frames(&mut connection, piece),
+        [ServerFrame::PieceStored { byte_count }]
+    );
+    assert!(holds_secret(world));
+    next_frame.map_or(Vec::new(), |frame| {
+        world.exchange_frames(&mut connection, frame)
+    })
+}
+
+fn holds_secret(world: &World) -> bool {
+    let (shard, mut is_found) = (get_thread_shard(&parse_name(THREAD), SHARD_COUNT), false);
+    let result = world.nodes[0]
+        .shards
+        .clone()
+        .scan(shard, &[], &[u8::MAX], &mut |_, value| {
+            is_found |= value == SECRET;
+            true
+        });
+    result.map(|()| is_found).unwrap()
+}
+
+#[test]
+fn unfinished_pieces_expire_also_after_a_failover() {
+    let mut world = World::new_tiny();
+    upload_secret_piece(&mut world, None);
+    world.elect_leader(1);
+    world.wait_until(|world| !holds_secret(world));
+}
+
+#[test]
+fn redaction_erases_unfinished_pieces() {
+    let mut world = World::new();
+    upload_secret_piece(&mut world, None);
+    upload_runs(
+        &mut world,
+        WRITER_TOKEN,
+        vec![Writer::new(1).write_redaction(&[], &[])],
+    );
+    assert!(!holds_secret(&world));
+}
+
+#[test]
+fn pieces_with_another_hash_are_discarded() {
+    let mut world = World::new();
+    let replies = upload_secret_piece(
+        &mut world,
+        Some(ClientFrame::Upload(Upload::Pieces([1; 16]))),
+    );
+    assert_eq!(
+        replies,
+        [ServerFrame::UploadsRefused {
+            accepted_count: 1,
+            delay_ms: 0
+        }]
+    );
+    assert!(!holds_secret(&world));
+}
