@@ -7,10 +7,8 @@ use bytes::BytesMut;
 use cdg_delta::{Chunk, Operation, Role, Run, RunBody, RunHeader, binary};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::Refusal;
-use cdg_protocol::wire::{ClientDecoder, ClientEncoder, ClientFrame, ServerFrame};
+use cdg_protocol::wire::{ClientDecoder, ClientEncoder, ClientFrame, ServerFrame, Upload};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT};
-
-const UPLOAD_CHUNK_TAG: u8 = 4;
 
 /// A client that skips the checks of the client library.
 pub struct RawConnection {
@@ -109,10 +107,5 @@ pub fn encode_message_upload(text: String, parent_count: usize) -> Vec<u8> {
         header,
         body: RunBody::from_text(text),
     }]);
-    [
-        &encode_frame_length(1 + chunk.as_bytes().len()),
-        &[UPLOAD_CHUNK_TAG][..],
-        chunk.as_bytes(),
-    ]
-    .concat()
+    encode_frame(ClientFrame::Upload(Upload::Chunk(chunk)))
 }
