@@ -70,6 +70,14 @@ pub fn compute_tree_digest<S: Source>(
     ))
 }
 
+/// Returns a checksum of paths and their texts, in any order.
+pub fn compute_text_digest<'a>(files: impl IntoIterator<Item = (&'a str, &'a str)>) -> u64 {
+    let hashes = files
+        .into_iter()
+        .map(|(path, text)| compute_hash((path, crc32fast::hash(text.as_bytes()))));
+    hashes.fold(0, u64::wrapping_add)
+}
+
 #[cfg(test)]
 mod tests {
     use cdg_graph::ActorId;

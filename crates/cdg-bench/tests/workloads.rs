@@ -85,6 +85,7 @@ fn storm_replicas_converge_in_every_variant() {
         "--profile agent",
         "--profile keystroke",
         "--profile mixed",
+        "--profile mixed --rpc",
         "--unequal --shared-prefix 500",
         "--kill-host-after-ms 5",
     ] {

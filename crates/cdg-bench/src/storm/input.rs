@@ -3,13 +3,15 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cdg_core::MAIN_BRANCH;
+use cdg_core::{Document, MAIN_BRANCH, MemorySource, Unit};
 use cdg_delta::{Chunk, Run};
+use cdg_graph::DeltaId;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{read_archive, write_archive};
-use crate::digest::compute_tree_digest;
+use crate::digest::{compute_hash, compute_text_digest, compute_tree_digest};
 use crate::model::Model;
 use crate::workload::backlog::{ForkPoint, generate_backlog};
 use crate::workload::deep_thread::{DeepThread, create_length_reader};
@@ -47,7 +49,31 @@ pub struct Description {
     pub model_checked_file_count: usize,
     /// Of every file's text and provenance at the final version.
     pub digest: String,
+    /// Of their paths and text alone.
+    pub text_digest: String,
     pub state_hash: String,
+    /// The file with the most splices.
+    pub busiest_path: String,
+    /// Characters of that file by different replicas.
+    probes: Vec<Probe>,
+}
+
+/// A character at the final version, and the hash of the text of the message behind it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    replica: usize,
+    pub offset: u64,
+    pub message_hash: u64,
+}
+
+impl Description {
+    /// Returns a character by another replica than `replica`, if the busiest file has one.
+    pub fn select_probe(&self, replica: usize) -> Option<&Probe> {
+        let candidates = self.probes.iter().cycle().skip(replica).take(2);
+        candidates
+            .into_iter()
+            .find(|probe| probe.replica != replica)
+    }
 }
 
 pub struct StormInput {
@@ -151,10 +177,23 @@ impl StormInput {
         for chunk in joined_chunks {
             document.add_chunk(chunk)?;
         }
-        // Replicas read through overlays. The expected results come from full merges, so each checks the other.
-        document.list_invalid_deltas()?;
+        let invalid_count = document.list_invalid_deltas()?.len();
+        ensure!(
+            invalid_count == 0,
+            "{invalid_count} splices are out of range"
+        );
         let version = document.get_head(MAIN_BRANCH)?;
+        let files = document.map_files(&version, |reader| {
+            Ok((reader.get_entry().path.clone(), reader.read_text()?))
+        })?;
+        let (busiest_path, probes) = select_probes(&mut document, &version, &run_groups[2..])?;
         let description = Description {
+            text_digest: compute_text_digest(
+                files.iter().map(|(path, text)| (&path[..], &text[..])),
+            )
+            .to_string(),
+            busiest_path,
+            probes,
             parameters,
             corpus: generator.corpus.source.to_owned(),
             replica_count: groups.len() - 2,
@@ -171,6 +210,44 @@ impl StormInput {
             groups,
         })
     }
+}
+
+/// Returns the path of the file in which `backlogs` have the most splices, and probes in that file.
+fn select_probes(
+    document: &mut Document<MemorySource>,
+    version: &[DeltaId],
+    backlogs: &[Vec<Run>],
+) -> Result<(String, Vec<Probe>)> {
+    const MAX_PROBE_COUNT: usize = 16;
+    let (mut splice_counts, mut replicas) = (FxHashMap::<_, u32>::default(), FxHashMap::default());
+    for (replica, runs) in backlogs.iter().enumerate() {
+        for Run { header, .. } in runs {
+            *splice_counts
+                .entry(header.operation.get_file())
+                .or_default() += header.get_delta_count();
+            replicas.insert(header.id.actor, replica);
+        }
+    }
+    let entries = document.list_files(version)?;
+    let busiest = entries
+        .iter()
+        .max_by_key(|entry| splice_counts.get(&Some(entry.file)));
+    let path = busiest.context("the thread has no file")?.path.to_string();
+    let mut probes = Vec::<Probe>::new();
+    for span in document.blame_file(version, &path, 0, None, Unit::Scalar)? {
+        if let Some(&replica) = replicas.get(&span.delta.actor)
+            && probes.len() < MAX_PROBE_COUNT
+            && probes.iter().all(|probe| probe.replica != replica)
+        {
+            let message_hash = compute_hash(document.get_message(span.message)?.text);
+            probes.push(Probe {
+                replica,
+                offset: span.offset,
+                message_hash,
+            });
+        }
+    }
+    Ok((path, probes))
 }
 
 /// Visits the saves of the shared prefix, then each replica's fork with its merge into `main`.

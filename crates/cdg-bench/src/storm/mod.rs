@@ -3,6 +3,7 @@
 //! Preparation uploads the deep thread from one store, copies that store for each replica and
 //! saves the replica's backlog in the copy. Only the rejoin is timed.
 
+mod client;
 mod input;
 pub mod replica;
 mod roofline;
@@ -18,7 +19,6 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use self::input::{Parameters, StormInput};
-use self::replica::Sample;
 pub use self::summary::combine_reports;
 use self::summary::{Samples, summarize_samples};
 use crate::report::{measure_time, print_report, round_figure};
@@ -57,11 +57,13 @@ pub struct Arguments {
     /// A thread that does not exist yet [default: a name derived from the start time]
     #[arg(long)]
     thread: Option<String>,
+    /// Drive each replica through `cdg rpc` instead of the library
+    #[arg(long)]
+    rpc: bool,
     /// Kill the thread's host this long after the start
     #[arg(long, conflicts_with = "server")]
     kill_host_after_ms: Option<u64>,
-    /// Compare the state hashes of only this many replicas. Text and provenance are always
-    /// compared on all of them
+    /// Compare the state hashes of only this many replicas. All of them compare their files
     #[arg(long)]
     state_hashes: Option<usize>,
 }
@@ -100,28 +102,22 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         &target.scratch,
     )?;
     let (mut workers, preparation_ms) =
-        measure_time(|| start_replicas(&target, &thread, &input, range.clone()))?;
+        measure_time(|| start_replicas(arguments, &target, &thread, &input, range.clone()))?;
     upload_backlogs(&target, &thread, &input, process_count..replica_count)?;
 
     start_rejoin(arguments, &target, &thread, &mut workers)?;
     let mut samples = Samples::new();
     for (index, worker) in range.zip(&mut workers) {
-        let sample: Sample = worker.read_value(STEP_TIMEOUT)?;
-        ensure!(
-            sample.digest == description.digest,
-            "replica {index} has wrong text or provenance"
-        );
-        samples.insert(index, sample);
+        samples.insert(index, worker.read_value(STEP_TIMEOUT)?);
     }
-    let mut report = summarize_samples(description, &samples);
-    report["nodes"] = target.describe_nodes()?;
+    let nodes = target.describe_nodes()?;
     workers.truncate(arguments.state_hashes.unwrap_or(usize::MAX));
-    verify_state_hashes(&mut workers, &description.state_hash)?;
+    verify_state_hashes(&mut workers, &description.state_hash, &mut samples)?;
+    let mut report = summarize_samples(description, &samples);
+    report["nodes"] = nodes;
+    report["interface"] = json!(if arguments.rpc { "rpc" } else { "library" });
 
-    let cpu_ms: f64 = samples
-        .values()
-        .map(|sample| sample.sync_cpu_ms + sample.merge_cpu_ms)
-        .sum();
+    let cpu_ms: f64 = samples.values().filter_map(|sample| sample.cpu_ms).sum();
     roofline["replica_cpu_ms"] = json!(round_figure(cpu_ms / get_core_count() as f64));
     report["roofline"] = roofline;
     report["equal_state_hash_count"] = json!(workers.len());
@@ -136,6 +132,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
 
 /// Returns the replica processes of `range`, each with its store open and disconnected.
 fn start_replicas(
+    arguments: &Arguments,
     target: &Target,
     thread: &str,
     input: &StormInput,
@@ -169,20 +166,25 @@ fn start_replicas(
             save_chunks
         };
         save_backlog(&directory, thread, &input.list_unsynced_chunks(index))?;
-        Ok(directory)
+        Ok((index, directory))
     };
     let mut workers = Vec::new();
-    for directory in range
+    for (index, directory) in range
         .into_par_iter()
         .map(prepare_store)
         .collect::<Result<Vec<_>>>()?
     {
         let mut command = create_worker_command("storm-replica", thread_count)?;
-        command
-            .arg(directory)
-            .arg((history_count + input.description.unsynced.deltas).to_string());
+        command.arg(directory).arg(format!("{index}"));
+        if arguments.rpc {
+            command
+                .arg("--rpc")
+                .arg(arguments.target.program.find_cdg_program()?);
+        }
         target.endpoint.apply_to(&mut command);
-        workers.push(Worker::spawn(&mut command)?);
+        let mut worker = Worker::spawn(&mut command)?;
+        worker.send_value(&input.description)?;
+        workers.push(worker);
     }
     workers
         .iter_mut()
@@ -232,12 +234,18 @@ fn start_rejoin(
     Ok(())
 }
 
-fn verify_state_hashes(workers: &mut [Worker], expected: &str) -> Result<()> {
+/// Also raises the peak memory in `samples` to what each replica needed for its hash.
+fn verify_state_hashes(
+    workers: &mut [Worker],
+    expected: &str,
+    samples: &mut Samples,
+) -> Result<()> {
     workers
         .iter_mut()
         .try_for_each(|worker| worker.send_value(&()))?;
-    for worker in workers {
-        let actual: String = worker.read_value(STEP_TIMEOUT)?;
+    for (worker, sample) in workers.iter_mut().zip(samples.values_mut()) {
+        let actual: String;
+        (actual, sample.peak_memory_mib) = worker.read_value(STEP_TIMEOUT)?;
         ensure!(
             actual == expected,
             "a replica has state hash {actual}, expected {expected}"

@@ -1,106 +1,126 @@
 //! One replica process of the storm.
 //!
-//! It answers three times: when its store is open; with a `Sample`, after it receives the start
-//! time and rejoins; and with its state hash, after it receives `null`.
+//! It receives the storm's description, and answers three times: when its store is open; with a
+//! `Sample`, after it receives the start time and rejoins; and with its state hash and its peak
+//! memory, after it receives `null`.
 
 use std::path::PathBuf;
-use std::sync::mpsc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result};
-use cdg_client::sync::ServerConfig;
-use cdg_client::{Replica, Store};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::digest::compute_tree_digest;
+use super::client::{LibraryClient, RpcClient, Status, StormClient};
+use super::input::Description;
+use crate::digest::compute_hash;
 use crate::report::{print_json_line, to_milliseconds};
 use crate::system;
-use crate::target::{AUTHOR, STEP_TIMEOUT, start_driver};
 use crate::worker::Parent;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     store: PathBuf,
-    /// Deltas in the thread after every replica has uploaded
-    delta_count: u64,
+    index: usize,
+    /// Drive `rpc` of this cdg program instead of the library
+    #[arg(long)]
+    rpc: Option<PathBuf>,
 }
 
 /// Times count from the common start time, so they include any delay in scheduling the process.
 #[derive(Serialize, Deserialize)]
 pub struct Sample {
-    pub started_ms: f64,
-    pub connected_ms: f64,
-    pub negotiated_ms: f64,
     /// The replica's own deltas are acknowledged.
     pub acknowledged_ms: f64,
-    /// Every delta is in the local store.
+    /// Every delta is in the local store, perhaps without its transcript.
     pub downloaded_ms: f64,
-    /// The local store is fsynced.
-    pub stored_ms: f64,
-    /// Every file's text and provenance have been read at the final version.
+    /// Every file has been read at the final version.
+    pub read_ms: f64,
+    /// An edit to the busiest file has been saved and read back.
+    pub edited_ms: f64,
+    /// The message behind another replica's character has been read.
+    pub ready_ms: f64,
+    /// Every transcript is in the local store too, and that is fsynced.
     pub rejoin_ms: f64,
-    pub sync_cpu_ms: f64,
-    pub merge_cpu_ms: f64,
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
+    pub ready_cpu_ms: Option<f64>,
+    pub cpu_ms: Option<f64>,
+    pub bytes_sent: Option<u64>,
+    pub bytes_received: Option<u64>,
     pub peak_memory_mib: Option<f64>,
-    pub digest: String,
 }
 
 pub fn run_worker(arguments: &Arguments) -> Result<()> {
     let parent = Parent::connect();
-    let mut replica = Replica::from_store(Store::open_existing(&arguments.store)?, AUTHOR)?;
-    replica.refresh()?;
-    let store = replica.get_store().clone();
-    let (commit_sender, commits) = mpsc::sync_channel(1);
-    let _listener = store.add_listener(move |_| _ = commit_sender.try_send(()));
+    let expected: Description = parent.read_value()?;
+    let mut client: Box<dyn StormClient> = match &arguments.rpc {
+        Some(program) => Box::new(RpcClient::start(program, &arguments.store)?),
+        None => Box::new(LibraryClient::open(&arguments.store)?),
+    };
+    let pid = client.get_pid();
     print_json_line(&())?;
 
     let start: SystemTime = parent.read_value()?;
     std::thread::sleep(start.duration_since(SystemTime::now()).unwrap_or_default());
     let get_elapsed_ms = || to_milliseconds(start.elapsed().unwrap_or_default());
-    let start_cpu_ms = system::get_cpu_time_ms();
-    let driver = start_driver(ServerConfig::from_environment(None)?, &store)?;
-    let started_ms = get_elapsed_ms();
-    driver.set_live(true);
-    let (report_sender, reports) = mpsc::channel();
-    driver.start_sync(STEP_TIMEOUT, move |result| _ = report_sender.send(result));
-    while store.get_counts()?.delta_count < arguments.delta_count {
-        if replica.prepare_merges()? {
-            continue;
+    let start_cpu_s = system::get_process_cpu_seconds(pid);
+    let get_cpu_ms = || Some(1e3 * (system::get_process_cpu_seconds(pid)? - start_cpu_s?));
+    let mut acknowledged_ms = None;
+    let mut wait_until = |client: &mut dyn StormClient, is_done: &dyn Fn(&Status) -> bool| loop {
+        let status = client.get_status()?;
+        if status.unacknowledged_count == 0 {
+            acknowledged_ms.get_or_insert_with(get_elapsed_ms);
         }
-        commits.recv_timeout(STEP_TIMEOUT).with_context(|| {
-            format!(
-                "the download stalled; last error: {:?}",
-                driver.get_status().last_error
-            )
-        })?;
+        if is_done(&status) && acknowledged_ms.is_some() {
+            return anyhow::Ok(get_elapsed_ms());
+        }
+        client.wait_for_change()?;
+    };
+
+    client.connect()?;
+    // An edit of a ready replica follows all the storm's deltas in the log, so it cannot make up
+    // for a missing one.
+    let delta_count = expected.history.deltas + expected.unsynced.deltas;
+    let downloaded_ms = wait_until(&mut *client, &|status| status.delta_count >= delta_count)?;
+    let version = client.verify_files(&expected)?;
+    let read_ms = get_elapsed_ms();
+    client.verify_edit(
+        &format!("ready-{}", arguments.index),
+        &expected.busiest_path,
+    )?;
+    let edited_ms = get_elapsed_ms();
+    if let Some(probe) = expected.select_probe(arguments.index) {
+        let text = client.read_cause(&version, &expected.busiest_path, probe.offset)?;
+        ensure!(
+            compute_hash(&text) == probe.message_hash,
+            "offset {} of {} leads to a wrong message",
+            probe.offset,
+            expected.busiest_path
+        );
     }
-    let report = reports.recv()??;
-    let downloaded_ms = get_elapsed_ms();
-    store.flush()?;
-    let stored_ms = get_elapsed_ms();
-    let stored_cpu_ms = system::get_cpu_time_ms();
-    replica.refresh()?;
-    let version = replica.get_head()?;
-    let digest = compute_tree_digest(replica.get_document(), &version)?.to_string();
-    let status = driver.get_status();
+    let (ready_ms, ready_cpu_ms) = (get_elapsed_ms(), get_cpu_ms());
+    wait_until(&mut *client, &|status| status.pending_transcript_bytes == 0)?;
+    client.flush_store()?;
+    let (rejoin_ms, cpu_ms) = (get_elapsed_ms(), get_cpu_ms());
+    let (bytes_sent, bytes_received) = client.get_traffic().unzip();
     print_json_line(&Sample {
-        rejoin_ms: get_elapsed_ms(),
-        started_ms,
-        connected_ms: started_ms + report.connected_ms as f64,
-        negotiated_ms: started_ms + report.negotiated_ms as f64,
-        acknowledged_ms: started_ms + report.acknowledged_ms as f64,
+        acknowledged_ms: client
+            .get_acknowledged_ms()?
+            .or(acknowledged_ms)
+            .unwrap_or(rejoin_ms),
         downloaded_ms,
-        stored_ms,
-        sync_cpu_ms: stored_cpu_ms - start_cpu_ms,
-        merge_cpu_ms: system::get_cpu_time_ms() - stored_cpu_ms,
-        bytes_sent: status.bytes_sent,
-        bytes_received: status.bytes_received,
-        peak_memory_mib: system::get_peak_memory_mib(std::process::id()),
-        digest,
+        read_ms,
+        edited_ms,
+        ready_ms,
+        rejoin_ms,
+        ready_cpu_ms,
+        cpu_ms,
+        bytes_sent,
+        bytes_received,
+        peak_memory_mib: system::get_peak_memory_mib(pid),
     })?;
 
     parent.read_value::<()>()?;
-    print_json_line(&replica.get_document().compute_state_hash(&version)?)
+    print_json_line(&(
+        client.compute_state_hash(&version)?,
+        system::get_peak_memory_mib(pid),
+    ))
 }

@@ -16,26 +16,28 @@ pub type Samples = BTreeMap<usize, Sample>;
 pub fn summarize_samples(description: &Description, samples: &Samples) -> Value {
     let summarize =
         |get_value: fn(&Sample) -> f64| Distribution::from_iter(samples.values().map(get_value));
-    let bytes_sent: u64 = samples.values().map(|sample| sample.bytes_sent).sum();
+    let summarize_known = |get_value: fn(&Sample) -> Option<f64>| {
+        Distribution::from_iter(samples.values().filter_map(get_value))
+    };
+    let bytes_sent: Option<u64> = samples.values().map(|sample| sample.bytes_sent).sum();
     json!({
         "workload": description,
         "rejoin_ms": summarize(|sample| sample.rejoin_ms),
+        "ready_ms": summarize(|sample| sample.ready_ms),
         "acknowledged_ms": summarize(|sample| sample.acknowledged_ms),
         "phase_ms": {
-            "1_start": summarize(|sample| sample.started_ms),
-            "2_connect": summarize(|sample| sample.connected_ms - sample.started_ms),
-            "3_negotiate": summarize(|sample| sample.negotiated_ms - sample.connected_ms),
-            "4_upload_and_commit": summarize(|sample| sample.acknowledged_ms - sample.negotiated_ms),
-            "5_download_and_write": summarize(|sample| sample.downloaded_ms - sample.acknowledged_ms),
-            "6_fsync": summarize(|sample| sample.stored_ms - sample.downloaded_ms),
-            "7_merge_and_read": summarize(|sample| sample.rejoin_ms - sample.stored_ms),
+            "1_upload_and_download_files": summarize(|sample| sample.downloaded_ms),
+            "2_merge_and_read": summarize(|sample| sample.read_ms - sample.downloaded_ms),
+            "3_edit": summarize(|sample| sample.edited_ms - sample.read_ms),
+            "4_read_message": summarize(|sample| sample.ready_ms - sample.edited_ms),
+            "5_download_transcripts": summarize(|sample| sample.rejoin_ms - sample.ready_ms),
         },
-        "sync_cpu_ms": summarize(|sample| sample.sync_cpu_ms),
-        "merge_cpu_ms": summarize(|sample| sample.merge_cpu_ms),
-        "peak_memory_mib": Distribution::from_iter(samples.values().filter_map(|sample| sample.peak_memory_mib)),
+        "ready_cpu_ms": summarize_known(|sample| sample.ready_cpu_ms),
+        "cpu_ms": summarize_known(|sample| sample.cpu_ms),
+        "peak_memory_mib": summarize_known(|sample| sample.peak_memory_mib),
         "bytes_sent": bytes_sent,
-        "bytes_received": samples.values().map(|sample| sample.bytes_received).sum::<u64>(),
-        "upload_ratio": round_figure(bytes_sent as f64 / description.unsynced.bytes as f64),
+        "bytes_received": samples.values().map(|sample| sample.bytes_received).sum::<Option<u64>>(),
+        "upload_ratio": bytes_sent.map(|bytes| round_figure(bytes as f64 / description.unsynced.bytes as f64)),
     })
 }
 

@@ -1,0 +1,283 @@
+//! The interfaces through which a storm's replica can be driven.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::{Listener, Replica, Store};
+use cdg_core::Unit;
+use cdg_graph::{DeltaId, Frontier};
+use cdg_testkit::RpcProcess;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::input::Description;
+use crate::digest::{compute_text_digest, compute_tree_digest};
+use crate::target::{AUTHOR, STEP_TIMEOUT, start_driver};
+
+/// The text of the edit that a ready replica saves and reads back.
+const PROBE_TEXT: &str = "// ready\n";
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub delta_count: u64,
+    pub unacknowledged_count: u64,
+    pub pending_transcript_bytes: u64,
+}
+
+pub trait StormClient {
+    /// The process that holds the replica.
+    fn get_pid(&self) -> u32;
+    fn connect(&mut self) -> Result<()>;
+    /// Returns once the store may have changed.
+    fn wait_for_change(&mut self) -> Result<()>;
+    fn get_status(&mut self) -> Result<Status>;
+    /// Reads every file at the head of `main`, compares them with `expected`, and returns that head.
+    fn verify_files(&mut self, expected: &Description) -> Result<Frontier>;
+    /// Inserts `text` at the start of `path`, on the new branch `branch`, and reads the file.
+    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<String>;
+    /// Returns the text of the message behind a character of `version`.
+    fn read_cause(&mut self, version: &[DeltaId], path: &str, offset: u64) -> Result<String>;
+    /// Fsyncs the store.
+    fn flush_store(&mut self) -> Result<()>;
+    fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<String>;
+    /// The time from [`Self::connect`] until the backlog was acknowledged, if the interface knows it
+    /// better than [`Self::get_status`] shows.
+    fn get_acknowledged_ms(&mut self) -> Result<Option<f64>> {
+        Ok(None)
+    }
+    /// The bytes sent and received, if the interface reports them.
+    fn get_traffic(&self) -> Option<(u64, u64)> {
+        None
+    }
+
+    fn verify_edit(&mut self, branch: &str, path: &str) -> Result<()> {
+        let text = self.prepend_text(branch, path, PROBE_TEXT)?;
+        ensure!(text.starts_with(PROBE_TEXT), "{path} lacks the saved edit");
+        Ok(())
+    }
+}
+
+pub struct LibraryClient {
+    replica: Replica,
+    driver: SyncDriver,
+    commits: mpsc::Receiver<()>,
+    _listener: Listener,
+    acknowledged_times: Option<mpsc::Receiver<Result<u64>>>,
+}
+
+impl LibraryClient {
+    pub fn open(directory: &Path) -> Result<Self> {
+        let store = Store::open_existing(directory)?;
+        let mut replica = Replica::from_store(store.clone(), AUTHOR)?;
+        replica.refresh()?;
+        let (commit_sender, commits) = mpsc::sync_channel(1);
+        Ok(Self {
+            replica,
+            driver: start_driver(ServerConfig::from_environment(None)?, &store)?,
+            commits,
+            _listener: store.add_listener(move |_| _ = commit_sender.try_send(())),
+            acknowledged_times: None,
+        })
+    }
+}
+
+impl StormClient for LibraryClient {
+    fn get_pid(&self) -> u32 {
+        std::process::id()
+    }
+
+    fn connect(&mut self) -> Result<()> {
+        self.driver.set_live(true);
+        let (sender, receiver) = mpsc::channel();
+        self.acknowledged_times = Some(receiver);
+        self.driver.start_sync(STEP_TIMEOUT, move |result| {
+            _ = sender.send(
+                result
+                    .map(|report| report.acknowledged_ms)
+                    .map_err(Into::into),
+            )
+        });
+        Ok(())
+    }
+
+    fn wait_for_change(&mut self) -> Result<()> {
+        if self.replica.prepare_merges()? {
+            return Ok(());
+        }
+        let describe_stall = || {
+            format!(
+                "the download stalled; last error: {:?}",
+                self.driver.get_status().last_error
+            )
+        };
+        self.commits
+            .recv_timeout(STEP_TIMEOUT)
+            .with_context(describe_stall)
+    }
+
+    fn get_status(&mut self) -> Result<Status> {
+        let counts = self.replica.get_store().get_counts()?;
+        Ok(Status {
+            delta_count: counts.delta_count,
+            unacknowledged_count: counts.unacknowledged_count,
+            pending_transcript_bytes: counts.pending_transcript_bytes,
+        })
+    }
+
+    fn verify_files(&mut self, expected: &Description) -> Result<Frontier> {
+        let version = self.replica.get_head()?;
+        let digest = compute_tree_digest(self.replica.get_document(), &version)?;
+        ensure!(
+            digest.to_string() == expected.digest,
+            "a replica has wrong text or provenance"
+        );
+        Ok(version)
+    }
+
+    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<String> {
+        self.replica.create_branch(branch, None, None)?;
+        self.replica
+            .write(|transaction| transaction.edit_file(path, &[(0, 0, text)], Unit::Scalar))?;
+        let version = self.replica.get_head()?;
+        Ok(self.replica.get_document().read_file(&version, path)?)
+    }
+
+    fn read_cause(&mut self, version: &[DeltaId], path: &str, offset: u64) -> Result<String> {
+        let spans =
+            self.replica
+                .get_document()
+                .blame_file(version, path, offset, Some(1), Unit::Scalar)?;
+        Ok(self.replica.read()?.get_message(spans[0].message)?.text)
+    }
+
+    fn flush_store(&mut self) -> Result<()> {
+        Ok(self.replica.get_store().flush()?)
+    }
+
+    fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<String> {
+        Ok(self
+            .replica
+            .read()?
+            .compute_state_hash(version)?
+            .to_string())
+    }
+
+    fn get_acknowledged_ms(&mut self) -> Result<Option<f64>> {
+        let receiver = self
+            .acknowledged_times
+            .take()
+            .context("the replica has not connected")?;
+        Ok(Some(receiver.recv()?? as f64))
+    }
+
+    fn get_traffic(&self) -> Option<(u64, u64)> {
+        let status = self.driver.get_status();
+        Some((status.bytes_sent, status.bytes_received))
+    }
+}
+
+pub struct RpcClient(RpcProcess);
+
+impl RpcClient {
+    pub fn start(program: &Path, directory: &Path) -> Result<Self> {
+        let thread = Store::open_existing(directory)?.get_thread().to_string();
+        let mut command = Command::new(program);
+        command
+            .args(["rpc", "--thread", &thread, "--store"])
+            .arg(directory);
+        let mut client = Self(RpcProcess::start_command(&mut command)?);
+        client.get_status().map(|_| client)
+    }
+
+    fn read_field<T: for<'a> Deserialize<'a>>(
+        &mut self,
+        method: &str,
+        parameters: Value,
+        field: &str,
+    ) -> Result<T> {
+        Ok(T::deserialize(
+            self.0.call(method, parameters)?[field].take(),
+        )?)
+    }
+}
+
+impl StormClient for RpcClient {
+    fn get_pid(&self) -> u32 {
+        self.0.get_pid()
+    }
+
+    fn connect(&mut self) -> Result<()> {
+        Ok(self
+            .0
+            .call("connect", json!({"until": "files"}))
+            .map(drop)?)
+    }
+
+    fn wait_for_change(&mut self) -> Result<()> {
+        std::thread::sleep(STATUS_INTERVAL);
+        Ok(())
+    }
+
+    fn get_status(&mut self) -> Result<Status> {
+        Ok(Status::deserialize(self.0.call("get_status", json!({}))?)?)
+    }
+
+    /// Reads only the text. The JSON of all spans would be larger than the download, so the state
+    /// hash verifies provenance.
+    fn verify_files(&mut self, expected: &Description) -> Result<Frontier> {
+        let result = self.0.call("read_files", json!({}))?;
+        let files = result["files"]
+            .as_object()
+            .context("`files` is not an object")?;
+        let digest = compute_text_digest(
+            files
+                .iter()
+                .map(|(path, text)| (&path[..], text.as_str().unwrap_or(""))),
+        );
+        ensure!(
+            digest.to_string() == expected.text_digest,
+            "a replica has wrong text"
+        );
+        Ok(Frontier::deserialize(&result["version"])?)
+    }
+
+    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<String> {
+        self.0.call("create_branch", json!({"branch": branch}))?;
+        self.0.call(
+            "edit_file",
+            json!({"path": path, "splices": [[0, 0, text]]}),
+        )?;
+        self.read_field("read_file", json!({"path": path}), "text")
+    }
+
+    fn read_cause(&mut self, version: &[DeltaId], path: &str, offset: u64) -> Result<String> {
+        let blame = self.0.call(
+            "blame_file",
+            json!({"path": path, "offset": offset, "length": 1, "version": version}),
+        )?;
+        self.read_field(
+            "get_message",
+            json!({"message": blame["spans"][0]["message"]}),
+            "text",
+        )
+    }
+
+    fn flush_store(&mut self) -> Result<()> {
+        Ok(self
+            .0
+            .call(
+                "sync",
+                json!({"timeout_ms": STEP_TIMEOUT.as_millis() as u64}),
+            )
+            .map(drop)?)
+    }
+
+    fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<String> {
+        self.read_field("get_state_hash", json!({"version": version}), "hash")
+    }
+}
