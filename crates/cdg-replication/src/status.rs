@@ -115,12 +115,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
         .map(|(&id, member)| NodeStatus {
             id,
             zone: member.zone.clone(),
-            address: context
-                .peers
-                .get_address(id)
-                .filter(|_| context.peers.is_reachable(id))
-                .unwrap_or(&member.address)
-                .to_owned(),
+            address: member.address.clone(),
             state: member.state,
             is_reachable: context.peers.is_reachable(id),
             conditions: context.peers.get_conditions(id),
@@ -150,7 +145,9 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
     };
     let nodes = Vec::from_iter(nodes);
     let is_usable = |node: &NodeStatus| {
-        node.replica_count == 0 || node.conditions.is_disjoint(Condition::UNHEALTHY)
+        let has_moved =
+            node.is_reachable && context.peers.get_address(node.id) != Some(&node.address);
+        !has_moved && (node.replica_count == 0 || node.conditions.is_disjoint(Condition::UNHEALTHY))
     };
     ClusterStatus {
         cluster_id: context.config.cluster_id.to_le_bytes(),

@@ -1,12 +1,23 @@
-//! Adding and removing nodes.
+//! Adding, removing and moving nodes, and forced recovery.
 
-use cdg_testkit::{reserve_ports, run_command};
+use std::process::Command;
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, reserve_ports, run_command, wait_until};
 
 use crate::failover::check_uploads_during;
 use crate::support::{
-    StandaloneNode, create_command, download_messages, expect_command_error, list_field,
-    start_tls_cluster, upload_message,
+    StandaloneNode, THREAD, create_command, download_messages, expect_command_error, list_field,
+    start_cluster, start_tls_cluster, upload_message,
 };
+
+fn create_membership_command(cluster: &Cluster, arguments: &str) -> Command {
+    let mut command = create_command(
+        &cluster.get_endpoint(),
+        &format!("cluster {arguments} --timeout 100s --cluster-dir"),
+    );
+    command.arg(cluster.get_data_directory());
+    command
+}
 
 #[test]
 fn node_is_replaced_under_load() {
@@ -20,14 +31,7 @@ fn node_is_replaced_under_load() {
         .for_each(|thread| upload_message(&endpoint, thread, thread));
     let ports = reserve_ports(10).unwrap();
     let new_address = format!("127.0.0.1:{}", ports.get_base());
-    let create_cluster_command = |arguments: &str| {
-        let mut command = create_command(
-            &endpoint,
-            &format!("cluster {arguments} --timeout 100s --cluster-dir"),
-        );
-        command.arg(directory);
-        command
-    };
+    let create_cluster_command = |arguments: &str| create_membership_command(&cluster, arguments);
 
     let mut new_node = None;
     check_uploads_during(&cluster, |wait_for_uploads| {
@@ -56,4 +60,113 @@ fn node_is_replaced_under_load() {
     for thread in &threads {
         assert_eq!(download_messages(&endpoint, thread), [thread.as_str()]);
     }
+}
+
+#[test]
+fn overlapping_commands_get_distinct_ids_and_report_what_happened() {
+    let cluster = &start_cluster();
+    let ports = reserve_ports(30).unwrap();
+    let addresses = [0, 10, 20].map(|offset| format!("127.0.0.1:{}", ports.get_base() + offset));
+    let run_membership_command = |arguments: String| {
+        run_command(&mut create_membership_command(cluster, &arguments)).unwrap()
+    };
+    let wait_for_nodes = |condition: &dyn Fn(&serde_json::Value) -> bool| {
+        wait_until("the status shows the change", DEFAULT_TIMEOUT, || {
+            Some(cluster.get_status(None).ok()?["nodes"].take()).filter(condition)
+        })
+        .unwrap()
+    };
+    std::thread::scope(|scope| {
+        for address in &addresses {
+            scope.spawn(move || run_membership_command(format!("add-node east={address}")));
+        }
+    });
+    let nodes = wait_for_nodes(&|nodes| nodes[5]["id"] == 6);
+    for node in &nodes.as_array().unwrap()[3..] {
+        let path = cluster
+            .get_data_directory()
+            .join(format!("node-{}/cdg.toml", node["id"]));
+        let config = cdg_server::config::Config::load(&path).unwrap();
+        assert_eq!(config.get_address().unwrap().to_string(), node["address"]);
+        assert_eq!(node["zone"], "east");
+    }
+
+    // The new nodes never start, so node 3 keeps its replicas.
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| {
+            expect_command_error(
+                &mut create_membership_command(cluster, "remove-node 3"),
+                "another command",
+            )
+        });
+        wait_for_nodes(&|nodes| nodes[2]["state"] == "leaving");
+        while !removal.is_finished() {
+            run_membership_command(format!("add-node {}", cluster.get_node(2).address));
+        }
+    });
+}
+
+#[test]
+fn directory_of_another_cluster_is_refused() {
+    let (cluster, other) = (start_cluster(), start_cluster());
+    let mut command = create_command(
+        &cluster.get_endpoint(),
+        "cluster remove-node 1 --cluster-dir",
+    );
+    expect_command_error(
+        command.arg(other.get_data_directory()),
+        "belongs to cluster",
+    );
+}
+
+#[test]
+fn node_that_starts_with_a_new_address_and_an_empty_disk_updates_the_member_list() {
+    let cluster = start_cluster();
+    let (node, ports) = (cluster.get_node(2), reserve_ports(10).unwrap());
+    let new_address = format!("127.0.0.1:{}", ports.get_base());
+    cluster.wipe_node(2).unwrap();
+    let config = std::fs::read_to_string(&node.config_file).unwrap();
+    std::fs::write(
+        &node.config_file,
+        config.replace(&node.address, &new_address),
+    )
+    .unwrap();
+    let _process = StandaloneNode::start(node.config_file.parent().unwrap());
+    wait_until(
+        "the node is a member at its new address",
+        DEFAULT_TIMEOUT,
+        || {
+            let status = cluster.get_status(None).ok()?;
+            (status["healthy"] == true && status["nodes"][2]["address"] == new_address)
+                .then_some(())
+        },
+    )
+    .unwrap();
+    let output = run_command(&mut create_membership_command(
+        &cluster,
+        &format!("add-node {new_address}"),
+    ));
+    assert!(output.unwrap().starts_with("Node 3 is a member"));
+}
+
+#[test]
+fn forced_recovery_restores_service_on_a_new_timeline() {
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    upload_message(&endpoint, THREAD, "text");
+    let before = cluster.get_status(None).unwrap();
+    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+    (0..2).for_each(|index| cluster.restart_node(index).unwrap());
+    expect_command_error(
+        &mut create_command(&endpoint, "cluster force-recover --timeout 100s"),
+        "--accept-data-loss",
+    );
+    run_command(&mut create_command(
+        &endpoint,
+        "cluster force-recover --accept-data-loss --timeout 100s",
+    ))
+    .unwrap();
+    let after = cluster.get_status(None).unwrap();
+    assert!(after["cluster_id"] == before["cluster_id"] && after["timeline"] != before["timeline"]);
+    assert_eq!(download_messages(&endpoint, THREAD), ["text"]);
 }

@@ -1,9 +1,13 @@
 //! Metrics, health endpoints and logs.
 
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, fetch_http, wait_until};
+use std::process::Command;
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, fetch_http, run_command, wait_until};
 use serde_json::Value;
 
-use crate::support::{Client, THREAD, start_cluster, upload_message};
+use crate::support::{
+    Client, THREAD, create_command, expect_command_error, start_cluster, upload_message,
+};
 
 fn sum_metric(cluster: &Cluster, name: &str) -> u64 {
     (0..cluster.get_node_count())
@@ -83,4 +87,56 @@ fn logs_are_json_without_tokens_or_content() {
             );
         }
     }
+}
+
+#[test]
+fn metrics_have_help_and_cover_the_alert_rules() {
+    let cluster = start_cluster();
+    let text = fetch_http(&cluster.get_node(0).http_address, "/metrics")
+        .unwrap()
+        .body;
+    assert_eq!(
+        text.matches("# HELP ").count(),
+        text.matches("# TYPE ").count()
+    );
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+    let rules = std::fs::read_to_string(format!("{directory}/alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    // This cluster has no certificates.
+    for name in words.filter(|word| word.starts_with("cdg_") && !word.contains("certificate")) {
+        assert!(text.contains(&format!("# HELP {name} ")), "{name}");
+    }
+
+    if Command::new("promtool").arg("--version").output().is_err() {
+        return eprintln!("promtool is not installed; skipping its checks");
+    }
+    let path = cluster.get_scratch_path("metrics.txt");
+    std::fs::write(&path, text).unwrap();
+    let script = r#"promtool check metrics < "$0" && promtool test rules alerts.test.yml"#;
+    run_command(
+        Command::new("sh")
+            .args(["-c", script])
+            .arg(path)
+            .current_dir(directory),
+    )
+    .unwrap();
+}
+
+#[test]
+fn status_check_fails_unless_the_cluster_is_healthy() {
+    let cluster = start_cluster();
+    let create_check = || create_command(&cluster.get_endpoint(), "cluster status --check");
+    let wait_for_result = |is_success: bool| {
+        let has_result = || (run_command(&mut create_check()).is_ok() == is_success).then_some(());
+        wait_until(
+            "the check has the expected result",
+            DEFAULT_TIMEOUT,
+            has_result,
+        )
+        .unwrap();
+    };
+    wait_for_result(true);
+    cluster.kill_node(2).unwrap();
+    wait_for_result(false);
+    expect_command_error(&mut create_check(), "not healthy");
 }

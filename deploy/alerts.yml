@@ -1,0 +1,66 @@
+# Prometheus alerting rules. They expect the nodes' HTTP ports as the targets of the job "cdg".
+groups:
+  - name: cdg
+    rules:
+      - alert: CdgNodeDown
+        expr: up{job="cdg"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: CdgNodeCutOff
+        expr: cdg_member_reachable == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} receives nothing from node {{ $labels.member }}."
+      - alert: CdgShardsUnavailable
+        expr: cdg_leaderless_shards > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} knows no host for some shards."
+      - alert: CdgReplicaLagging
+        expr: cdg_unhealthy_shards > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sees shards with a missing or lagging replica."
+      - alert: CdgDiskFilling
+        expr: cdg_disk_available_bytes < 0.15 * cdg_disk_size_bytes or predict_linear(cdg_disk_available_bytes[6h], 86400) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is 85% full, or will be full within a day."
+      - alert: CdgNodeNeedsOperator
+        expr: cdg_node_condition{condition=~"low_disk_space|full_disk|invalid_certificate|diverged_history"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has the condition {{ $labels.condition }}."
+      - alert: CdgNodeDegraded
+        expr: cdg_node_condition{condition=~"slow_disk|slow_responses|stalled_disk|damaged_data"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has the condition {{ $labels.condition }}."
+      - alert: CdgCertificateExpiring
+        expr: cdg_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+      - alert: CdgDiskDamaged
+        expr: increase(cdg_damaged_blocks_total[1h]) > 0 or cdg_disk_repairs_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A checksum failed on the disk of {{ $labels.instance }}."
+      - alert: CdgReplicasDiverged
+        expr: increase(cdg_hash_mismatches_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Clients of {{ $labels.instance }} reported different states for one version."
+      - alert: CdgConnectionLimitReached
+        expr: increase(cdg_excess_connections_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is at max_connections."
