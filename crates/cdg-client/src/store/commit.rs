@@ -203,7 +203,10 @@ impl<'a> PreparedBatch<'a> {
             .filter(|payload| matches!(payload, Payload::Inline(_)))
             .collect();
         let byte_count: usize = payloads.iter().map(|payload| payload.get_length()).sum();
-        let mut writer = store.shared.files.create_writer();
+        let mut writer = store
+            .shared
+            .files
+            .create_writer(&store.shared.log, plan.redactions.get_count());
         for payload in payloads {
             if byte_count >= store.shared.tuning.min_data_file_bytes {
                 writer.move_payload(payload)?;

@@ -1,9 +1,10 @@
 //! The files that hold large and sealed payloads, back to back and without framing.
 //!
 //! One process writes a file, and fsyncs it before a commit refers to it. It holds the file's lock
-//! until that commit, so an unlocked file that nothing refers to is garbage.
+//! until that commit, so an unlocked file that nothing refers to is garbage. So is a locked one that
+//! was started before the last redaction, because its commit would fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -14,13 +15,22 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found};
 use super::error::{IoContext, Result, StoreError};
+use super::log::Log;
 
 pub(super) const DATA_DIRECTORY: &str = "data";
 /// Smaller payloads share a system call.
 const BUFFER_BYTES: usize = 32 << 10;
 
+/// Six random bytes, after the low bytes of the redaction count at which the file was started.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct DataFileId([u8; 8]);
+
+impl DataFileId {
+    fn with_redaction_count(mut self, count: usize) -> Self {
+        self.0[..2].copy_from_slice(&count.to_le_bytes()[..2]);
+        self
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Extent {
@@ -104,8 +114,11 @@ impl DataFiles {
         Ok(())
     }
 
-    pub fn create_writer(&self) -> DataWriter<'_> {
+    /// Returns a writer for payloads that reflect `redaction_count` redactions of `log`.
+    pub fn create_writer<'a>(&'a self, log: &'a Log, redaction_count: usize) -> DataWriter<'a> {
         DataWriter {
+            log,
+            redaction_count,
             files: self,
             file: None,
             buffer: Vec::new(),
@@ -134,23 +147,30 @@ impl DataFiles {
         Ok(ids.map(|id| DataFileId(id.to_le_bytes())).collect())
     }
 
-    /// Removes the file if `is_garbage` confirms it under the file's lock. Returns false if another
-    /// process holds that lock.
-    pub fn try_remove_file(
+    /// Removes the garbage among `ids`. After their locks are tried, `read_state` returns the files
+    /// in use and the redaction count.
+    pub fn remove_garbage(
         &self,
-        id: DataFileId,
-        is_garbage: impl FnOnce() -> Result<bool>,
-    ) -> Result<bool> {
-        let path = self.get_path(id);
-        let file = ignore_not_found(self.disk.open(&path, OpenMode::Write));
-        let Some(file) = file.add_context("open", &path)? else {
-            return Ok(true);
-        };
-        let is_locked = file.try_lock().add_context("lock", &path)?;
-        if is_locked && is_garbage()? {
-            self.disk.remove(&path).add_context("remove", &path)?;
+        ids: &[DataFileId],
+        read_state: impl FnOnce() -> Result<(BTreeSet<DataFileId>, usize)>,
+    ) -> Result<()> {
+        let mut candidates = Vec::new();
+        for &id in ids {
+            let path = self.get_path(id);
+            let file = ignore_not_found(self.disk.open(&path, OpenMode::Write));
+            if let Some(file) = file.add_context("open", &path)? {
+                let has_writer = !file.try_lock().add_context("lock", &path)?;
+                candidates.push((id, path, has_writer, file));
+            }
         }
-        Ok(is_locked)
+        let (used_ids, redaction_count) = read_state()?;
+        for (id, path, has_writer, _lock) in candidates {
+            let may_be_committed = has_writer && id == id.with_redaction_count(redaction_count);
+            if !may_be_committed && !used_ids.contains(&id) {
+                self.disk.remove(&path).add_context("remove", &path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Durably zeroes every byte that is in a file of `extents` but in none of them.
@@ -194,6 +214,8 @@ fn erase_file_gaps(file: &dyn DiskFile, mut ranges: Vec<Range<u64>>) -> io::Resu
 /// Writes one data file, which it creates for the first payload. Dropping it removes the file, unless
 /// [`Self::mark_referenced`] was called.
 pub(super) struct DataWriter<'a> {
+    log: &'a Log,
+    redaction_count: usize,
     files: &'a DataFiles,
     file: Option<(DataFileId, Arc<dyn DiskFile>)>,
     buffer: Vec<u8>,
@@ -208,7 +230,12 @@ impl DataWriter<'_> {
             None => {
                 let file = self.files.create_locked_file();
                 let file = file.add_context("create a file in", &self.files.directory)?;
-                self.file.insert(file).0
+                let id = self.file.insert(file).0;
+                // The erasure for any later redaction removes the file.
+                if self.log.lock_state()?.redactions.get_count() != self.redaction_count {
+                    return Err(StoreError::ConcurrentRedaction);
+                }
+                id
             }
         };
         let extent = Extent {

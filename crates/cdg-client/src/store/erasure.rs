@@ -4,7 +4,7 @@
 //! files, snapshots, unused data files and the gaps of used ones. Every step can be repeated, so after a
 //! crash the next process to open the store starts again.
 
-use super::error::{IoContext, Result, StoreError};
+use super::error::{IoContext, Result};
 use super::state::Edit;
 use super::{Batch, Store};
 
@@ -54,7 +54,7 @@ impl Store {
 
     fn erase_unused_bytes(&self) -> Result<()> {
         let (log, files) = (&self.shared.log, &self.shared.files);
-        let is_complete = self.remove_unused_files()?;
+        self.remove_unused_files()?;
         let extents = log.retry_read(|| {
             let state = self.lock_state()?;
             let mut extents: Vec<_> = state.list_direct_extents().collect();
@@ -68,8 +68,7 @@ impl Store {
         log.flush_all_commits()?;
         files.erase_gaps(extents)?;
         let directory = self.get_directory();
-        (self.shared.disk.sync_directory(directory)).add_context("sync", directory)?;
-        is_complete.then_some(()).ok_or(StoreError::ErasureBlocked)
+        (self.shared.disk.sync_directory(directory)).add_context("sync", directory)
     }
 
     pub(super) fn try_finish_erasure(&self) {

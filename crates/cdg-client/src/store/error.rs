@@ -44,8 +44,8 @@ pub enum StoreError {
     Poisoned,
     #[error("the store in {0} is read-only")]
     ReadOnly(PathBuf),
-    #[error("another process is writing a file that may hold redacted bytes")]
-    ErasureBlocked,
+    #[error("a redaction arrived during the write")]
+    ConcurrentRedaction,
     #[error("failed to migrate the format 1 store: {0}")]
     Database(rusqlite::Error),
     #[error("failed to {operation} {path}: {cause}")]
@@ -66,7 +66,7 @@ impl StoreError {
             | Self::InvalidChunk(_) => ErrorKind::InvalidArgument,
             Self::BlobTooLarge(_) => ErrorKind::LimitExceeded,
             Self::RequestExists => ErrorKind::AlreadyExists,
-            Self::MetadataChanged(_) | Self::Outdated | Self::ErasureBlocked => {
+            Self::MetadataChanged(_) | Self::Outdated | Self::ConcurrentRedaction => {
                 ErrorKind::Unavailable
             }
             Self::Corrupt { .. } => ErrorKind::Corrupt,

@@ -98,13 +98,14 @@ impl Log {
     }
 
     /// Repeats `read` while it reports damage that a concurrent commit may explain, because sealing
-    /// and erasure remove the payloads that they replace.
+    /// and erasure remove the payloads that they replace, or while it reports a concurrent redaction.
     pub fn retry_read<T>(&self, mut read: impl FnMut() -> Result<T>) -> Result<T> {
         let get_epoch = |file: &LogFile| (file.generation, file.state.replacement_count);
         loop {
             let epoch = get_epoch(&self.file.lock());
             match read() {
                 Err(StoreError::Corrupt { .. }) if get_epoch(&*self.lock_file()?) != epoch => {}
+                Err(StoreError::ConcurrentRedaction) => {}
                 result => return result,
             }
         }

@@ -3,6 +3,7 @@
 //! The first commit of a file, its *base*, builds the state at which the previous generation ended,
 //! and has that commit's number. The file with the highest generation is the only valid one.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -66,11 +67,17 @@ pub(super) fn create_log_file(
     salt.write_record(&mut bytes, 0, base_number, &[encode_edits(base)]);
     let path = get_log_path(directory, generation);
     let temporary_path = path.with_extension(format!("log.{:016x}", salt.0));
+    let is_created = || find_last_generation(disk, directory).map(|last| last >= Some(generation));
     let result = (disk.open(&temporary_path, OpenMode::CreateNew))
-        .and_then(|file| file.write_at(&bytes, 0).and_then(|()| file.sync()))
+        .and_then(|file| match is_created() {
+            // An erasure may have ended before this file existed, and `base` may hold its targets.
+            Ok(true) => Err(io::ErrorKind::AlreadyExists.into()),
+            Ok(false) => file.write_at(&bytes, 0).and_then(|()| file.sync()),
+            Err(error) => Err(io::Error::other(error)),
+        })
         .and_then(|()| disk.link(&temporary_path, &path));
     let removal = disk.remove(&temporary_path);
-    if result.is_err() && find_last_generation(disk, directory)? >= Some(generation) {
+    if result.is_err() && is_created()? {
         return Ok(());
     }
     result.and(removal).add_context("create", &path)
@@ -144,8 +151,11 @@ impl LogFile {
         if log.state.identity.is_none() {
             return Err(StoreError::new_corrupt("log", "damaged first record"));
         }
-        // The next record may share a page with trailing garbage.
-        log.unverified_number = log.get_last_number() + u64::from(log.length > log.scan_offset);
+        if log.length > log.base_end_offset {
+            // The next commit may share a page with the bytes after the last one.
+            let has_suffix = log.length > log.last_commit_end_offset;
+            log.unverified_number = log.get_last_number() + u64::from(has_suffix);
+        }
         Ok(log)
     }
 
@@ -211,15 +221,7 @@ impl LogFile {
 
     /// Appends and applies a commit. Returns false if another handle has appended since the last read.
     pub fn try_append_commit(&mut self, edits: Vec<Edit>) -> Result<bool> {
-        let (number, commits) = (self.get_last_number() + 1, [encode_edits(&edits)]);
-        let mut bytes = Vec::with_capacity(commits[0].len() + 40);
-        (self.salt).write_record(&mut bytes, self.length, number, &commits);
-        let is_appended = self.try_append_bytes(&bytes)?;
-        if is_appended {
-            self.apply_edits(number, edits, self.length)?;
-            self.commits.extend(commits);
-        }
-        Ok(is_appended)
+        self.try_append_record(self.get_last_number(), 0, Some(edits))
     }
 
     /// Copies the commits after `durable_number` to new pages. After a failed write the kernel marks
@@ -227,25 +229,39 @@ impl LogFile {
     /// [`Self::try_append_commit`] does.
     pub fn try_append_copies(&mut self, durable_number: u64) -> Result<bool> {
         let durable_number = durable_number.max(self.base_number);
-        let commits = &self.commits[(durable_number - self.base_number) as usize..];
-        if commits.is_empty() {
+        if durable_number == self.get_last_number() {
             return Ok(true);
         }
-        let mut bytes = vec![0; (self.length.next_multiple_of(PAGE_BYTES) - self.length) as usize];
-        (self.salt).write_record(&mut bytes, self.length, durable_number + 1, commits);
-        let is_appended = self.try_append_bytes(&bytes)?;
+        let padding_bytes = self.length.next_multiple_of(PAGE_BYTES) - self.length;
+        // With a commit at its end, the watermark can vouch for the record.
+        let edits = (!self.state.is_fenced).then(|| vec![Edit::Barrier]);
+        let is_appended = self.try_append_record(durable_number, padding_bytes, edits)?;
         if is_appended {
             self.unverified_number = 0;
         }
         Ok(is_appended)
     }
 
-    fn try_append_bytes(&mut self, bytes: &[u8]) -> Result<bool> {
-        let end_offset = (self.file.append(bytes)).add_context("append to", &self.path)?;
-        let is_appended = end_offset == self.length + bytes.len() as u64;
-        if is_appended {
-            (self.length, self.scan_offset) = (end_offset, end_offset);
+    /// Appends a record of the commits after `previous_number`, and of a new one with `edits`.
+    fn try_append_record(
+        &mut self,
+        previous_number: u64,
+        padding_bytes: u64,
+        edits: Option<Vec<Edit>>,
+    ) -> Result<bool> {
+        let mut commits = self.commits[(previous_number - self.base_number) as usize..].to_vec();
+        commits.extend(edits.as_deref().map(encode_edits));
+        let mut bytes = vec![0; padding_bytes as usize];
+        (self.salt).write_record(&mut bytes, self.length, previous_number + 1, &commits);
+        let end_offset = (self.file.append(&bytes)).add_context("append to", &self.path)?;
+        if end_offset != self.length + bytes.len() as u64 {
+            return Ok(false);
         }
-        Ok(is_appended)
+        (self.length, self.scan_offset) = (end_offset, end_offset);
+        if let Some(edits) = edits {
+            self.apply_edits(self.get_last_number() + 1, edits, end_offset)?;
+            self.commits.extend(commits.pop());
+        }
+        Ok(true)
     }
 }

@@ -82,10 +82,8 @@ impl Redactions {
         }
     }
 
-    pub fn mark_rewritten(&mut self, count: usize) {
-        if count == self.get_count() {
-            (self.unapplied_ranges, self.has_unapplied_blobs) = (TextRanges::default(), false);
-        }
+    pub fn mark_rewritten(&mut self) {
+        (self.unapplied_ranges, self.has_unapplied_blobs) = Default::default();
     }
 
     /// Returns those of `blobs` and `ranges` that no stored redaction names, if there are any.

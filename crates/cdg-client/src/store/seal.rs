@@ -22,6 +22,7 @@ use super::state::{Edit, State};
 const MAX_FRAGMENT_BYTES: u32 = 16 << 10;
 /// A larger item is stored outside its table, so that merging tables does not copy it.
 const MAX_TABLE_PAYLOAD_BYTES: usize = 256;
+const MAX_LOCKED_FILE_COUNT: usize = 64;
 
 /// The part of the state that a seal rewrites.
 struct SealInput {
@@ -37,10 +38,10 @@ impl Store {
     /// unused. Commits call it by themselves.
     pub fn seal(&self) -> Result<()> {
         self.try_seal_log()?;
-        self.remove_unused_files().map(drop)
+        self.remove_unused_files()
     }
 
-    /// Returns false if another process fenced the generation first.
+    /// Returns false if another process fenced the generation or stored a redaction first.
     pub(super) fn try_seal_log(&self) -> Result<bool> {
         let log = &self.shared.log;
         let is_sealed = log.retry_read(|| {
@@ -61,13 +62,18 @@ impl Store {
     }
 
     fn commit_fence(&self, input: &SealInput) -> Result<bool> {
+        let (files, log) = (&self.shared.files, &self.shared.log);
+        let redaction_count = input.redactions.get_count();
         // Joined chunks and tables are replaced by later seals, and blobs are not.
-        let mut writers = [(); 3].map(|()| self.shared.files.create_writer());
+        let mut writers = [(); 3].map(|()| files.create_writer(log, redaction_count));
         let [chunk_writer, table_writer, blob_writer] = &mut writers;
         let replacements = self.rewrite_chunks(input, chunk_writer)?;
         let item_edit = self.rewrite_items(input, table_writer, blob_writer)?;
         writers.iter_mut().try_for_each(DataWriter::sync)?;
-        let appended = self.shared.log.commit(|state, generation| {
+        let appended = log.commit(|state, generation| {
+            if (generation, state.redactions.get_count()) != (input.generation, redaction_count) {
+                return Ok(None);
+            }
             // A chunk that got its transcript in the meantime was redacted then.
             let is_unchanged = |(indexes, _): &&(Range<usize>, _)| {
                 state.chunks.get(indexes.clone()) == input.chunks.get(indexes.clone())
@@ -75,11 +81,8 @@ impl Store {
             let replacements = replacements.iter().filter(is_unchanged).cloned();
             let mut edits = vec![Edit::ReplaceChunks(replacements.collect())];
             edits.extend(item_edit.clone());
-            edits.extend([
-                Edit::MarkRewritten(input.redactions.get_count()),
-                Edit::Fence,
-            ]);
-            Ok((generation == input.generation).then_some(edits))
+            edits.extend([Edit::MarkRewritten, Edit::Fence]);
+            Ok(Some(edits))
         })?;
         if appended.is_some() {
             writers.into_iter().for_each(DataWriter::mark_referenced);
@@ -163,22 +166,22 @@ impl Store {
         }))
     }
 
-    /// Removes the data files that no commit refers to. Returns false if another process has locked
-    /// one of them.
-    pub(super) fn remove_unused_files(&self) -> Result<bool> {
+    /// Removes the data files that no commit refers to.
+    pub(super) fn remove_unused_files(&self) -> Result<()> {
         let files = &self.shared.files;
         let mut ids = files.list_files()?;
         let used_ids = self.lock_state()?.list_data_files();
         ids.retain(|id| !used_ids.contains(id));
-        let mut is_complete = true;
-        for id in ids {
-            is_complete &= files.try_remove_file(id, || {
-                let is_garbage = !self.lock_state()?.list_data_files().contains(&id);
-                // The commit that dropped the last reference must outlast the file.
-                self.shared.log.flush_all_commits().map(|()| is_garbage)
+        let read_durable_state = || {
+            let mut result = Default::default();
+            self.shared.log.commit(|state, _| {
+                result = (state.list_data_files(), state.redactions.get_count());
+                Ok(Some(vec![Edit::Barrier]))
             })?;
-        }
-        Ok(is_complete)
+            self.flush().map(|()| result)
+        };
+        (ids.chunks(MAX_LOCKED_FILE_COUNT))
+            .try_for_each(|ids| files.remove_garbage(ids, read_durable_state))
     }
 }
 

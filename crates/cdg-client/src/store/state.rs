@@ -53,10 +53,12 @@ pub(super) enum Edit {
     /// Blobs that the cluster erased before this store had them.
     AddTombstones(Vec<BlobId>),
     SetRedactions(Arc<Redactions>),
-    /// The payloads that the state refers to reflect this many redactions.
-    MarkRewritten(usize),
+    /// The payloads that the state refers to reflect all redactions.
+    MarkRewritten,
     /// No file of the store holds a target of this many redactions.
     MarkErased(usize),
+    /// Changes nothing. Once it is durable, no commit that a write error had hidden can return.
+    Barrier,
     /// Ends the generation.
     Fence,
 }
@@ -121,11 +123,12 @@ impl State {
                 (Arc::make_mut(&mut self.redactions).erased_blobs).extend(blobs);
             }
             Edit::SetRedactions(redactions) => self.redactions = redactions,
-            Edit::MarkRewritten(count) => Arc::make_mut(&mut self.redactions).mark_rewritten(count),
+            Edit::MarkRewritten => Arc::make_mut(&mut self.redactions).mark_rewritten(),
             Edit::MarkErased(count) => {
                 let redactions = Arc::make_mut(&mut self.redactions);
                 redactions.erased_count = redactions.erased_count.max(count);
             }
+            Edit::Barrier => {}
             Edit::Fence => self.is_fenced = true,
         }
         Ok(())

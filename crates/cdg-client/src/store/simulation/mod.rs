@@ -235,7 +235,7 @@ fn one_fault_at_any_step_loses_no_save() {
 
 #[test]
 fn random_faults_lose_no_save() {
-    let seed_count = std::env::var("CDG_STORE_SEEDS").map_or(2000, |count| count.parse().unwrap());
+    let seed_count = std::env::var("CDG_STORE_SEEDS").map_or(5000, |count| count.parse().unwrap());
     let has_violation = |&seed: &u64| simulate(seed, &draw_faults(seed), None).is_none();
     let failed_seed = (0..seed_count).into_par_iter().find_any(has_violation);
     assert_eq!(failed_seed.map(|seed| (seed, draw_faults(seed))), None);
