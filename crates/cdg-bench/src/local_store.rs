@@ -247,12 +247,12 @@ fn time_download(directory: &Path, chunks: &[Chunk]) -> Result<f64> {
     let store = Store::open(directory, THREAD)?;
     let ((), time_ms) = measure_time(move || {
         for batch in chunks.chunks(BATCH_CHUNK_COUNT) {
-            let commit = store.commit(Batch {
+            store.commit(Batch {
                 chunks: batch.to_vec(),
                 ..Batch::default()
             })?;
             ensure!(
-                store.read_chunk(commit.positions.start)?.1 == batch[0],
+                store.find_chunk(batch[0].decode_structure()?[0].id, true)? == batch[0],
                 "a stored chunk differs"
             );
         }

@@ -1,10 +1,8 @@
 //! Keeps the document's index in a snapshot file, so that opening ingests only recent runs.
 //!
-//! The file has three blocks: the end position, the store's history hash at that position, and the
-//! encoded index. The hash rejects a checkpoint that has outlived its runs, as after the database
-//! was restored from a backup and then grew differently.
+//! A checkpoint is valid if the store holds its deltas. It may not, as after the log was restored from
+//! a backup.
 
-use bytes::Bytes;
 use cdg_core::Options;
 
 use crate::{Document, Store, StoreError};
@@ -23,51 +21,34 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
-    /// Returns the checkpointed document and its end position, unless there is no valid checkpoint.
-    pub fn load_document(&mut self, store: &Store, options: Options) -> Option<(Document, u64)> {
+    /// Returns the checkpointed document, unless there is no valid checkpoint.
+    pub fn load_document(&mut self, store: &Store, options: Options) -> Option<Document> {
         if !options.reads_snapshots {
             return None;
         }
-        let [position, hash, index] = store.read_snapshot(SNAPSHOT_NAME)?.try_into().ok()?;
-        let end_position = u64::from_le_bytes(position[..].try_into().ok()?);
-        if store.get_history_hash(end_position).ok()??.to_le_bytes() != hash[..] {
-            return None;
-        }
+        let [index] = store.read_snapshot(SNAPSHOT_NAME)?.try_into().ok()?;
+        let document = Document::from_checkpoint(store.clone(), options, &index)?;
+        let is_stored = store.contains_deltas(&document.get_graph().get_frontier());
         self.last_byte_count = index.len();
-        Some((
-            Document::from_checkpoint(store.clone(), options, &index)?,
-            end_position,
-        ))
+        is_stored.ok()?.then_some(document)
     }
 
     /// Writes a checkpoint if enough has been ingested since the last one.
-    pub fn save_if_due(
-        &mut self,
-        document: &Document,
-        end_position: u64,
-    ) -> Result<(), StoreError> {
+    pub fn save_if_due(&mut self, document: &Document) -> Result<(), StoreError> {
         if self.new_series_count
             < MIN_INTERVAL_SERIES_COUNT.max(self.last_byte_count / MAX_BYTES_PER_NEW_SERIES)
         {
             return Ok(());
         }
         let store = document.get_source();
-        let Some(hash) = store.get_history_hash(end_position)? else {
-            return Ok(());
-        };
         let index = document.encode_checkpoint();
         *self = Self {
             new_series_count: 0,
             last_byte_count: index.len(),
         };
-        let blocks = [
-            end_position.to_le_bytes().into(),
-            hash.to_le_bytes().into(),
-            index,
-        ];
         store.write_snapshot(
             SNAPSHOT_NAME,
-            &blocks.map(Bytes::from),
+            &[index.into()],
             document.get_redaction_count(),
         )
     }

@@ -10,6 +10,10 @@ pub enum Error {
     Store(#[from] StoreError),
     #[error(transparent)]
     Document(#[from] cdg_core::Error),
+    #[error("request ID {0:?} was used for a different request")]
+    DifferentRequest(String),
+    #[error("the result of a request cannot be stored or read back: {0}")]
+    RequestResult(postcard::Error),
 }
 
 impl Error {
@@ -17,6 +21,8 @@ impl Error {
         match self {
             Self::Store(error) => error.get_kind(),
             Self::Document(error) => error.get_kind(),
+            Self::DifferentRequest(_) => ErrorKind::AlreadyExists,
+            Self::RequestResult(_) => ErrorKind::InvalidArgument,
         }
     }
 }

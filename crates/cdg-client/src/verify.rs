@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use cdg_core::{Options, StateHash};
-use cdg_delta::RunSeries;
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::{Error, Replica, Store};
 
 /// The number of past versions, evenly spaced over the history, whose states are compared.
-const SAMPLE_COUNT: usize = 4;
+const SAMPLE_COUNT: u64 = 4;
 
 /// The findings of [`verify_store`].
 #[derive(Clone, Debug, serde::Serialize)]
@@ -50,7 +49,8 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
         .filter(|name| store.read_snapshot(name).is_none())
         .count();
 
-    let mut versions = sample_versions(store)?;
+    let sampled_ids = store.sample_deltas(SAMPLE_COUNT)?.into_iter();
+    let mut versions: BTreeSet<_> = sampled_ids.map(Frontier::from).collect();
     let options = Options {
         reads_snapshots: false,
         ..Options::default()
@@ -76,16 +76,6 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
     };
     replay.save_snapshots()?;
     Ok(report)
-}
-
-fn sample_versions(store: &Store) -> Result<BTreeSet<Frontier>, Error> {
-    let mut ids = Vec::new();
-    store.read_series(0, |_, series| {
-        ids.extend(series.iter().map(RunSeries::get_last_id));
-        Ok::<_, Error>(())
-    })?;
-    let groups = ids.chunks(ids.len() / SAMPLE_COUNT + 1);
-    Ok(groups.map(|group| group[group.len() / 2].into()).collect())
 }
 
 fn compute_hashes(

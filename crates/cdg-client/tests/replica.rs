@@ -52,7 +52,7 @@ fn single_keystrokes_stay_addressable_after_repacking() {
     }
     let redaction = writer.get_document().locate_text(" 777 ").unwrap();
     writer
-        .write(|transaction| transaction.redact(redaction))
+        .write(|transaction| transaction.redact(redaction.clone()))
         .unwrap();
     let text = text.replace(" 777 ", "*****");
 
@@ -62,16 +62,17 @@ fn single_keystrokes_stay_addressable_after_repacking() {
         for (offset, &id) in ids.iter().enumerate().step_by(499) {
             assert_eq!(document.read_file(&[id], PATH).unwrap(), text[..=offset]);
             let run = document.get_run(id).unwrap();
+            let run = run.slice(id.sequence..id.sequence + 1);
             assert_eq!(
                 (run.header.id, run.body.get_text()),
                 (id, &text[offset..=offset])
             );
-            assert!(
-                document
-                    .list_history(&[id], HistoryFilter::All)
-                    .unwrap()
-                    .ends_with(&ids[..=offset])
-            );
+            let history = document.list_history(&[id], HistoryFilter::All).unwrap();
+            let runs = history
+                .iter()
+                .map(|&first| document.get_run_structure(first).unwrap());
+            let runs = Vec::from_iter(runs);
+            assert!((ids[..=offset].iter()).all(|&id| runs.iter().any(|run| run.contains(id))));
         }
     }
 }
@@ -189,7 +190,7 @@ fn a_blob_that_the_cluster_erased_reads_as_redacted_without_a_redaction_delta() 
         scalar_count,
     });
     replica
-        .write(|transaction| transaction.import_tree("commit", entries.into()))
+        .write(|transaction| transaction.import_tree("commit", entries.to_vec()))
         .unwrap();
 
     let head = replica.get_head().unwrap();

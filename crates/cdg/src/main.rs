@@ -28,20 +28,49 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+/// Returns whether the reader of stdout or stderr is gone, as after `cdg ... | head`.
+fn is_output_closed() -> bool {
+    let mut descriptors = [libc::STDOUT_FILENO, libc::STDERR_FILENO].map(|fd| libc::pollfd {
+        fd,
+        events: libc::POLLOUT,
+        revents: 0,
+    });
+    // SAFETY: `descriptors` has two entries.
+    unsafe { libc::poll(descriptors.as_mut_ptr(), 2, 0) };
+    (descriptors.iter()).any(|entry| entry.revents & (libc::POLLERR | libc::POLLHUP) != 0)
+}
+
+/// Exits without a message if `failure` describes a write to a closed output.
+fn exit_if_output_closed(failure: &str) {
+    let broken_pipe = std::io::Error::from_raw_os_error(libc::EPIPE).to_string();
+    if failure.contains(&broken_pipe) && is_output_closed() {
+        std::process::exit(128 + libc::SIGPIPE);
+    }
+}
+
 fn main() -> ExitCode {
+    // `print!` panics when its write fails.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        exit_if_output_closed(panic.payload_as_str().unwrap_or_default());
+        report_panic(panic);
+    }));
     let result = match Command::parse() {
         Command::Worktree(command) => worktree::run_command(command),
         Command::Web(command) => web::run_command(command),
         Command::Replica(command) => replica::run_command(command),
         Command::Cluster(command) => cluster::run_command(command),
         Command::Completions { shell } => {
-            let mut output = std::io::stdout();
+            let mut output = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "cdg", &mut output);
+            print!("{}", String::from_utf8_lossy(&output));
             Ok(ExitCode::SUCCESS)
         }
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        let message = format!("{error:#}");
+        exit_if_output_closed(&message);
+        eprintln!("error: {message}");
         ExitCode::FAILURE
     })
 }

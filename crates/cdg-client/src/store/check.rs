@@ -1,6 +1,6 @@
 //! The full consistency check of the stored history.
 
-use cdg_graph::ActorId;
+use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 
 use super::Store;
@@ -28,6 +28,21 @@ impl Store {
             })
         })?;
         (self.shared.blob_store.iter()).try_for_each(Store::check_integrity)
+    }
+
+    /// Returns `sample_count` deltas that are evenly spaced in the commit order.
+    pub(crate) fn sample_deltas(&self, sample_count: u64) -> Result<Vec<DeltaId>> {
+        let state = self.lock_state()?;
+        let find_delta = |sample: u64| {
+            let mut index = state.actors.delta_count * (2 * sample + 1) / (2 * sample_count);
+            (state.chunks.iter().flat_map(|entry| &entry.ranges)).find_map(|range| {
+                let id = (index < range.get_delta_count())
+                    .then(|| range.get_first_id().advance_by(index as u32));
+                index = index.saturating_sub(range.get_delta_count());
+                id
+            })
+        };
+        Ok((0..sample_count).filter_map(find_delta).collect())
     }
 
     /// `lengths` has the length of each actor in the chunks before `entry`.

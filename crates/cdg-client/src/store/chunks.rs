@@ -1,10 +1,9 @@
 //! Stored chunks, and the ways to find them: by delta, by what a reader lacks, and by what is unsent.
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use cdg_delta::Chunk;
 use cdg_delta::limits::{TARGET_CHUNK_BYTES, TARGET_TRANSCRIPT_BYTES};
-use cdg_delta::{Chunk, SeriesTable};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::DeltaRange;
 use serde::{Deserialize, Serialize};
@@ -13,8 +12,10 @@ use smallvec::SmallVec;
 use super::Store;
 use super::data_files::{DataFiles, Payload};
 use super::error::{Result, StoreError};
-use super::ranges::SequenceRange;
+use super::ranges::{SequenceRange, count_deltas};
 use super::redactions::{Redactions, redact_chunk};
+
+const NEW_CHUNK_BATCH_BYTES: usize = 2 << 20;
 
 /// At most one range for each actor, sorted by actor.
 pub(super) type ChunkRanges = SmallVec<[SequenceRange; 1]>;
@@ -25,7 +26,6 @@ pub(super) struct ChunkEntry {
     pub ranges: ChunkRanges,
     /// The other deltas. A chunk that arrives without its transcript cannot be sliced.
     pub duplicate_ranges: Box<[SequenceRange]>,
-    pub run_count: u32,
     /// The larger decoded size of the two parts, where a transcript is scaled by the target sizes.
     pub weighted_bytes: u32,
     pub files_part: Payload,
@@ -49,6 +49,12 @@ pub struct PendingTranscript {
     pub decoded_bytes: u64,
 }
 
+pub struct NewChunks {
+    /// Files parts in causal order. They may also hold known deltas.
+    pub chunks: Vec<Chunk>,
+    pub has_more: bool,
+}
+
 impl ChunkEntry {
     /// Returns an entry with inline payloads.
     pub fn new(chunk: &Chunk, ranges: ChunkRanges, duplicate_ranges: Box<[SequenceRange]>) -> Self {
@@ -58,7 +64,6 @@ impl ChunkEntry {
         Self {
             ranges,
             duplicate_ranges,
-            run_count: chunk.get_run_count() as u32,
             weighted_bytes: chunk.get_decoded_file_bytes().max(scaled_transcript_bytes) as u32,
             files_part: Payload::Inline(files_part.as_bytes().clone()),
             transcript: match transcript {
@@ -156,53 +161,51 @@ impl Store {
         })
     }
 
-    /// Returns the number of stored runs.
-    pub fn get_end_position(&self) -> Result<u64> {
+    pub fn contains_deltas(&self, ids: &[DeltaId]) -> Result<bool> {
         let state = self.lock_state()?;
-        Ok((state.chunks.iter())
-            .map(|entry| u64::from(entry.run_count))
-            .sum())
+        Ok((ids.iter()).all(|id| id.sequence < state.actors.get_state(id.actor).length))
     }
 
-    /// Returns the ID of the last of the first `run_count` runs, or `None` if there are fewer.
-    pub(crate) fn get_history_hash(&self, run_count: u64) -> Result<Option<u64>> {
-        if !(1..=self.get_end_position()?).contains(&run_count) {
-            return Ok(None);
-        }
-        let (start, chunk) = self.read_chunk(run_count - 1)?;
-        let headers = chunk.decode_structure().map_err(StoreError::InvalidChunk)?;
-        let id = headers[(run_count - 1 - start) as usize].id;
-        Ok(Some(id.actor.0 ^ u64::from(id.sequence)))
+    /// Returns whether the delta `id` is stored with its transcript.
+    pub fn has_transcript(&self, id: DeltaId) -> Result<bool> {
+        Ok((self.lock_state()?.find_chunk(id)).is_some_and(|(_, entry)| !entry.is_pending()))
     }
 
-    /// Passes the series of all runs from `from_position` on to `visit`, in order, in groups that
-    /// each come with the positions of their runs.
-    pub fn read_series<E: From<StoreError>>(
+    /// Returns the oldest chunks with deltas that a reader lacks. The reader has `known_count` stored
+    /// deltas, which are the prefixes that `get_known_length` gives.
+    pub fn read_new_chunks(
         &self,
-        from_position: u64,
-        mut visit: impl FnMut(Range<u64>, SeriesTable) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let (mut position, end_position) = (from_position, self.get_end_position()?);
-        while position < end_position {
-            let (start, chunk) = self.read_chunk(position)?;
-            let end = start + chunk.get_run_count() as u64;
-            let series = chunk.decode_series().map_err(StoreError::InvalidChunk)?;
-            visit(std::mem::replace(&mut position, end)..end, series)?;
-        }
-        Ok(())
-    }
-
-    /// Returns the chunk that holds the run at `position`, and the position of its first run.
-    pub fn read_chunk(&self, position: u64) -> Result<(u64, Chunk)> {
+        known_count: u64,
+        get_known_length: &dyn Fn(ActorId) -> u32,
+    ) -> Result<NewChunks> {
         self.shared.log.retry_read(|| {
-            let (state, mut end) = (self.lock_state()?, 0);
-            let entry = state.chunks.iter().find(|entry| {
-                end += u64::from(entry.run_count);
-                position < end
-            });
-            let entry = entry.ok_or_else(|| StoreError::new_corrupt(position, "missing"))?;
-            let chunk = entry.read_redacted_chunk(&self.shared.files, &state.redactions, true)?;
-            Ok((end - u64::from(entry.run_count), chunk))
+            let (state, mut entries) = (self.lock_state()?, Vec::new());
+            let mut missing_count =
+                (state.actors.delta_count.checked_sub(known_count)).ok_or(StoreError::Poisoned)?;
+            let mut newest_entries = state.chunks.iter().rev();
+            while missing_count > 0
+                && let Some(entry) = newest_entries.next()
+            {
+                let new_count =
+                    count_deltas((entry.ranges.iter()).filter_map(|range| {
+                        range.intersect(get_known_length(range.actor), u32::MAX)
+                    }));
+                entries.extend((new_count > 0).then(|| entry.clone()));
+                missing_count = missing_count.saturating_sub(new_count);
+            }
+            let redactions = state.redactions.clone();
+            drop(state);
+            let (mut chunks, mut byte_count) = (Vec::new(), 0);
+            while byte_count < NEW_CHUNK_BATCH_BYTES
+                && let Some(entry) = entries.pop()
+            {
+                byte_count += entry.files_part.get_length();
+                chunks.push(entry.read_redacted_chunk(&self.shared.files, &redactions, false)?);
+            }
+            Ok(NewChunks {
+                chunks,
+                has_more: !entries.is_empty(),
+            })
         })
     }
 

@@ -1,7 +1,5 @@
 //! The store's only write: an atomic batch of chunks, blobs, acknowledgements and metadata.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use cdg_delta::{BlobId, BlobRange, Chunk, limits};
 use cdg_graph::{ActorId, DeltaId};
@@ -50,7 +48,6 @@ pub struct Batch {
 /// What a commit added.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
-    pub positions: Range<u64>,
     pub new_delta_count: u64,
 }
 
@@ -133,17 +130,11 @@ impl<'a> PreparedBatch<'a> {
                 Some(payloads) => payloads,
                 None => self.write_payloads()?,
             };
-            let mut start = 0;
             let result = store.shared.log.commit(|state, _| {
                 if expected_delta_count.is_some_and(|count| count != state.actors.delta_count) {
                     return Err(StoreError::Outdated);
                 }
                 self.check_preconditions(state)?;
-                start = state
-                    .chunks
-                    .iter()
-                    .map(|entry| u64::from(entry.run_count))
-                    .sum();
                 Ok(self.list_edits(state, &payloads))
             });
             let appended = match result {
@@ -157,13 +148,6 @@ impl<'a> PreparedBatch<'a> {
             let Payloads { plan, writer, .. } = payloads;
             writer.mark_referenced();
             let commit = Commit {
-                positions: start
-                    ..start
-                        + plan
-                            .new_entries
-                            .iter()
-                            .map(|entry| u64::from(entry.run_count))
-                            .sum::<u64>(),
                 new_delta_count: plan.count_new_deltas(),
             };
             store.shared.listeners.notify(&commit);

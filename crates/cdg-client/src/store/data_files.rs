@@ -127,9 +127,13 @@ impl DataFiles {
         }
     }
 
-    fn create_locked_file(&self) -> io::Result<(DataFileId, Arc<dyn DiskFile>)> {
+    fn create_locked_file(
+        &self,
+        redaction_count: usize,
+    ) -> io::Result<(DataFileId, Arc<dyn DiskFile>)> {
         loop {
-            let id = DataFileId(self.disk.generate_id().to_le_bytes());
+            let id = DataFileId(self.disk.generate_id().to_le_bytes())
+                .with_redaction_count(redaction_count);
             let path = self.get_path(id);
             let file = self.disk.open(&path, OpenMode::CreateNew)?;
             // Garbage collection can remove the file before it is locked.
@@ -228,7 +232,7 @@ impl DataWriter<'_> {
         let id = match &self.file {
             Some((id, _)) => *id,
             None => {
-                let file = self.files.create_locked_file();
+                let file = self.files.create_locked_file(self.redaction_count);
                 let file = file.add_context("create a file in", &self.files.directory)?;
                 let id = self.file.insert(file).0;
                 // The erasure for any later redaction removes the file.

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
-use cdg_delta::{Chunk, DecodeError};
+use cdg_delta::{Chunk, DecodeError, Run, join_runs};
+use rustc_hash::FxHashMap;
 
 use super::chunks::{ChunkEntry, ChunkRanges};
 use super::ranges::SequenceRange;
@@ -50,12 +51,27 @@ pub(super) fn group_chunks<'a>(
     groups.into_iter().map(|group| group.indexes).collect()
 }
 
+/// Joins each run with the earlier one that it continues, whatever lies between them. It depends on
+/// nothing that the earlier run does not, so the order stays causal.
+pub(super) fn join_interleaved_runs(runs: Vec<Run>) -> Vec<Run> {
+    let (mut last_indexes, mut first_indexes) = (FxHashMap::default(), Vec::new());
+    for (index, Run { header, .. }) in runs.iter().enumerate() {
+        let previous = (last_indexes.insert(header.id.actor, index))
+            .filter(|&previous| runs[previous].header.is_continued_by(header));
+        first_indexes.push(previous.map_or(index, |previous| first_indexes[previous]));
+    }
+    let mut runs: Vec<_> = first_indexes.into_iter().zip(runs).collect();
+    runs.sort_by_key(|(first_index, _)| *first_index);
+    join_runs(runs.into_iter().map(|(_, run)| run))
+}
+
 /// Returns the entry of one chunk with the deltas of the `chunks` of a group.
 pub(super) fn join_chunks(chunks: &[Chunk]) -> Result<ChunkEntry, DecodeError> {
     let mut runs = Vec::new();
     for chunk in chunks {
         runs.extend(chunk.decode_runs()?);
     }
+    let runs = join_interleaved_runs(runs);
     let mut ranges: ChunkRanges = (runs.iter())
         .map(|run| SequenceRange::from(&run.header))
         .collect();

@@ -14,11 +14,14 @@ use super::disk::{Disk, DiskFile, SystemDisk, is_linked_at};
 use super::error::{IoContext, Result};
 
 const LEASE_TIMEOUT: Duration = Duration::from_millis(1500);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseKind {
     Download,
     Merge,
+    /// Held by a write that keeps losing races. Other writes wait for it.
+    Write,
 }
 
 /// Dropping a lease releases it.
@@ -54,13 +57,43 @@ impl Lease {
     }
 }
 
+impl Drop for Lease {
+    fn drop(&mut self) {
+        if is_linked_at(&self.file, &self.path) {
+            // A file that remains is unlocked, and so free.
+            SystemDisk.remove(&self.path).ok();
+        }
+    }
+}
+
 impl Store {
-    /// Takes the lease, unless another holder has renewed it within 1.5 s.
-    pub fn try_acquire_lease(&self, kind: LeaseKind) -> Result<Option<Lease>> {
-        let path = self.get_directory().join(match kind {
+    fn get_lease_path(&self, kind: LeaseKind) -> PathBuf {
+        self.get_directory().join(match kind {
             LeaseKind::Download => "download.lease",
             LeaseKind::Merge => "merge.lease",
-        });
+            LeaseKind::Write => "write.lease",
+        })
+    }
+
+    /// Takes the lease, unless another holder has renewed it within 1.5 s.
+    pub fn try_acquire_lease(&self, kind: LeaseKind) -> Result<Option<Lease>> {
+        let path = self.get_lease_path(kind);
         Lease::try_acquire(&path).add_context("lock", &path)
+    }
+
+    pub(crate) fn acquire_lease(&self, kind: LeaseKind) -> Result<Lease> {
+        loop {
+            if let Some(lease) = self.try_acquire_lease(kind)? {
+                return Ok(lease);
+            }
+            std::thread::sleep(LEASE_POLL_INTERVAL);
+        }
+    }
+
+    /// Waits until no write holds its lease. The commit that follows reports a failed disk.
+    pub(crate) fn wait_for_write_lease(&self) {
+        if self.get_lease_path(LeaseKind::Write).exists() {
+            drop(self.acquire_lease(LeaseKind::Write));
+        }
     }
 }

@@ -28,7 +28,7 @@ impl Listeners {
 
 impl Store {
     /// Calls `callback`, on the committing thread and with no lock held, after each commit through
-    /// this handle or a clone. To see other processes' commits, poll [`Store::get_end_position`].
+    /// this handle or a clone. To see other processes' commits, poll [`Store::get_delta_count`].
     pub fn add_listener(&self, callback: impl Fn(&Commit) + Send + Sync + 'static) -> Listener {
         let callback: Arc<Callback> = Arc::new(callback);
         let mut callbacks = self.shared.listeners.0.lock();

@@ -18,6 +18,10 @@ impl Source for Store {
         Ok(self.find_chunk(delta, needs_transcript)?)
     }
 
+    fn has_transcript(&mut self, delta: DeltaId) -> Result<bool, SourceError> {
+        Ok(Store::has_transcript(self, delta)?)
+    }
+
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
         Ok(Store::read_blob(self, blob)?)
     }

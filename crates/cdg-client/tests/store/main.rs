@@ -5,6 +5,7 @@ mod damage;
 mod erasure;
 mod snapshots;
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -67,12 +68,21 @@ fn generate_text(seed: u64, length: usize) -> String {
 }
 
 fn read_all_runs(store: &Store) -> Result<Vec<Run>, StoreError> {
-    let mut runs = Vec::new();
-    store.read_series(0, |positions, _| {
-        runs.extend(store.read_chunk(positions.start)?.1.decode_runs().unwrap());
-        Ok::<_, StoreError>(())
-    })?;
-    Ok(runs)
+    let (mut runs, mut lengths) = (Vec::<Run>::new(), HashMap::new());
+    loop {
+        let known_count = lengths.values().map(|&length| u64::from(length)).sum();
+        let get_length = |actor| lengths.get(&actor).copied().unwrap_or(0);
+        let new = store.read_new_chunks(known_count, &get_length)?;
+        for chunk in new.chunks {
+            let id = chunk.decode_structure().unwrap()[0].id;
+            runs.extend(store.find_chunk(id, true)?.decode_runs().unwrap());
+        }
+        if !new.has_more {
+            return Ok(runs);
+        }
+        lengths
+            .extend((runs.iter()).map(|run| (run.header.id.actor, run.header.get_end_sequence())));
+    }
 }
 
 fn find_only_file(directory: &Path, extension: Option<&str>) -> PathBuf {

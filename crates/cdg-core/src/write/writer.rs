@@ -36,6 +36,14 @@ impl Writer {
         }
     }
 
+    /// Returns a writer on `branch` with the same author and the same default cause.
+    pub fn fork(&self, actor: ActorId, branch: &str) -> Self {
+        Self {
+            default_cause: self.default_cause.clone(),
+            ..Self::new(actor, &self.author, branch)
+        }
+    }
+
     pub fn get_actor(&self) -> ActorId {
         self.actor
     }

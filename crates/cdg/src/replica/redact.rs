@@ -130,7 +130,7 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !arguments.dry_run {
         let (version, _) = replica.write_at(Some(&head), |transaction| {
             rewrite_files(transaction, &retained_files)?;
-            transaction.redact(redaction)
+            transaction.redact(redaction.clone())
         })?;
         report.version = Some(version);
         store.finish_erasure()?;

@@ -110,7 +110,7 @@ fn a_blob_that_is_redacted_offline_leaves_every_store_at_the_next_sync() {
     let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
     library
         .write(|transaction| {
-            transaction.create_binary_file("key.bin", content.into(), FileMode::Regular)
+            transaction.create_binary_file("key.bin", content.clone().into(), FileMode::Regular)
         })
         .unwrap();
     drop(library);

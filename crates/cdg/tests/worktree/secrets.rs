@@ -100,7 +100,7 @@ fn redacted_text_on_disk_is_not_recorded_again() {
     let mut remote = checkout.open_replica();
     let redaction = remote.read().unwrap().locate_text(SECRET).unwrap();
     remote
-        .write(|transaction| transaction.redact(redaction))
+        .write(|transaction| transaction.redact(redaction.clone()))
         .unwrap();
 
     checkout.replace_text("config.py", "1", "2");

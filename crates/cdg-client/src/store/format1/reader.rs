@@ -27,6 +27,7 @@ use rusqlite::{Connection, OpenFlags, Row};
 use super::DATABASE_FILE;
 use super::vfs::{read_file_header, register_vfs};
 use crate::store::error::{IoContext, Result};
+use crate::store::joining::join_interleaved_runs;
 use crate::store::record::FORMAT_VERSION;
 use crate::store::sync_progress::STATE_KEY;
 use crate::{Batch, Store, StoreError, Upload};
@@ -179,7 +180,7 @@ impl Format1Store {
     fn copy_chunks(&self, store: &Store) -> Result<()> {
         let commit_runs = |runs: Vec<Run>| {
             let batch = Batch {
-                chunks: Chunk::encode_all(&runs),
+                chunks: Chunk::encode_all(&join_interleaved_runs(runs)),
                 ..Batch::default()
             };
             store.commit_unsynced(batch).map(drop)

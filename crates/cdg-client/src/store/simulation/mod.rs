@@ -223,14 +223,11 @@ fn draw_faults(seed: u64) -> Vec<(usize, Fault)> {
 #[test]
 fn one_fault_at_any_step_loses_no_save() {
     let step_count = simulate(0, &[], None).unwrap();
-    (1..=step_count).into_par_iter().for_each(|step| {
-        for fault in FAULTS {
-            assert!(
-                simulate(0, &[(step, fault)], None).is_some(),
-                "{fault:?} at step {step}"
-            );
-        }
-    });
+    for fault in FAULTS {
+        let has_violation = |&step: &usize| simulate(0, &[(step, fault)], None).is_none();
+        let failed_step = (1..=step_count).into_par_iter().find_any(has_violation);
+        assert_eq!(failed_step, None, "{fault:?}");
+    }
 }
 
 #[test]

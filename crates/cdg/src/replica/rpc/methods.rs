@@ -6,19 +6,29 @@ use super::error::{METHOD_NOT_FOUND, Result, RpcError};
 use super::output::JsonObject;
 use super::request::Parameters;
 use super::session::Session;
+use super::writes::WriteCall;
 use super::{reads, writes};
 
 pub enum Handler {
     Read(fn(&mut Replica, &Parameters) -> Result<JsonObject>),
     /// Its response must wait for an fsync.
-    Write(fn(&mut Replica, &Parameters) -> Result<JsonObject>),
+    Write(fn(&mut WriteCall) -> Result<JsonObject>),
     Session(fn(&mut Session, &Parameters) -> Result<JsonObject>),
     /// Responds later, from the background thread.
     Sync,
 }
 
+/// Returns the parameter that selects the branch for one call of `method`.
+pub fn get_branch_parameter(method: &str) -> &'static str {
+    match method {
+        "create_branch" => "source",
+        "merge_branch" => "into",
+        _ => "branch",
+    }
+}
+
 /// Returns the handler of `method`. An unknown parameter is refused, because a misspelled `version`
-/// or `cause` would otherwise save a wrong edit. Every method accepts `unit`.
+/// or `cause` would otherwise save a wrong edit.
 pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
     use Handler::{Read, Sync, Write};
     let (handler, names): (Handler, &[&str]) = match method {
@@ -26,9 +36,15 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
             Write(writes::append_message),
             &["role", "text", "parent", "external_id", "version"],
         ),
-        "extend_message" => (Write(writes::extend_message), &["message", "text"]),
-        "get_message" => (Read(reads::get_message), &["message"]),
-        "list_messages" => (Read(reads::list_messages), &["version", "after", "limit"]),
+        "extend_message" => (
+            Write(writes::extend_message),
+            &["message", "text", "version"],
+        ),
+        "get_message" => (Read(reads::get_message), &["message", "timeout_ms"]),
+        "list_messages" => (
+            Read(reads::list_messages),
+            &["version", "since", "after", "limit", "timeout_ms"],
+        ),
         "create_file" => (
             Write(writes::create_file),
             &["path", "text", "cause", "version"],
@@ -57,33 +73,48 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
         ),
         "list_comments" => (Read(reads::list_comments), &["path", "version"]),
         "create_branch" => (
-            Write(writes::create_branch),
-            &["branch", "cause", "version"],
+            Handler::Session(Session::create_branch),
+            &[
+                "branch",
+                "source",
+                "switch",
+                "cause",
+                "version",
+                "request_id",
+            ],
         ),
-        "switch_branch" => (Read(reads::switch_branch), &["branch"]),
-        "merge_branch" => (Write(writes::merge_branch), &["branch", "cause"]),
+        "switch_branch" => (Handler::Session(Session::switch_branch), &["branch"]),
+        "merge_branch" => (Write(writes::merge_branch), &["into", "cause"]),
         "list_branches" => (Read(reads::list_branches), &[]),
         "list_conflicts" => (Read(reads::list_conflicts), &["path", "limit", "version"]),
         "resolve_conflicts" => (
             Write(writes::resolve_conflicts),
             &["path", "cause", "version"],
         ),
-        "get_state_hash" => (Handler::Session(Session::get_state_hash), &["version"]),
+        "get_state_hash" => (
+            Handler::Session(Session::get_state_hash),
+            &["branch", "version", "timeout_ms"],
+        ),
         "sync" => (Sync, &["timeout_ms", "wait_for_snapshots"]),
-        "rotate_actor" => (Handler::Session(Session::rotate_actor), &[]),
+        "rotate_actor" => (Read(reads::rotate_actor), &[]),
         "connect" => (Handler::Session(Session::connect), &[]),
         "disconnect" => (Handler::Session(Session::disconnect), &[]),
-        "subscribe" => (Handler::Session(Session::subscribe), &[]),
-        "get_status" => (Handler::Session(Session::get_status), &[]),
+        "subscribe" => (Handler::Session(Session::subscribe), &["branch", "since"]),
+        "unsubscribe" => (Handler::Session(Session::unsubscribe), &[]),
+        "get_status" => (Handler::Session(Session::get_status), &["branch"]),
         _ => {
             let error = RpcError::new(ErrorKind::NotFound, format!("unknown method {method:?}"));
             return Err(error.with_code(METHOD_NOT_FOUND));
         }
     };
-    if let Some(name) = parameters
-        .list_names()
-        .find(|name| *name != "unit" && !names.contains(name))
-    {
+    let shared_names: &[&str] = match handler {
+        Write(_) => &["branch", "request_id", "unit"],
+        Read(_) => &["branch", "unit"],
+        _ => &["unit"],
+    };
+    let is_unknown = |name: &&str| !names.contains(name) && !shared_names.contains(name);
+    if let Some(name) = parameters.list_names().find(is_unknown) {
+        let names = [names, shared_names].concat();
         let message = format!("unknown parameter {name:?}; {method} takes {names:?}");
         return Err(RpcError::new(ErrorKind::InvalidArgument, message));
     }

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::error::Result;
@@ -13,12 +13,21 @@ const MAX_BUFFERED_BYTES: usize = 1024 * 1024;
 const MAX_BUFFERED_TIME: Duration = Duration::from_millis(10);
 
 /// A JSON object that is serialized member by member, with no intermediate tree.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct JsonObject {
     members: Vec<u8>,
 }
 
 impl JsonObject {
+    /// `value` must serialize as an object.
+    pub fn from_struct(value: impl Serialize) -> Self {
+        let mut members = Vec::new();
+        write_json(&mut members, value);
+        members.pop();
+        members.remove(0);
+        Self { members }
+    }
+
     pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
         if !self.members.is_empty() {
             self.members.push(b',');
@@ -101,6 +110,6 @@ impl Output {
     }
 }
 
-fn write_json(buffer: &mut Vec<u8>, value: impl Serialize) {
+pub fn write_json(buffer: &mut Vec<u8>, value: impl Serialize) {
     serde_json::to_writer(buffer, &value).expect("results contain no map with non-string keys");
 }

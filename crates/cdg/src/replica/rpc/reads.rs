@@ -1,6 +1,7 @@
 //! The methods that save nothing.
 
-use cdg_client::{Document, Replica};
+use cdg_client::{Document, Replica, Store};
+use cdg_core::Message;
 use cdg_graph::Frontier;
 
 use super::error::Result;
@@ -28,15 +29,29 @@ pub fn open_version<'a>(
     Ok((document, version))
 }
 
+#[derive(serde::Serialize)]
+struct MessageResult {
+    #[serde(flatten)]
+    message: Message,
+    /// The uploader, unless that is the author.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relayed_by: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restored_by: Option<String>,
+}
+
+fn describe_message(store: &Store, message: Message) -> Result<MessageResult> {
+    let uploader = store.get_uploader(message.message)?;
+    Ok(MessageResult {
+        relayed_by: uploader.filter(|uploader| **uploader != *message.author),
+        restored_by: store.get_restorer(message.message)?,
+        message,
+    })
+}
+
 pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let message = replica.read()?.get_message(parameters.get_id("message")?)?;
-    Ok(JsonObject::default()
-        .with("message", message.message)
-        .with("role", message.role)
-        .with("text", message.text)
-        .with("parent", message.parent)
-        .with("author", message.author)
-        .with("time", message.time))
+    describe_message(replica.get_store(), message).map(JsonObject::from_struct)
 }
 
 pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -45,7 +60,15 @@ pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<J
         parameters.get_optional("limit")?,
     );
     let (document, version) = open_version(replica, parameters)?;
-    Ok(JsonObject::default().with("messages", document.list_messages(&version, after, limit)?))
+    let since = parameters
+        .get_optional_version("since")?
+        .unwrap_or_default();
+    let messages = document.list_messages_since(&version, &since, after, limit)?;
+    let messages =
+        (messages.into_iter()).map(|message| describe_message(document.get_source(), message));
+    Ok(JsonObject::default()
+        .with("messages", messages.collect::<Result<Vec<_>>>()?)
+        .with("version", version))
 }
 
 pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -111,7 +134,9 @@ pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<J
     let path: Option<String> = parameters.get_optional("path")?;
     let (document, version) = open_version(replica, parameters)?;
     let comments = document.list_comments(&version, path.as_deref(), parameters.get_unit()?)?;
-    Ok(JsonObject::default().with("comments", comments))
+    Ok(JsonObject::default()
+        .with("comments", comments)
+        .with("version", version))
 }
 
 pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -127,9 +152,6 @@ pub fn list_branches(replica: &mut Replica, _: &Parameters) -> Result<JsonObject
     Ok(JsonObject::default().with("branches", replica.read()?.list_branches()))
 }
 
-pub fn switch_branch(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    Ok(JsonObject::default().with(
-        "version",
-        replica.switch_branch(&parameters.get_string("branch")?)?,
-    ))
+pub fn rotate_actor(replica: &mut Replica, _: &Parameters) -> Result<JsonObject> {
+    Ok(JsonObject::default().with("actor", replica.rotate_actor().to_string()))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cdg_client::ErrorKind;
+use cdg_client::{ErrorKind, WriteRequest};
 use cdg_core::Unit;
 use cdg_graph::{DeltaId, Frontier};
 use serde::de::{IgnoredAny, MapAccess, Visitor};
@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::error::{INVALID_REQUEST, PARSE_ERROR, Result, RpcError};
+use super::output::write_json;
 
 #[derive(Deserialize)]
 pub struct Request<'a, P = Parameters<'a>> {
@@ -141,9 +142,33 @@ impl<'a> Parameters<'a> {
     }
 
     pub fn get_version(&self) -> Result<Option<Frontier>> {
-        let ids = self.get_optional::<Vec<String>>("version")?;
-        ids.map(|ids| ids.iter().map(|id| parse_id("version", id)).collect())
+        self.get_optional_version("version")
+    }
+
+    pub fn get_optional_version(&self, name: &str) -> Result<Option<Frontier>> {
+        let ids = self.get_optional::<Vec<String>>(name)?;
+        ids.map(|ids| ids.iter().map(|id| parse_id(name, id)).collect())
             .transpose()
+    }
+
+    /// Returns the identity of a call of `method` that has a `request_id`. It does not depend on the
+    /// JSON's formatting, or on whether `branch_parameter` names the branch.
+    pub fn get_write_request(
+        &self,
+        method: &str,
+        branch_parameter: &str,
+    ) -> Result<Option<WriteRequest>> {
+        let Some(id) = self.get_optional::<String>("request_id")? else {
+            return Ok(None);
+        };
+        let mut content = method.as_bytes().to_vec();
+        for name in self.list_names().filter(|name| *name != branch_parameter) {
+            write_json(
+                &mut content,
+                (name, self.get_required::<serde_json::Value>(name)?),
+            );
+        }
+        Ok(Some(WriteRequest::new(&id, &content)))
     }
 
     pub fn get_unit(&self) -> Result<Unit> {

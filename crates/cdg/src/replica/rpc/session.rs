@@ -12,11 +12,12 @@ use serde_json::value::RawValue;
 use super::background::{Event, FinishedSync};
 use super::error::{Result, RpcError};
 use super::input::{Line, MAX_LINE_BYTES};
-use super::methods::{Handler, find_handler};
+use super::methods::{Handler, find_handler, get_branch_parameter};
 use super::output::{JsonObject, Output};
 use super::reads::open_version;
 use super::request::{Parameters, Request, find_request_id, parse_request};
 use super::subscription::Subscription;
+use super::writes::{self, WriteCall};
 
 const DEFAULT_SYNC_TIMEOUT_MS: u64 = 30_000;
 /// The time after its start beyond which a `sync` never waits for snapshots.
@@ -152,11 +153,10 @@ impl Session {
     fn handle_request(&mut self, request: Request) {
         let parameters = request.params.unwrap_or_default();
         let result = match find_handler(&request.method, &parameters) {
-            Ok(Handler::Read(read)) => read(&mut self.replica, &parameters),
-            Ok(Handler::Write(write)) => {
-                self.has_unflushed_write = true;
-                write(&mut self.replica, &parameters)
+            Ok(Handler::Read(read)) => {
+                self.use_branch(&parameters, "branch", |replica| read(replica, &parameters))
             }
+            Ok(Handler::Write(write)) => self.run_write(&request.method, &parameters, write),
             Ok(Handler::Session(handle)) => handle(self, &parameters),
             Ok(Handler::Sync) => match self.start_sync(request.id, &parameters) {
                 Ok(()) => return,
@@ -170,6 +170,52 @@ impl Session {
             (None, Ok(_)) => {}
         }
         self.publish_change();
+    }
+
+    /// Runs `operation` on the branch that the parameter `name` selects, or else on the current one.
+    fn use_branch<T>(
+        &mut self,
+        parameters: &Parameters,
+        name: &str,
+        operation: impl FnOnce(&mut Replica) -> Result<T>,
+    ) -> Result<T> {
+        let Some(branch) = parameters.get_optional::<String>(name)? else {
+            return operation(&mut self.replica);
+        };
+        self.replica.read()?.get_head(&branch)?;
+        self.replica.use_branch(&branch, operation)
+    }
+
+    fn run_write(
+        &mut self,
+        method: &str,
+        parameters: &Parameters,
+        write: fn(&mut WriteCall) -> Result<JsonObject>,
+    ) -> Result<JsonObject> {
+        let branch_parameter = get_branch_parameter(method);
+        let request = parameters.get_write_request(method, branch_parameter)?;
+        self.has_unflushed_write = true;
+        self.use_branch(parameters, branch_parameter, |replica| {
+            write(&mut WriteCall {
+                replica,
+                parameters,
+                request,
+            })
+        })
+    }
+
+    pub fn create_branch(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let should_switch = parameters.get_optional("switch")?.unwrap_or(true);
+        let result = self.run_write("create_branch", parameters, writes::create_branch)?;
+        if should_switch {
+            self.switch_branch(parameters)?;
+        }
+        Ok(result)
+    }
+
+    pub fn switch_branch(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let version = (self.replica).switch_branch(&parameters.get_string("branch")?)?;
+        Ok(JsonObject::default().with("version", version))
     }
 
     fn get_driver(&mut self) -> Result<&SyncDriver> {
@@ -234,28 +280,32 @@ impl Session {
     }
 
     pub fn subscribe(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let unit = parameters.get_unit()?;
-        if let Some(subscription) = &mut self.subscription {
-            subscription.unit = unit;
-        } else {
-            let events = self.events.clone();
-            let listener = self.replica.get_store().add_listener(move |commit| {
-                if !commit.positions.is_empty() {
-                    events.send(Event::StoreChanged).ok();
-                }
-            });
-            self.subscription = Some(Subscription::new(&mut self.replica, unit, listener)?);
-        }
+        let events = self.events.clone();
+        let listener = self.replica.get_store().add_listener(move |commit| {
+            if commit.new_delta_count > 0 {
+                events.send(Event::StoreChanged).ok();
+            }
+        });
+        let previous = self.subscription.as_ref();
+        self.subscription = Some(Subscription::new(
+            &mut self.replica,
+            parameters,
+            previous,
+            listener,
+        )?);
         Ok(JsonObject::default())
     }
 
-    pub fn rotate_actor(&mut self, _: &Parameters) -> Result<JsonObject> {
-        Ok(JsonObject::default().with("actor", self.replica.rotate_actor().to_string()))
+    pub fn unsubscribe(&mut self, _: &Parameters) -> Result<JsonObject> {
+        self.subscription = None;
+        Ok(JsonObject::default())
     }
 
     /// Also hands the hash to the next sync, in which the host compares it with other replicas'.
     pub fn get_state_hash(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let (_, version) = open_version(&mut self.replica, parameters)?;
+        let version = self.use_branch(parameters, "branch", |replica| {
+            Ok(open_version(replica, parameters)?.1)
+        })?;
         let (hash, report) = self.replica.compute_state_hash(&version)?;
         if let Some((driver, report)) = self.driver.as_ref().zip(report) {
             driver.report_state_hash(report);
@@ -265,7 +315,7 @@ impl Session {
             .with("version", version))
     }
 
-    pub fn get_status(&mut self, _: &Parameters) -> Result<JsonObject> {
+    pub fn get_status(&mut self, parameters: &Parameters) -> Result<JsonObject> {
         // The counts come first, so that every counted delta is visible at the reported version.
         let counts = self.replica.get_store().get_counts()?;
         let status = self
@@ -273,9 +323,12 @@ impl Session {
             .as_ref()
             .map(SyncDriver::get_status)
             .unwrap_or_default();
-        Ok(JsonObject::default()
-            .with("version", self.replica.get_head()?)
-            .with("branch", self.replica.get_branch())
+        let result = self.use_branch(parameters, "branch", |replica| {
+            Ok(JsonObject::default()
+                .with("version", replica.get_head()?)
+                .with("branch", replica.get_branch()))
+        })?;
+        Ok(result
             .with("delta_count", counts.delta_count)
             .with("unacknowledged_count", counts.unacknowledged_count)
             .with("connected", status.is_connected)

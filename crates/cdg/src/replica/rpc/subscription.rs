@@ -8,12 +8,15 @@ use cdg_graph::Frontier;
 
 use super::error::Result;
 use super::output::JsonObject;
+use super::request::Parameters;
 
 pub struct Subscription {
+    /// Without it, the subscription follows the current branch.
+    fixed_branch: Option<String>,
     branch: String,
     version: Frontier,
     redaction_count: usize,
-    pub unit: Unit,
+    unit: Unit,
     _listener: Listener,
 }
 
@@ -24,11 +27,15 @@ struct FileChange {
     /// The path at the previous version; `null` for a new file.
     old_path: Option<Arc<str>>,
     removed: bool,
+    /// Whether the file has no text at the new version.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    binary: bool,
     splices: Vec<(u64, u64, String)>,
 }
 
 impl From<FileDiff> for FileChange {
     fn from(diff: FileDiff) -> Self {
+        let binary = diff.new.as_ref().is_some_and(|entry| entry.blob.is_some());
         let old_path = diff.old.map(|entry| entry.path);
         let new_path = diff.new.map(|entry| entry.path);
         Self {
@@ -37,36 +44,62 @@ impl From<FileDiff> for FileChange {
                 .or(old_path.clone())
                 .expect("a changed file exists in one of the versions"),
             old_path,
+            binary,
             splices: diff.splices,
         }
     }
 }
 
 impl Subscription {
-    /// Starts at the current head. `listener` wakes the background thread after each commit.
-    pub fn new(replica: &mut Replica, unit: Unit, listener: Listener) -> Result<Self> {
+    /// Starts at the `since` parameter, or else where `previous` stands, or else at the head.
+    /// `listener` wakes the background thread after each commit.
+    pub fn new(
+        replica: &mut Replica,
+        parameters: &Parameters,
+        previous: Option<&Self>,
+        listener: Listener,
+    ) -> Result<Self> {
+        let fixed_branch: Option<String> = parameters.get_optional("branch")?;
+        let branch = (fixed_branch.as_deref())
+            .unwrap_or(replica.get_branch())
+            .to_owned();
+        let document = replica.read()?;
+        let head = document.get_head(&branch)?;
+        let (version, redaction_count) = match (parameters.get_optional_version("since")?, previous)
+        {
+            // Any redaction may have arrived after the caller read that version.
+            (Some(since), _) => (since, 0),
+            (None, Some(previous)) => (previous.version.clone(), previous.redaction_count),
+            (None, None) => (head, document.get_redaction_count()),
+        };
+        // It reports an unknown delta.
+        document.contains_version(&version, &[])?;
         Ok(Self {
-            version: replica.get_head()?,
-            branch: replica.get_branch().to_owned(),
-            redaction_count: replica.get_document().get_redaction_count(),
-            unit,
+            fixed_branch,
+            branch,
+            version,
+            redaction_count,
+            unit: parameters.get_unit()?,
             _listener: listener,
         })
     }
 
     /// Returns the parameters of a notification if the head or the branch has changed.
     pub fn poll_change(&mut self, replica: &mut Replica) -> Result<Option<JsonObject>> {
-        let head = replica.get_head()?;
+        let branch = (self.fixed_branch.as_deref())
+            .unwrap_or(replica.get_branch())
+            .to_owned();
+        let head = replica.read()?.get_head(&branch)?;
         let redaction_count = replica.get_document().get_redaction_count();
         let is_redacted = redaction_count != self.redaction_count;
-        if head == self.version && replica.get_branch() == self.branch && !is_redacted {
+        if head == self.version && branch == self.branch && !is_redacted {
             return Ok(None);
         }
         let diffs = replica
             .get_document()
             .diff_versions(&self.version, &head, self.unit)?;
         let files: Vec<FileChange> = diffs.into_iter().map(FileChange::from).collect();
-        replica.get_branch().clone_into(&mut self.branch);
+        self.branch = branch;
         self.redaction_count = redaction_count;
         let previous_version = std::mem::replace(&mut self.version, head);
         let parameters = JsonObject::default()

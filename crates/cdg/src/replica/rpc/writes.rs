@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use cdg_client::{Replica, Transaction};
+use cdg_client::{Replica, Transaction, WriteRequest};
 use cdg_delta::FileMode;
 
 use super::error::Result;
@@ -21,118 +21,152 @@ impl AsRef<str> for SpliceText<'_> {
     }
 }
 
-/// Saves `build` with the `version` and `cause` parameters. Returns its value, and a result that
-/// holds the new version.
-fn save_transaction<T>(
-    replica: &mut Replica,
-    parameters: &Parameters,
-    build: impl FnOnce(&mut Transaction) -> cdg_core::Result<T>,
-) -> Result<(T, JsonObject)> {
-    let cause = parameters.get_optional_id("cause")?;
-    let (value, version) =
-        replica.write_at(parameters.get_version()?.as_deref(), |transaction| {
-            transaction.set_cause(cause, false)?;
-            build(transaction)
-        })?;
-    Ok((value, JsonObject::default().with("version", version)))
+/// One call of a write method. The replica is on the call's branch.
+pub struct WriteCall<'a> {
+    pub replica: &'a mut Replica,
+    pub parameters: &'a Parameters<'a>,
+    pub request: Option<WriteRequest>,
 }
 
-pub fn append_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+impl WriteCall<'_> {
+    /// Saves `build` with the `version` and `cause` parameters, and adds the new version to its result.
+    fn save_transaction(
+        &mut self,
+        build: impl Fn(&mut Transaction) -> cdg_core::Result<JsonObject>,
+    ) -> Result<JsonObject> {
+        let cause = self.parameters.get_optional_id("cause")?;
+        let (request, version) = (self.request.as_ref(), self.parameters.get_version()?);
+        let (result, version) =
+            (self.replica).write_once(request, version.as_deref(), |transaction| {
+                transaction.set_cause(cause, false)?;
+                build(transaction)
+            })?;
+        Ok(result.with("version", version))
+    }
+}
+
+pub fn append_message(call: &mut WriteCall) -> Result<JsonObject> {
     let (role, text) = (
-        parameters.get_required("role")?,
-        parameters.get_string("text")?,
+        call.parameters.get_required("role")?,
+        call.parameters.get_string("text")?,
     );
-    let parent = parameters.get_optional_id("parent")?;
-    let external_id: Option<String> = parameters.get_optional("external_id")?;
-    let (message, result) = save_transaction(replica, parameters, |transaction| {
-        transaction.append_message(role, &text, parent, external_id.as_deref())
-    })?;
-    Ok(result.with("message", message))
+    let parent = call.parameters.get_optional_id("parent")?;
+    let external_id: Option<String> = call.parameters.get_optional("external_id")?;
+    call.save_transaction(|transaction| {
+        let existing = match &external_id {
+            Some(id) => transaction.find_external_ancestor(id)?,
+            None => None,
+        };
+        let message = match existing {
+            Some(message) => message,
+            None => transaction.create_message(role, &text, parent, external_id.as_deref())?,
+        };
+        Ok(JsonObject::default()
+            .with("message", message)
+            .with("created", existing.is_none()))
+    })
 }
 
-pub fn extend_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+pub fn extend_message(call: &mut WriteCall) -> Result<JsonObject> {
     let (text, message) = (
-        parameters.get_string("text")?,
-        parameters.get_id("message")?,
+        call.parameters.get_string("text")?,
+        call.parameters.get_id("message")?,
     );
-    let build = |transaction: &mut Transaction| transaction.extend_message(message, &text);
-    Ok(save_transaction(replica, parameters, build)?.1)
+    call.save_transaction(|transaction| {
+        transaction
+            .extend_message(message, &text)
+            .map(|_| JsonObject::default())
+    })
 }
 
-pub fn create_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+pub fn create_file(call: &mut WriteCall) -> Result<JsonObject> {
     let (path, text) = (
-        parameters.get_string("path")?,
-        parameters.get_string("text")?,
+        call.parameters.get_string("path")?,
+        call.parameters.get_string("text")?,
     );
-    let build =
-        |transaction: &mut Transaction| transaction.create_file(&path, &text, FileMode::Regular);
-    Ok(save_transaction(replica, parameters, build)?.1)
+    call.save_transaction(|transaction| {
+        transaction
+            .create_file(&path, &text, FileMode::Regular)
+            .map(|_| JsonObject::default())
+    })
 }
 
-pub fn rename_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let (path, new_path) = (parameters.get_string("path")?, parameters.get_string("to")?);
-    let build = |transaction: &mut Transaction| transaction.rename_file(&path, &new_path);
-    Ok(save_transaction(replica, parameters, build)?.1)
+pub fn rename_file(call: &mut WriteCall) -> Result<JsonObject> {
+    let (path, new_path) = (
+        call.parameters.get_string("path")?,
+        call.parameters.get_string("to")?,
+    );
+    call.save_transaction(|transaction| {
+        transaction
+            .rename_file(&path, &new_path)
+            .map(|_| JsonObject::default())
+    })
 }
 
-pub fn remove_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path = parameters.get_string("path")?;
-    let build = |transaction: &mut Transaction| transaction.remove_file(&path);
-    Ok(save_transaction(replica, parameters, build)?.1)
+pub fn remove_file(call: &mut WriteCall) -> Result<JsonObject> {
+    let path = call.parameters.get_string("path")?;
+    call.save_transaction(|transaction| {
+        transaction
+            .remove_file(&path)
+            .map(|_| JsonObject::default())
+    })
 }
 
-pub fn edit_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let (path, unit) = (parameters.get_string("path")?, parameters.get_unit()?);
-    let splices: Vec<(u64, u64, SpliceText)> = parameters.get_required("splices")?;
-    let (length, result) = save_transaction(replica, parameters, |transaction| {
-        transaction.edit_file(&path, &splices, unit)
-    })?;
-    Ok(result.with("length", length))
+pub fn edit_file(call: &mut WriteCall) -> Result<JsonObject> {
+    let (path, unit) = (
+        call.parameters.get_string("path")?,
+        call.parameters.get_unit()?,
+    );
+    let splices: Vec<(u64, u64, SpliceText)> = call.parameters.get_required("splices")?;
+    call.save_transaction(|transaction| {
+        let length = transaction.edit_file(&path, &splices, unit)?;
+        Ok(JsonObject::default().with("length", length))
+    })
 }
 
-pub fn add_comment(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+pub fn add_comment(call: &mut WriteCall) -> Result<JsonObject> {
     let (path, text) = (
-        parameters.get_string("path")?,
-        parameters.get_string("text")?,
+        call.parameters.get_string("path")?,
+        call.parameters.get_string("text")?,
     );
     let (offset, length) = (
-        parameters.get_required("offset")?,
-        parameters.get_required("length")?,
+        call.parameters.get_required("offset")?,
+        call.parameters.get_required("length")?,
     );
-    let unit = parameters.get_unit()?;
-    let (comment, result) = save_transaction(replica, parameters, |transaction| {
-        transaction.add_comment(&path, offset, length, &text, unit)
-    })?;
-    Ok(result.with("comment", comment))
+    let unit = call.parameters.get_unit()?;
+    call.save_transaction(|transaction| {
+        let comment = transaction.add_comment(&path, offset, length, &text, unit)?;
+        Ok(JsonObject::default().with("comment", comment))
+    })
 }
 
-pub fn resolve_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path = parameters.get_string("path")?;
-    let build = |transaction: &mut Transaction| transaction.resolve_conflicts(&path);
-    Ok(save_transaction(replica, parameters, build)?.1)
+pub fn resolve_conflicts(call: &mut WriteCall) -> Result<JsonObject> {
+    let path = call.parameters.get_string("path")?;
+    call.save_transaction(|transaction| {
+        transaction
+            .resolve_conflicts(&path)
+            .map(|_| JsonObject::default())
+    })
 }
 
-pub fn create_branch(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let branch = parameters.get_string("branch")?;
-    let cause = parameters.get_optional_id("cause")?;
-    let version = replica.create_branch(&branch, parameters.get_version()?.as_deref(), cause)?;
+pub fn create_branch(call: &mut WriteCall) -> Result<JsonObject> {
+    let branch = call.parameters.get_string("branch")?;
+    let cause = call.parameters.get_optional_id("cause")?;
+    let (request, version) = (call.request.as_ref(), call.parameters.get_version()?);
+    let version = (call.replica).fork_branch(request, &branch, version.as_deref(), cause)?;
     Ok(JsonObject::default().with("version", version))
 }
 
-pub fn merge_branch(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let branch = parameters.get_string("branch")?;
-    let target = replica.get_head()?;
-    let document = replica.get_document();
+pub fn merge_branch(call: &mut WriteCall) -> Result<JsonObject> {
+    let branch = call.parameters.get_string("branch")?;
+    let unit = call.parameters.get_unit()?;
+    let target = call.replica.get_head()?;
+    let document = call.replica.get_document();
     let source = document.get_head(&branch)?;
-    // Listing conflicts can fail, so it precedes the write.
-    let conflicts = document.list_merge_conflicts(
-        &target,
-        &source,
-        Some(MAX_MERGE_CONFLICT_COUNT),
-        parameters.get_unit()?,
-    )?;
-    let (_, result) = save_transaction(replica, parameters, |transaction| {
-        transaction.merge_branch(&branch)
-    })?;
-    Ok(result.with("conflicts", conflicts))
+    let conflicts =
+        document.list_merge_conflicts(&target, &source, Some(MAX_MERGE_CONFLICT_COUNT), unit)?;
+    call.save_transaction(|transaction| {
+        transaction.merge_branch(&branch)?;
+        Ok(JsonObject::default().with("conflicts", &conflicts))
+    })
 }

@@ -4,29 +4,37 @@
 //! whether this replica, the sync driver or another process wrote it. So a failed save leaves
 //! nothing to roll back.
 
+mod races;
+mod requests;
+mod writes;
+
+use std::collections::VecDeque;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cdg_core::{MAIN_BRANCH, Options, StateHash, Writer};
-use cdg_delta::Chunk;
-use cdg_graph::{ActorId, DeltaId, Frontier};
+use cdg_delta::SeriesTable;
+use cdg_graph::{ActorId, Frontier};
+
+pub use requests::WriteRequest;
 
 use crate::checkpoint::Checkpointer;
 use crate::sync::StateHashReport;
-use crate::{Batch, Document, Error, Store, StoreError, Transaction};
+use crate::{Document, Error, Store, StoreError};
 
 /// The snapshot file that holds the store's delta count at the last pass over all files.
 const SNAPSHOT_PROGRESS: &str = "progress";
 /// Replaying this many deltas takes a few milliseconds.
 const MAX_UNCOVERED_DELTA_COUNT: u64 = 16_384;
+/// A branch whose writer was dropped continues with a new actor.
+const MAX_IDLE_WRITER_COUNT: usize = 256;
 
 /// Reads and edits one thread. Any number of replicas, in any processes, can share a store.
 pub struct Replica {
     document: Document,
     writer: Writer,
-    /// The document holds exactly the runs before this store position.
-    end_position: u64,
+    /// The writers of other branches, most recently used first.
+    idle_writers: VecDeque<Writer>,
     checkpointer: Checkpointer,
     is_flush_deferred: bool,
 }
@@ -60,13 +68,13 @@ impl Replica {
     /// Leaves it to the first read or write to ingest the store's deltas, and to report their damage.
     pub fn new_unrefreshed(store: Store, author: &str, options: Options) -> Self {
         let mut checkpointer = Checkpointer::default();
-        let (document, end_position) = checkpointer
+        let document = checkpointer
             .load_document(&store, options)
-            .unwrap_or_else(|| (Document::new(store, options), 0));
+            .unwrap_or_else(|| Document::new(store, options));
         Self {
             document,
             writer: Writer::new(ActorId(rand::random()), author, MAIN_BRANCH),
-            end_position,
+            idle_writers: VecDeque::new(),
             checkpointer,
             is_flush_deferred: false,
         }
@@ -87,16 +95,26 @@ impl Replica {
     pub fn refresh(&mut self) -> Result<bool, Error> {
         let erasure_count = self.get_store().get_foreign_erasure_count()?;
         self.document.set_foreign_erasure_count(erasure_count);
-        let start = self.end_position;
-        self.get_store()
-            .clone()
-            .read_series(start, |positions, series| {
-                self.document.ingest_series(&series)?;
-                self.checkpointer.new_series_count += series.iter().len();
-                self.end_position = positions.end;
-                Ok::<_, Error>(())
-            })?;
-        Ok(self.end_position > start)
+        self.ingest_new_chunks(|_| {})
+    }
+
+    fn ingest_new_chunks(&mut self, mut observe: impl FnMut(&SeriesTable)) -> Result<bool, Error> {
+        let mut has_ingested = false;
+        loop {
+            let graph = self.document.get_graph();
+            let get_length = |actor| graph.get_actor_length(actor);
+            let new = (self.get_store()).read_new_chunks(graph.get_delta_count(), &get_length)?;
+            for chunk in new.chunks {
+                let table = chunk.decode_series().map_err(StoreError::InvalidChunk)?;
+                self.document.ingest_series(&table)?;
+                self.checkpointer.new_series_count += table.iter().len();
+                observe(&table);
+                has_ingested = true;
+            }
+            if !new.has_more {
+                return Ok(has_ingested);
+            }
+        }
     }
 
     /// Refreshes the document and returns it.
@@ -123,82 +141,34 @@ impl Replica {
     /// Makes an existing `branch` current, and returns its head.
     pub fn switch_branch(&mut self, branch: &str) -> Result<Frontier, Error> {
         let head = self.read()?.get_head(branch)?;
-        self.writer.set_branch(branch);
+        self.select_writer(branch);
         Ok(head)
     }
 
-    /// Forks `branch` from `version` or the current head, switches to it, and returns its head.
-    pub fn create_branch(
-        &mut self,
-        branch: &str,
-        version: Option<&[DeltaId]>,
-        cause: Option<DeltaId>,
-    ) -> Result<Frontier, Error> {
-        let head = self.get_head()?;
+    /// Makes `branch` current only while `operation` runs. Reads and writes report an unknown branch.
+    pub fn use_branch<T>(&mut self, branch: &str, operation: impl FnOnce(&mut Self) -> T) -> T {
         let previous_branch = self.writer.get_branch().clone();
-        self.writer.set_branch(branch);
-        self.document
-            .begin_fork(
-                &mut self.writer,
-                version.unwrap_or(&head),
-                cause,
-                get_time_ms(),
-            )
-            .map(Transaction::finish)
-            .map_err(Error::from)
-            .and_then(|commit| self.save(commit, Batch::default()))
-            .inspect_err(|_| self.writer.set_branch(&previous_branch))
+        self.select_writer(branch);
+        let result = operation(self);
+        self.select_writer(&previous_branch);
+        result
+    }
+
+    /// Each branch keeps its actor, so that alternating between branches creates no actors.
+    fn select_writer(&mut self, branch: &str) {
+        let has_branch = |writer: &Writer| **writer.get_branch() == *branch;
+        if has_branch(&self.writer) {
+            return;
+        }
+        let writer = (self.idle_writers.iter().position(has_branch))
+            .and_then(|index| self.idle_writers.remove(index))
+            .unwrap_or_else(|| self.writer.fork(ActorId(rand::random()), branch));
+        (self.idle_writers).push_front(std::mem::replace(&mut self.writer, writer));
+        self.idle_writers.truncate(MAX_IDLE_WRITER_COUNT);
     }
 
     pub fn rotate_actor(&mut self) -> ActorId {
         self.writer.rotate_actor()
-    }
-
-    /// Runs `build` at the head of the current branch and saves its writes atomically.
-    pub fn write<T>(
-        &mut self,
-        build: impl FnOnce(&mut Transaction) -> cdg_core::Result<T>,
-    ) -> Result<T, Error> {
-        Ok(self.write_at(None, build)?.0)
-    }
-
-    /// As [`Replica::write`], but at `version`, which is at or before the head. Also returns the
-    /// version after the writes.
-    pub fn write_at<T>(
-        &mut self,
-        version: Option<&[DeltaId]>,
-        build: impl FnOnce(&mut Transaction) -> cdg_core::Result<T>,
-    ) -> Result<(T, Frontier), Error> {
-        self.write_batch_at(version, get_time_ms(), |transaction, _| {
-            Ok(build(transaction)?)
-        })
-    }
-
-    /// As [`Replica::write`], with a batch for metadata and blobs that commit with the writes.
-    pub fn write_batch<T, E: From<Error>>(
-        &mut self,
-        build: impl FnOnce(&mut Transaction, &mut Batch) -> Result<T, E>,
-    ) -> Result<T, E> {
-        Ok(self.write_batch_at(None, get_time_ms(), build)?.0)
-    }
-
-    /// Combines [`Replica::write_at`] and [`Replica::write_batch`], for deltas made at the Unix
-    /// time `time_ms`.
-    pub fn write_batch_at<T, E: From<Error>>(
-        &mut self,
-        version: Option<&[DeltaId]>,
-        time_ms: u64,
-        build: impl FnOnce(&mut Transaction, &mut Batch) -> Result<T, E>,
-    ) -> Result<(T, Frontier), E> {
-        self.refresh()?;
-        let mut batch = Batch::default();
-        let mut transaction = self
-            .document
-            .begin_transaction(&mut self.writer, version, time_ms)
-            .map_err(Error::from)?;
-        let value = build(&mut transaction, &mut batch)?;
-        let commit = transaction.finish();
-        Ok((value, self.save(commit, batch)?))
     }
 
     /// Returns the state hash of `version`, and the report by which the host compares it with those
@@ -218,12 +188,6 @@ impl Replica {
         Ok((hash, is_comparable.then_some(report)))
     }
 
-    /// Makes writes return before their fsync, so that one [`Store::flush`] can cover several. The
-    /// caller must not report a write as saved before that flush.
-    pub fn defer_flushes(&mut self) {
-        self.is_flush_deferred = true;
-    }
-
     /// Merges each file with much history beyond its snapshot, and persists a new one, so that the
     /// next process opens any version quickly. Call it after bulk writes or a large download.
     pub fn save_snapshots(&mut self) -> Result<(), Error> {
@@ -236,8 +200,7 @@ impl Replica {
         should_continue: impl Fn() -> bool,
     ) -> Result<(), Error> {
         let is_stale = self.are_snapshots_stale()?;
-        self.checkpointer
-            .save_if_due(&self.document, self.end_position)?;
+        self.checkpointer.save_if_due(&self.document)?;
         if !is_stale {
             self.document.save_snapshots()?;
             return Ok(());
@@ -257,8 +220,7 @@ impl Replica {
     /// Does one short step of [`Replica::save_snapshots`], which merges nothing: it saves the index
     /// and one file that is in memory, if they are due. Returns whether it saved a file.
     pub fn save_next_snapshot(&mut self) -> Result<bool, Error> {
-        self.checkpointer
-            .save_if_due(&self.document, self.end_position)?;
+        self.checkpointer.save_if_due(&self.document)?;
         Ok(self.document.save_costliest_snapshots(1)? > 0)
     }
 
@@ -273,30 +235,4 @@ impl Replica {
         let delta_count = self.read()?.get_graph().get_delta_count();
         Ok(delta_count.abs_diff(covered_count) > MAX_UNCOVERED_DELTA_COUNT)
     }
-
-    fn save(&mut self, commit: cdg_core::Commit, mut batch: Batch) -> Result<Frontier, Error> {
-        batch.blobs.extend(commit.blobs);
-        batch.chunks = Chunk::encode_all(&commit.runs);
-        let positions = self.get_store().commit_unsynced(batch)?.positions;
-        if positions.end - positions.start != commit.runs.len() as u64 {
-            return Err(StoreError::ConflictingRun(commit.runs[0].header.id).into());
-        }
-        if !self.is_flush_deferred {
-            self.get_store().flush()?;
-        }
-        if positions.start == self.end_position {
-            self.document.ingest_runs(&commit.runs)?;
-            self.checkpointer.new_series_count += commit.runs.len();
-            self.end_position = positions.end;
-        } else {
-            self.refresh()?;
-        }
-        Ok(commit.version)
-    }
-}
-
-fn get_time_ms() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
