@@ -9,6 +9,7 @@ mod deep_thread;
 mod digest;
 mod everyday;
 mod fleet;
+mod git_merges;
 mod local_store;
 mod merge;
 mod model;
@@ -43,6 +44,8 @@ enum Command {
     Merge(merge::Arguments),
     /// Merge an input saved by `merge --save-input` once, in this process, for a profiler
     MergeInput(merge::InputArguments),
+    /// Replay the merges of a git repository on two forks, and compare the results with git
+    GitMerges(git_merges::Arguments),
     /// Time old versions, blame and ancestry on a long history
     DeepThread(deep_thread::Arguments),
     /// Time replica processes with offline work that rejoin one thread at once
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Command::Replay(arguments) => replay::run_command(&arguments),
         Command::Merge(arguments) => merge::run_command(&arguments),
         Command::MergeInput(arguments) => merge::run_worker(&arguments),
+        Command::GitMerges(arguments) => git_merges::run_command(&arguments),
         Command::DeepThread(arguments) => deep_thread::run_command(&arguments),
         Command::Storm(arguments) => storm::run_command(&arguments),
         Command::Fleet(arguments) => fleet::run_command(&arguments),

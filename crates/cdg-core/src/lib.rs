@@ -33,8 +33,8 @@ pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
-    Conflict, ConflictKind, FileDiff, FileReader, HistoryFilter, Message, OriginSpan, Redaction,
-    StateHash,
+    Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
+    MarkedText, Message, OriginSpan, Redaction, StateHash,
 };
 pub use source::{Source, SourceError};
 pub use tree::FileEntry;

@@ -117,6 +117,7 @@ fn generate_run(rng: &mut StdRng) -> Run {
         15 => Operation::MarkConflict {
             file,
             record: Arc::new(ConflictRecord {
+                sides: [Default::default(), DeltaId::new(ActorId(7), 3).into()],
                 regions: [(1, 2)].into(),
             }),
         },

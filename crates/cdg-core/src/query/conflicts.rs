@@ -3,20 +3,23 @@
 use std::sync::Arc;
 
 use cdg_delta::FileId;
-use cdg_graph::{Clock, DeltaId};
+use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::merge_sides::MergeSides;
-use super::overlaps::{find_overlaps, has_common_descendant};
+use super::merge_sides::{MergeSides, has_common_descendant};
+use super::text_conflicts::{FileCheck, Overlap};
 use crate::index::{FileRecord, Index, Register};
 use crate::tree::{FileState, Tree, list_parent_directories};
-use crate::{Document, FileReader, Result, Source, Unit};
+use crate::unit::OffsetMap;
+use crate::{Document, Result, Source, Unit};
+
+const OVERLAP_INDEX_NAME: &str = "overlaps-1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ConflictKind {
-    /// Concurrent splices deleted the same character, or one inserted inside the other's deletion.
+    /// Concurrent splices changed the same line or adjacent lines.
     Overlap,
     /// Concurrent renames gave one file different paths.
     Rename,
@@ -38,6 +41,20 @@ pub struct Conflict {
     pub offset: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub length: Option<u64>,
+    /// The causally maximal conflicting deltas.
+    #[serde(skip)]
+    pub deltas: Frontier,
+}
+
+/// The conflicts and the duplicate changes between the two versions of a merge.
+pub(crate) struct MergeCheck {
+    /// The target and the source.
+    pub versions: [Frontier; 2],
+    sides: MergeSides,
+    /// The union of `versions`.
+    pub clock: Clock,
+    tree_conflicts: Vec<Conflict>,
+    pub files: Vec<FileCheck>,
 }
 
 /// Finds the conflicts of one version that need no text.
@@ -60,7 +77,40 @@ impl ConflictFinder<'_> {
             messages,
             offset: None,
             length: None,
+            deltas: self.index.graph.reduce_frontier(sides),
         }
+    }
+
+    fn convert_overlap(
+        self,
+        state: &FileState,
+        overlap: &Overlap,
+        offsets: &OffsetMap,
+    ) -> Conflict {
+        let (offset, length) = Some(offsets.convert_to_units(overlap.range.clone())).unzip();
+        Conflict {
+            offset,
+            length,
+            ..self.create_conflict(ConflictKind::Overlap, &state.entry.path, &overlap.sides)
+        }
+    }
+
+    /// Lists the conflicts of `states`, and the path collisions of `colliding_file` or of all files.
+    fn list_tree_conflicts(
+        self,
+        tree: &Tree,
+        states: &[FileState],
+        colliding_file: Option<FileId>,
+    ) -> Vec<Conflict> {
+        let mut conflicts = self.list_path_collisions(tree, colliding_file);
+        conflicts.extend(
+            states
+                .iter()
+                .flat_map(|state| self.list_file_conflicts(state)),
+        );
+        conflicts
+            .sort_by(|first, second| (&first.path, first.kind).cmp(&(&second.path, second.kind)));
+        conflicts
     }
 
     fn list_write_ids<T>(self, register: &Register<T>) -> Vec<DeltaId> {
@@ -199,45 +249,6 @@ impl ConflictFinder<'_> {
     }
 }
 
-impl FileReader<'_> {
-    fn list_overlaps(
-        &mut self,
-        merge: Option<MergeSides>,
-        limit: usize,
-        unit: Unit,
-    ) -> Result<Vec<Conflict>> {
-        let finder = ConflictFinder {
-            index: self.index,
-            clock: self.clock,
-            merge,
-        };
-        let resolutions = finder.list_resolutions(self.state.entry.file);
-        let overlaps = find_overlaps(
-            self.get_weave(),
-            &finder.index.graph,
-            finder.clock,
-            merge,
-            &resolutions,
-        )?;
-        let offsets = self.build_offset_map(unit)?;
-        let conflicts = overlaps.iter().take(limit).map(|overlap| {
-            let (offset, length) =
-                offsets.convert_to_units(overlap.extent.start..overlap.extent.end);
-            let conflict = finder.create_conflict(
-                ConflictKind::Overlap,
-                &self.state.entry.path,
-                &overlap.sides,
-            );
-            Conflict {
-                offset: Some(offset),
-                length: Some(length),
-                ..conflict
-            }
-        });
-        Ok(conflicts.collect())
-    }
-}
-
 impl<S: Source> Document<S> {
     /// Lists up to `limit` conflicts of the file at `path`, or of all files. File-tree conflicts come
     /// first, by path, and then overlaps, by path and offset.
@@ -248,8 +259,20 @@ impl<S: Source> Document<S> {
         limit: Option<usize>,
         unit: Unit,
     ) -> Result<Vec<Conflict>> {
+        self.list_conflict_page(version, path, 0, limit, unit)
+    }
+
+    /// As [`Self::list_conflicts`], without the first `skip_count` conflicts.
+    pub fn list_conflict_page(
+        &mut self,
+        version: &[DeltaId],
+        path: Option<&str>,
+        mut skip_count: usize,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
         let clock = self.check_out(version)?;
-        let states = match path {
+        let mut states = match path {
             Some(path) => vec![self.tree.get_file(path)?],
             None => self.tree.select_states(
                 self.index
@@ -260,11 +283,57 @@ impl<S: Source> Document<S> {
             ),
         };
         let colliding_file = path.map(|_| states[0].entry.file);
-        self.collect_conflicts(clock, None, states, colliding_file, limit, unit)
+        let mut conflicts = self.create_finder(clock, None).list_tree_conflicts(
+            &self.tree,
+            &states,
+            colliding_file,
+        );
+        skip_count -= conflicts.drain(..skip_count.min(conflicts.len())).len();
+
+        states.retain(|state| self.may_have_overlaps(state));
+        let (mut batch_size, limit) = limit.map_or((usize::MAX, usize::MAX), |limit| (1, limit));
+        conflicts.truncate(limit);
+        if states.is_empty() {
+            return Ok(conflicts);
+        }
+        let mut stored = self.load_file_index::<Vec<Overlap>>(OVERLAP_INDEX_NAME, clock);
+        for (index, state) in states.iter().enumerate() {
+            if conflicts.len() == limit {
+                break;
+            }
+            if stored.get_entry(state.entry.file).is_none() {
+                // Files share chunks, so they are merged together. Doubling lets a page end early.
+                let missing = states[index..]
+                    .iter()
+                    .filter(|state| stored.get_entry(state.entry.file).is_none());
+                let batch = Vec::from_iter(missing.take(batch_size).cloned());
+                batch_size = batch_size.saturating_mul(2);
+                for (state, overlaps) in batch.iter().zip(self.find_overlaps(&batch, clock)?) {
+                    stored.insert_entry(state.entry.file, overlaps);
+                }
+            }
+            let overlaps = stored
+                .get_entry(state.entry.file)
+                .expect("the file was scanned");
+            let (skipped, overlaps) = overlaps.split_at(skip_count.min(overlaps.len()));
+            skip_count -= skipped.len();
+            if !overlaps.is_empty() {
+                let offsets = self.build_result_offset_map(state, clock, unit)?;
+                let (finder, overlaps) = (
+                    self.create_finder(clock, None),
+                    overlaps.iter().take(limit - conflicts.len()),
+                );
+                conflicts.extend(
+                    overlaps.map(|overlap| finder.convert_overlap(state, overlap, &offsets)),
+                );
+            }
+        }
+        self.save_file_index(&stored, version);
+        Ok(conflicts)
     }
 
-    /// Lists up to `limit` conflicts between `target` and `source` in their merge. Apart from path
-    /// collisions, only the files that both sides changed are examined.
+    /// Lists up to `limit` conflicts that merging `source` into `target` would add. Offsets refer to
+    /// the union of the two versions, which still has both copies of equal changes.
     pub fn list_merge_conflicts(
         &mut self,
         target: &[DeltaId],
@@ -275,62 +344,114 @@ impl<S: Source> Document<S> {
         if self.contains_version(target, source)? {
             return Ok(Vec::new());
         }
-        let merge = MergeSides {
+        let check = self.check_merge(target, source)?;
+        self.list_checked_conflicts(&check, false, limit, unit)
+    }
+
+    /// Apart from path collisions, only the files that both sides changed are examined.
+    pub(crate) fn check_merge(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+    ) -> Result<MergeCheck> {
+        let sides = MergeSides {
             target: self.get_clock(target)?,
             source: self.get_clock(source)?,
         };
-        let [target_files, source_files] = self.index.diff_files(merge.target, merge.source);
+        let [target_files, source_files] = self.index.diff_files(sides.target, sides.source);
         let clock = self.check_out(&[target, source].concat())?;
         let states = self.tree.select_states(
             target_files
                 .intersection(&source_files)
                 .map(|&file| self.index.files[file].id),
         );
-        self.collect_conflicts(clock, Some(merge), states, None, limit, unit)
+        Ok(MergeCheck {
+            versions: [target, source].map(|version| version.iter().copied().collect()),
+            sides,
+            clock,
+            tree_conflicts: self
+                .create_finder(clock, Some(sides))
+                .list_tree_conflicts(&self.tree, &states, None),
+            files: self.check_text_files(states, sides, clock)?,
+        })
     }
 
-    /// Lists the conflicts of `states`, and the path collisions of `colliding_file` or of all files.
-    fn collect_conflicts(
+    /// Lists up to `limit` conflicts of `check`. With `is_applied`, offsets omit its duplicates.
+    pub(crate) fn list_checked_conflicts(
         &mut self,
-        clock: Clock,
-        merge: Option<MergeSides>,
-        mut states: Vec<FileState>,
-        colliding_file: Option<FileId>,
+        check: &MergeCheck,
+        is_applied: bool,
         limit: Option<usize>,
         unit: Unit,
     ) -> Result<Vec<Conflict>> {
-        let finder = ConflictFinder {
-            index: &self.index,
-            clock,
-            merge,
-        };
-        let mut conflicts = finder.list_path_collisions(&self.tree, colliding_file);
-        conflicts.extend(
-            states
-                .iter()
-                .flat_map(|state| finder.list_file_conflicts(state)),
-        );
-        conflicts
-            .sort_by(|first, second| (&first.path, first.kind).cmp(&(&second.path, second.kind)));
-
-        let files = &self.index.files;
-        states.retain(|state| {
-            files
-                .find_record(state.entry.file)
-                .is_some_and(|record| record.has_concurrent_splices)
-        });
-        // With a limit, files are scanned one at a time, so that the scan can stop early.
-        let (batch_size, limit) = limit.map_or((usize::MAX, usize::MAX), |limit| (1, limit));
-        for batch in states.chunks(batch_size) {
+        let (mut conflicts, limit) = (check.tree_conflicts.clone(), limit.unwrap_or(usize::MAX));
+        for file in check.files.iter().filter(|file| !file.regions.is_empty()) {
             if conflicts.len() >= limit {
                 break;
             }
-            let overlaps = self.map_text_files(batch.to_vec(), clock, |reader| {
-                reader.list_overlaps(merge, limit, unit)
-            })?;
-            conflicts.extend(overlaps.into_iter().flatten());
+            let mut overlaps =
+                self.list_checked_overlaps(file, &check.versions, check.sides, check.clock)?;
+            let offsets = if is_applied {
+                for (overlap, region) in overlaps.iter_mut().zip(&file.regions) {
+                    overlap.range = region.clone();
+                }
+                OffsetMap::from_text(&file.text, unit)
+            } else {
+                self.build_result_offset_map(&file.state, check.clock, unit)?
+            };
+            let finder = self.create_finder(check.clock, None);
+            conflicts.extend(
+                overlaps
+                    .iter()
+                    .map(|overlap| finder.convert_overlap(&file.state, overlap, &offsets)),
+            );
         }
         conflicts.truncate(limit);
         Ok(conflicts)
+    }
+
+    /// Drops the files of `check` whose text and conflicts would be the same without a record.
+    pub(crate) fn retain_effective_checks(&mut self, check: &mut MergeCheck) -> Result<()> {
+        let is_clean = |file: &FileCheck| file.duplicates.is_empty() && file.regions.is_empty();
+        let states = Vec::from_iter(
+            check
+                .files
+                .iter()
+                .filter(|file| is_clean(file))
+                .map(|file| file.state.clone()),
+        );
+        let mut overlaps = self.find_overlaps(&states, check.clock)?.into_iter();
+        check.files.retain(|file| {
+            !is_clean(file) || overlaps.next().is_some_and(|overlaps| !overlaps.is_empty())
+        });
+        Ok(())
+    }
+
+    pub(super) fn may_have_overlaps(&self, state: &FileState) -> bool {
+        let record = self.index.files.find_record(state.entry.file);
+        state.entry.blob.is_none() && record.is_some_and(|record| record.has_concurrent_splices)
+    }
+
+    /// Returns a map that converts valid scalar ranges of a file to `unit`. Scalars need no text.
+    pub(super) fn build_result_offset_map(
+        &mut self,
+        state: &FileState,
+        clock: Clock,
+        unit: Unit,
+    ) -> Result<OffsetMap> {
+        if unit == Unit::Scalar {
+            return Ok(OffsetMap::from_scalar_count(u32::MAX));
+        }
+        self.map_weave(state, &[clock], |index, weave, offsets| {
+            Ok(offsets.get_map(weave, &index.graph, clock, unit)?)
+        })
+    }
+
+    fn create_finder(&self, clock: Clock, merge: Option<MergeSides>) -> ConflictFinder<'_> {
+        ConflictFinder {
+            index: &self.index,
+            clock,
+            merge,
+        }
     }
 }

@@ -1,25 +1,41 @@
 //! The reads of a [`crate::Document`], one module for each kind.
 
+mod anchors;
 mod blame;
 mod characters;
 mod comments;
 mod conflicts;
 mod diff;
+mod file_index;
 mod files;
 mod history;
 mod merge_sides;
-mod overlaps;
 mod redaction;
 mod state_hash;
+mod text_conflicts;
 mod transcript;
 
 pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
 pub use characters::{CharacterPosition, CharacterSpan, CharacterTrace};
 pub use comments::Comment;
+pub(crate) use conflicts::MergeCheck;
 pub use conflicts::{Conflict, ConflictKind};
 pub use diff::FileDiff;
 pub use files::{FileReader, OriginSpan};
 pub use history::HistoryFilter;
 pub use redaction::Redaction;
 pub use state_hash::StateHash;
+pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
 pub use transcript::Message;
+
+/// Sorts `ranges`, and joins those that touch.
+fn join_ranges<T: Ord + Copy>(ranges: &mut Vec<std::ops::Range<T>>) {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, range| {
+        let is_touching = next.start <= range.end;
+        if is_touching {
+            range.end = range.end.max(next.end);
+        }
+        is_touching
+    });
+}

@@ -1,6 +1,7 @@
 //! Turns writes into runs.
 
 mod files;
+mod merge;
 mod transaction;
 mod writer;
 

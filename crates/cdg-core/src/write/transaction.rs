@@ -15,6 +15,7 @@ use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{PendingText, TreeStatus};
+use crate::query::MergeCheck;
 use crate::{Document, Error, Redaction, Result, Source, Writer};
 
 /// The most ranges in one [`Transaction::redact`]. Their deltas fit in a frame beside any chunk.
@@ -69,6 +70,7 @@ pub struct Transaction<'a, S> {
     new_external_ids: FxHashMap<Arc<str>, DeltaId>,
     pub(super) tree_status: TreeStatus,
     pub(super) pending_texts: FxHashMap<FileId, PendingText>,
+    pub(super) merge_check: Option<MergeCheck>,
 }
 
 impl<S: Source> Document<S> {
@@ -142,6 +144,7 @@ impl<'a, S: Source> Transaction<'a, S> {
             new_external_ids: FxHashMap::default(),
             tree_status: TreeStatus::Unloaded,
             pending_texts: FxHashMap::default(),
+            merge_check: None,
         })
     }
 
@@ -283,40 +286,6 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(id)
     }
 
-    /// Merges the head of `branch`. Returns `false`, and writes nothing, if it is already merged.
-    /// It must be the first write.
-    pub fn merge_branch(&mut self, branch: &str) -> Result<bool> {
-        let source_head = self.document.get_head(branch)?;
-        if source_head
-            .iter()
-            .all(|&id| self.document.index.graph.includes(self.clock, id))
-        {
-            return Ok(false);
-        }
-        if !self.commit.runs.is_empty() {
-            return Err(Error::MergeAfterWrite);
-        }
-        let parents: Frontier = self
-            .commit
-            .version
-            .iter()
-            .chain(&*source_head)
-            .copied()
-            .collect();
-        let merged_clock = self.document.get_clock(&parents)?;
-        let target_head = std::mem::replace(&mut self.commit.version, parents);
-        self.add_marker(
-            Operation::Merge {
-                source_branch: branch.into(),
-            },
-            &source_head,
-        )
-        .inspect_err(|_| self.commit.version = target_head)?;
-        self.clock = merged_clock;
-        self.tree_status = TreeStatus::Unloaded;
-        Ok(true)
-    }
-
     /// Erases text and blobs from every version on every branch, and returns the redaction deltas.
     /// They have no parents, so they become further tips of `main`.
     pub fn redact(&mut self, redaction: Redaction) -> Result<Frontier> {
@@ -384,7 +353,11 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(())
     }
 
-    fn add_marker(&mut self, operation: Operation, version: &[DeltaId]) -> Result<DeltaId> {
+    pub(super) fn add_marker(
+        &mut self,
+        operation: Operation,
+        version: &[DeltaId],
+    ) -> Result<DeltaId> {
         self.add_caused_run(
             operation,
             RunBody::default(),

@@ -27,9 +27,34 @@ fn list_ranges(fixture: &mut Fixture) -> Vec<(u64, u64)> {
         .collect()
 }
 
+type Splices<'a> = &'a [(u64, u64, &'a str)];
+
+/// Applies `source` to a fork of `base` and `target` to `main`, and merges the fork.
+fn merge_edits(base: &str, target: Splices<'_>, source: Splices<'_>) -> (Fixture, Vec<Conflict>) {
+    let mut fixture = Fixture::with_text(base);
+    fixture.create_branch("subagent");
+    for (branch, splices) in [("subagent", source), ("main", target)] {
+        fixture.writer.set_branch(branch);
+        for &splice in splices {
+            fixture.edit_head(splice);
+        }
+    }
+    let conflicts = merge_subagent(&mut fixture);
+    assert_eq!(conflicts, list_conflicts(&mut fixture));
+    (fixture, conflicts)
+}
+
+fn merge_subagent(fixture: &mut Fixture) -> Vec<Conflict> {
+    let result = fixture.write(|writes| {
+        writes.merge_branch("subagent")?;
+        writes.list_merge_conflicts(None, Unit::Scalar)
+    });
+    result.unwrap()
+}
+
 #[test]
-fn overlap_covers_both_replacements_until_an_edit_touches_it() {
-    let mut fixture = Fixture::with_text("n=1; m=1");
+fn overlap_covers_its_line_until_an_edit_touches_it() {
+    let mut fixture = Fixture::with_text("n=1\nm=1");
     let base = fixture.get_head();
     let mut messages = [
         fixture.edit_at(&base, (2, 1, "2")),
@@ -37,41 +62,192 @@ fn overlap_covers_both_replacements_until_an_edit_touches_it() {
     ];
     messages.sort();
     assert_eq!(list_conflicts(&mut fixture)[0].messages, messages);
-    assert_eq!(list_ranges(&mut fixture), [(2, 2)]);
-    fixture.edit_head((8, 1, "5"));
-    assert_eq!(list_ranges(&mut fixture), [(2, 2)]);
+    assert_eq!(list_ranges(&mut fixture), [(0, 5)]);
+    fixture.edit_head((7, 1, "5"));
+    assert_eq!(list_ranges(&mut fixture), [(0, 5)]);
     fixture.edit_head((2, 1, ""));
     assert_eq!(list_ranges(&mut fixture), []);
 }
 
 #[test]
 fn many_nested_replacements_are_one_conflict_until_an_edit_touches_all() {
-    let mut fixture = Fixture::with_text(&"x".repeat(100));
+    let mut fixture = Fixture::with_text(&"x\n".repeat(100));
     let base = fixture.get_head();
     let mut messages: Vec<_> = (0..40)
-        .map(|index| fixture.edit_at(&base, (10 + index, 80 - 2 * index, "y")))
+        .map(|index| fixture.edit_at(&base, (20 + 2 * index, 160 - 4 * index, "y\n")))
         .collect();
     messages.sort();
     fixture.edit_head((0, 1, "z"));
-    assert_eq!(list_ranges(&mut fixture), [(10, 40)]);
+    assert_eq!(list_ranges(&mut fixture), [(20, 80)]);
     assert_eq!(list_conflicts(&mut fixture)[0].messages, messages);
-    fixture.edit_head((49, 1, "z"));
+    fixture.edit_head((98, 1, "z"));
     assert_eq!(list_ranges(&mut fixture), []);
 }
 
 #[test]
-fn insertion_conflicts_only_inside_a_deletion() {
-    for (offset, expected_ranges) in [(1, vec![]), (2, vec![(1, 1)]), (4, vec![])] {
-        let mut fixture = Fixture::with_text("abcde");
+fn unchecked_edits_conflict_on_the_same_or_adjacent_lines() {
+    for (first, second, expected_ranges) in [
+        ((0, 1, "X"), (1, 1, "Y"), vec![(0, 3)]),
+        ((0, 1, "X"), (3, 1, "Y"), vec![(0, 6)]),
+        ((0, 1, "X"), (6, 1, "Y"), vec![]),
+        ((3, 0, "X\n"), (3, 0, "Y\n"), vec![(3, 4)]),
+        ((3, 0, "X\n"), (6, 0, "Y\n"), vec![]),
+        ((3, 3, ""), (4, 0, "XY"), vec![(3, 5)]),
+        ((3, 3, ""), (3, 3, ""), vec![]),
+        ((3, 3, ""), (3, 6, ""), vec![(3, 0)]),
+    ] {
+        let mut fixture = Fixture::with_text("ab\ncd\nef\n");
         let base = fixture.get_head();
-        fixture.edit_at(&base, (1, 3, ""));
-        fixture.edit_at(&base, (offset, 0, "x"));
-        assert_eq!(fixture.read_text("a"), "axe");
+        fixture.edit_at(&base, first);
+        fixture.edit_at(&base, second);
         assert_eq!(
             list_ranges(&mut fixture),
             expected_ranges,
-            "offset {offset}"
+            "{first:?} {second:?}"
         );
+    }
+}
+
+#[test]
+fn keystrokes_on_one_line_conflict_unless_they_are_seconds_apart() {
+    for (time_ms, expected_count) in [(3000, 0), (60_000, 1)] {
+        let mut fixture = Fixture::with_text("ab\n");
+        let base = fixture.get_head();
+        fixture.edit_head((0, 0, "x"));
+        let mut writes = fixture
+            .document
+            .begin_transaction(&mut fixture.writer, Some(&base), time_ms)
+            .unwrap();
+        writes.edit_file("a", &[(2, 0, "y")], Unit::Scalar).unwrap();
+        let commit = writes.finish();
+        fixture.document.add_commit(&commit).unwrap();
+        assert_eq!(list_conflicts(&mut fixture).len(), expected_count);
+    }
+}
+
+#[test]
+fn merge_keeps_one_copy_of_equal_changes() {
+    let cases: [(&str, Splices<'_>, Splices<'_>, &str); 4] = [
+        ("f(é)\n", &[(3, 0, ", 80")], &[(3, 0, ", 80")], "f(é, 80)\n"),
+        ("n=1\n", &[(2, 1, "2")], &[(0, 4, "n=2\n")], "n=2\n"),
+        (
+            "a\n}\n",
+            &[(2, 0, "}\nb\n")],
+            &[(4, 0, "b\n}\n")],
+            "a\n}\nb\n}\n",
+        ),
+        (
+            "a\nb\nc\n",
+            &[(0, 1, "x"), (4, 1, "y")],
+            &[(0, 1, "x")],
+            "x\nb\ny\n",
+        ),
+    ];
+    for (base, first, second, expected) in cases {
+        for (target, source) in [(first, second), (second, first)] {
+            let (mut fixture, conflicts) = merge_edits(base, target, source);
+            assert_eq!((&*fixture.read_text("a"), conflicts), (expected, vec![]));
+        }
+    }
+}
+
+#[test]
+fn concurrent_deletions_of_duplicates_keep_one_copy() {
+    let mut fixture = Fixture::with_text("a\n");
+    let base = fixture.get_head();
+    let tips = [(); 3].map(|()| fixture.edit_at(&base, (2, 0, "b\n")).advance_by(1));
+    for (local, received) in [(0, 1), (1, 0), (1, 2), (2, 0)] {
+        let result = fixture.write_at(&[tips[local], tips[received]], |writes| {
+            writes.reconcile_changes(&[tips[local]])
+        });
+        assert!(result.unwrap());
+    }
+    assert_eq!(fixture.read_text("a"), "a\nb\n");
+    assert_eq!(list_ranges(&mut fixture), []);
+    let tip = fixture.get_head()[0];
+    assert!(
+        !fixture
+            .write(|writes| writes.reconcile_changes(&[tip]))
+            .unwrap()
+    );
+}
+
+#[test]
+fn conflict_has_its_base_and_sides_and_can_be_shown_as_markers() {
+    let (mut fixture, conflicts) = merge_edits(
+        "a\n\n2.4.0\n",
+        &[(3, 3, "3.0"), (1, 0, "b")],
+        &[(7, 1, "1"), (1, 0, "b")],
+    );
+    let head = fixture.get_head();
+    let mut detail = fixture
+        .document
+        .describe_conflict(&head, &conflicts[0], Unit::Scalar)
+        .unwrap();
+    assert_eq!(
+        (
+            detail.line,
+            detail.base.as_deref(),
+            detail.merged.as_deref()
+        ),
+        (Some(3), Some("2.4.0\n"), Some("3.0.1\n"))
+    );
+    detail.sides.sort_by_key(|side| side.branch.clone());
+    let sides = detail
+        .sides
+        .iter()
+        .map(|side| (&*side.branch, side.line, side.text.as_deref()));
+    assert_eq!(
+        Vec::from_iter(sides),
+        [
+            ("main", Some(3), Some("3.0.0\n")),
+            ("subagent", Some(3), Some("2.4.1\n"))
+        ]
+    );
+
+    let marked = fixture
+        .document
+        .format_conflict_markers(&head, "a")
+        .unwrap();
+    let lines = Vec::from_iter(marked.text.split_inclusive('\n'));
+    assert_eq!((lines.len(), lines[4]), (7, "=======\n"));
+    assert_eq!(
+        marked.remove_markers(&format!("x\n{}", marked.text)),
+        "x\nab\n\n3.0.1\n"
+    );
+    assert_eq!(
+        marked.remove_markers(&lines[..5].concat()),
+        format!("ab\n\n{}", lines[3])
+    );
+    assert!(marked.has_markers(&marked.text) && !marked.has_markers("ab\n\n3.0.0\n"));
+}
+
+#[test]
+fn stored_overlaps_follow_edits_and_are_listed_in_pages() {
+    let mut fixture = Fixture::with_text("a\n\nb\n\nc\n");
+    let base = fixture.get_head();
+    for splice in [0, 3, 6]
+        .map(|offset| [(offset, 1, "x"), (offset, 1, "y")])
+        .concat()
+    {
+        fixture.edit_at(&base, splice);
+    }
+    let options = cdg_core::Options {
+        snapshot_interval: 1,
+        ..Default::default()
+    };
+    for expected_ranges in [vec![(0, 3), (4, 3), (8, 3)], vec![(5, 3), (9, 3)]] {
+        for _ in 0..2 {
+            fixture.document =
+                cdg_core::Document::open(fixture.document.get_source().clone(), options).unwrap();
+            assert_eq!(list_ranges(&mut fixture), expected_ranges);
+        }
+        let head = fixture.get_head();
+        let page = fixture
+            .document
+            .list_conflict_page(&head, None, 1, Some(1), Unit::Scalar);
+        assert_eq!(page.unwrap(), list_conflicts(&mut fixture)[1..2]);
+        fixture.edit_head((0, 0, "z"));
     }
 }
 
@@ -130,7 +306,7 @@ fn directory_keeps_a_colliding_path() {
 
 #[test]
 fn merge_lists_only_the_conflicts_that_it_adds() {
-    let mut fixture = Fixture::with_text("n=1; m=1");
+    let mut fixture = Fixture::with_text("n=1\n\nm=1");
     let base = fixture.get_head();
     fixture.edit_at(&base, (7, 1, "4"));
     fixture.edit_at(&base, (7, 1, "5"));
@@ -144,11 +320,11 @@ fn merge_lists_only_the_conflicts_that_it_adds() {
         .document
         .list_merge_conflicts(&target, &source, Some(100), Unit::Scalar)
         .unwrap();
-    assert_eq!(list_ranges(&mut fixture), [(7, 2)]);
+    assert_eq!(list_ranges(&mut fixture), [(5, 4)]);
     fixture
         .write(|writes| writes.merge_branch("subagent"))
         .unwrap();
-    assert_eq!(list_ranges(&mut fixture), [(2, 2), (8, 2)]);
+    assert_eq!(list_ranges(&mut fixture), [(0, 5), (6, 4)]);
     assert_eq!(list_conflicts(&mut fixture)[..1], added_conflicts);
 }
 
@@ -159,12 +335,11 @@ fn edit_randomly(fixture: &mut Fixture, rng: &mut StdRng, count: usize, max_dele
         fixture.edit_head((
             offset,
             rng.random_range(0..=max_delete_count.min(length - offset)),
-            "text",
+            "text\n",
         ));
     }
 }
 
-/// A merge scans only the text around the source's edits, so this file needs many B-tree leaves.
 #[test]
 fn merge_finds_the_same_overlaps_as_a_full_scan() {
     let mut conflict_count = 0;

@@ -187,7 +187,7 @@ impl Replica {
     }
 
     fn generate_commit(&mut self, rng: &mut StdRng) -> Result<Commit> {
-        let time_ms = rng.random_range(0..1 << 40);
+        let time_ms = rng.random_range(0..1 << 40) % 12_000;
         let past_version = Vec::from_iter(self.choose_delta(rng));
         if rng.random_bool(0.1) {
             self.writer.set_branch(BRANCHES.choose(rng).unwrap());

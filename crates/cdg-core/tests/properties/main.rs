@@ -5,6 +5,7 @@
 mod generator;
 mod model;
 mod model_conflicts;
+mod model_overlaps;
 
 use std::collections::BTreeMap;
 
@@ -125,7 +126,7 @@ fn check_version(
         for group in origins.chunk_by(PartialEq::eq) {
             let (length, message) = (group.len() as u64, expected.get_cause(group[0]));
             spans.push(BlameSpan {
-                certainty: Default::default(),
+                certainty: expected.model.deltas[&group[0]].header.certainty,
                 origin: None,
                 offset,
                 length,

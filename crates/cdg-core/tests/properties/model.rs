@@ -18,8 +18,8 @@ pub struct Delta {
     ancestors: BTreeSet<DeltaId>,
     depth: u64,
     offset: usize,
-    delete_count: usize,
-    text: Vec<char>,
+    pub delete_count: usize,
+    pub text: Vec<char>,
     /// The offset of `text` in the text of the run.
     text_offset: u32,
 }
@@ -253,6 +253,34 @@ impl FugueTree {
 }
 
 impl File {
+    /// Returns the current bounds of a range at the parents of `delta`.
+    pub fn map_range(&self, delta: &Delta, offset: u32, length: u32) -> (u64, u64) {
+        let old_text: Vec<_> = self
+            .characters
+            .iter()
+            .filter(|character| character.is_visible_before(delta))
+            .collect();
+        let get_start = |anchor: &Character| {
+            let before = self
+                .characters
+                .iter()
+                .take_while(|other| (other.origin, other.index) != (anchor.origin, anchor.index));
+            before
+                .filter(|character| character.deleters.is_empty())
+                .count() as u64
+        };
+        let get_end =
+            |anchor: &Character| get_start(anchor) + u64::from(anchor.deleters.is_empty());
+        match old_text
+            .get(..(offset + length) as usize)
+            .and_then(<[_]>::last)
+        {
+            None => (0, 0),
+            Some(last) if length == 0 => (get_end(last), get_end(last)),
+            Some(last) => (get_start(old_text[offset as usize]), get_end(last)),
+        }
+    }
+
     pub fn list_visible(&self) -> impl Iterator<Item = &Character> {
         self.characters
             .iter()
@@ -294,7 +322,10 @@ pub fn is_removal(operation: &Operation) -> bool {
 pub fn is_change(operation: &Operation) -> bool {
     !matches!(
         operation,
-        Operation::RemoveFile { .. } | Operation::Comment { .. } | Operation::Resolve { .. }
+        Operation::RemoveFile { .. }
+            | Operation::Comment { .. }
+            | Operation::Resolve { .. }
+            | Operation::MarkConflict { .. }
     )
 }
 
@@ -500,29 +531,7 @@ impl Version<'_> {
             else {
                 continue;
             };
-            let old_text: Vec<_> = file
-                .characters
-                .iter()
-                .filter(|character| character.is_visible_before(delta))
-                .collect();
-            let get_start = |anchor: &Character| {
-                let before = file.characters.iter().take_while(|other| {
-                    (other.origin, other.index) != (anchor.origin, anchor.index)
-                });
-                before
-                    .filter(|character| character.deleters.is_empty())
-                    .count() as u64
-            };
-            let get_end =
-                |anchor: &Character| get_start(anchor) + u64::from(anchor.deleters.is_empty());
-            let (start, end) = match old_text
-                .get(..(offset + length) as usize)
-                .and_then(<[_]>::last)
-            {
-                None => (0, 0),
-                Some(last) if length == 0 => (get_end(last), get_end(last)),
-                Some(last) => (get_start(old_text[offset as usize]), get_end(last)),
-            };
+            let (start, end) = file.map_range(delta, offset, length);
             comments.push(Comment {
                 comment: delta.id,
                 path: path.as_str().into(),

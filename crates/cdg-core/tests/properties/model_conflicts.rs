@@ -10,35 +10,6 @@ use crate::model::{
     File, Version, get_written_blob, get_written_path, is_change, is_removal, is_splice,
 };
 
-struct Region {
-    start: usize,
-    end: usize,
-    deletions: Vec<DeltaId>,
-    insertions: Vec<DeltaId>,
-}
-
-impl Region {
-    fn list_sides(&self) -> Vec<DeltaId> {
-        [&self.deletions[..], &self.insertions].concat()
-    }
-}
-
-fn join_regions(mut regions: Vec<Region>) -> Vec<Region> {
-    regions.sort_by_key(|region| region.start);
-    let mut joined = Vec::<Region>::new();
-    for region in regions {
-        match joined.last_mut().filter(|last| last.end >= region.start) {
-            Some(last) => {
-                last.end = last.end.max(region.end);
-                last.deletions.extend(region.deletions);
-                last.insertions.extend(region.insertions);
-            }
-            None => joined.push(region),
-        }
-    }
-    joined
-}
-
 fn find_competing_writes<T: PartialEq>(writes: Vec<(DeltaId, T)>) -> Option<Vec<DeltaId>> {
     writes
         .iter()
@@ -47,11 +18,11 @@ fn find_competing_writes<T: PartialEq>(writes: Vec<(DeltaId, T)>) -> Option<Vec<
 }
 
 impl Version<'_> {
-    fn descends_from_all(&self, id: DeltaId, sides: &[DeltaId]) -> bool {
+    pub fn descends_from_all(&self, id: DeltaId, sides: &[DeltaId]) -> bool {
         sides.iter().all(|&side| self.model.is_ancestor(side, id))
     }
 
-    fn is_resolved(&self, file: &File, sides: &[DeltaId]) -> bool {
+    pub fn is_resolved(&self, file: &File, sides: &[DeltaId]) -> bool {
         let resolutions = self.list_file_deltas(file.id, |operation| {
             matches!(operation, Operation::Resolve { .. })
         });
@@ -68,96 +39,8 @@ impl Version<'_> {
             messages: messages.into_iter().collect(),
             offset: None,
             length: None,
+            deltas: self.model.list_maximal(sides),
         }
-    }
-
-    fn list_overlaps(&self, file: &File) -> Vec<Region> {
-        let origins: Vec<_> = file
-            .list_visible()
-            .map(|character| character.origin)
-            .collect();
-        // Each edit with the closed interval of visible offsets that one of its characters touches.
-        let mut footprints = Vec::new();
-        let mut extents = BTreeMap::new();
-        let mut offset = 0;
-        for character in &file.characters {
-            let end = offset + usize::from(character.deleters.is_empty());
-            footprints.extend(
-                character
-                    .origin
-                    .iter()
-                    .chain(&character.deleters)
-                    .map(|&edit| (edit, offset, end)),
-            );
-            for &deletion in &character.deleters {
-                extents.entry(deletion).or_insert((offset, offset)).1 = offset;
-            }
-            offset = end;
-        }
-
-        let mut regions = Vec::new();
-        for character in file
-            .characters
-            .iter()
-            .filter(|character| character.deleters.len() > 1)
-        {
-            let start = character
-                .deleters
-                .iter()
-                .map(|id| extents[id].0)
-                .min()
-                .unwrap();
-            let end = character
-                .deleters
-                .iter()
-                .map(|id| extents[id].1)
-                .max()
-                .unwrap();
-            regions.push(Region {
-                start,
-                end,
-                deletions: character.deleters.clone(),
-                insertions: Vec::new(),
-            });
-        }
-        for (&deletion, &(start, end)) in &extents {
-            let inside = origins[start..end].iter().flatten().copied();
-            let insertions: Vec<_> = inside
-                .filter(|&origin| !self.model.is_ancestor(deletion, origin))
-                .collect();
-            if !insertions.is_empty() {
-                regions.push(Region {
-                    start,
-                    end,
-                    deletions: vec![deletion],
-                    insertions,
-                });
-            }
-        }
-
-        let is_open = |region: &Region| {
-            let sides = region.list_sides();
-            let mut touching = footprints
-                .iter()
-                .filter(|(_, start, end)| *start <= region.end && *end >= region.start);
-            !self.is_resolved(file, &sides)
-                && !touching.any(|(edit, ..)| self.descends_from_all(*edit, &sides))
-        };
-        regions.retain(is_open);
-        regions = join_regions(regions);
-        for region in &mut regions {
-            let is_replacement = |origin| {
-                region
-                    .deletions
-                    .iter()
-                    .any(|&deletion| self.model.is_ancestor(deletion, origin))
-            };
-            while region.start > 0 && origins[region.start - 1].is_some_and(is_replacement) {
-                region.start -= 1;
-            }
-        }
-        regions.retain(is_open);
-        join_regions(regions)
     }
 
     fn find_concurrent_changes(
@@ -238,11 +121,15 @@ impl Version<'_> {
         }
         conflicts.sort_by_key(|conflict| (conflict.path.clone(), conflict.kind));
         for (path, file) in files.iter().filter(|(_, file)| file.blob.is_none()) {
-            conflicts.extend(self.list_overlaps(file).iter().map(|region| Conflict {
-                offset: Some(region.start as u64),
-                length: Some((region.end - region.start) as u64),
-                ..self.create_conflict(ConflictKind::Overlap, path, &region.list_sides())
-            }));
+            conflicts.extend(
+                self.list_overlaps(file)
+                    .iter()
+                    .map(|(range, sides)| Conflict {
+                        offset: Some(range.start as u64),
+                        length: Some(range.len() as u64),
+                        ..self.create_conflict(ConflictKind::Overlap, path, sides)
+                    }),
+            );
         }
         conflicts
     }

@@ -6,7 +6,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cdg_core::{Conflict, ConflictKind, Unit};
+use cdg_core::{Conflict, ConflictKind, ConflictSide, Unit};
 use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::Worktree;
 use serde::Serialize;
@@ -15,6 +15,8 @@ use serde_json::json;
 use super::arguments::{PathFilter, list_lines, locate_offset, resolve_revision};
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
 use super::output::{FormatArguments, Printer, Style, truncate_text};
+
+const MAX_PRINTED_LINE_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct ConflictsArguments {
@@ -43,6 +45,9 @@ pub struct ConflictView {
     conflict: Conflict,
     #[serde(flatten)]
     excerpt: Option<Excerpt>,
+    /// The conflicting lines before either side changed them.
+    base: Option<String>,
+    sides: Vec<ConflictSide>,
 }
 
 #[derive(Default, Serialize)]
@@ -148,7 +153,13 @@ pub fn describe_conflicts(
                     text: truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH).into_owned(),
                 }
             });
+            let detail =
+                worktree
+                    .get_document()
+                    .describe_conflict(version, conflict, Unit::Scalar)?;
             report.conflicts.push(ConflictView {
+                base: detail.base,
+                sides: detail.sides,
                 conflict: conflict.clone(),
                 excerpt,
             });
@@ -158,7 +169,13 @@ pub fn describe_conflicts(
 }
 
 pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Result<()> {
-    for ConflictView { conflict, excerpt } in &report.conflicts {
+    for ConflictView {
+        conflict,
+        excerpt,
+        base,
+        sides,
+    } in &report.conflicts
+    {
         let kind = match conflict.kind {
             ConflictKind::Overlap => "overlapping edits",
             ConflictKind::Rename => "competing renames",
@@ -180,11 +197,18 @@ pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Re
         if let Some(excerpt) = excerpt {
             printer.print_line(format!("    {}", excerpt.text))?;
         }
-        for chain in conflict
-            .messages
-            .iter()
-            .map(|message| &report.chains[message])
-        {
+        if let Some(base) = base {
+            printer.print_line("  base")?;
+            print_lines(printer, base)?;
+        }
+        for side in sides {
+            let line = side
+                .line
+                .map(|line| format!(", line {line}"))
+                .unwrap_or_default();
+            printer.print_line(format!("  {} on {}{line}", side.author, side.branch))?;
+            print_lines(printer, side.text.as_deref().unwrap_or_default())?;
+            let chain = &report.chains[&side.message];
             printer.print_line(format!("  * {}", chain[0].format_summary()))?;
             if let Some(prompt) = chain[1..].last() {
                 printer.print_line(format!("    {}", prompt.format_summary()))?;
@@ -192,4 +216,17 @@ pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Re
         }
     }
     Ok(())
+}
+
+fn print_lines(printer: &mut Printer, text: &str) -> io::Result<()> {
+    let mut lines = text.lines();
+    for line in lines.by_ref().take(MAX_PRINTED_LINE_COUNT) {
+        printer.print_line(format!(
+            "    | {}",
+            truncate_text(line, MAX_PREVIEW_LINE_LENGTH)
+        ))?;
+    }
+    lines
+        .next()
+        .map_or(Ok(()), |_| printer.print_line("    | ..."))
 }

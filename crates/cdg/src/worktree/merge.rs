@@ -11,7 +11,7 @@ use cdg_core::Unit;
 use cdg_worktree::{Layout, Worktree};
 use serde_json::json;
 
-use super::conflicts::{describe_conflicts, list_conflicts, print_conflicts};
+use super::conflicts::{describe_conflicts, print_conflicts};
 use super::output::{FormatArguments, Printer, format_count};
 use super::sync::print_checkout;
 
@@ -44,19 +44,22 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let paths: BTreeSet<_> = changed_files
         .filter_map(|diff| Some(diff.new.or(diff.old)?.path))
         .collect();
-    let mut conflicts = document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?;
-    let mut report = None;
-    if !arguments.dry_run {
-        worktree.write_at(None, |transaction| Ok(transaction.merge_branch(&branch)?))?;
-        report = Some(worktree.update_files()?);
-        if !conflicts.is_empty() {
-            // The checkout clears the conflicts between a change and its duplicate from git.
-            let (_, remaining) = list_conflicts(&mut worktree, &[])?;
-            let remaining_paths =
-                BTreeSet::from_iter(remaining.into_iter().map(|conflict| conflict.path));
-            conflicts.retain(|conflict| remaining_paths.contains(&conflict.path));
-        }
-    }
+    let (conflicts, merged, report) = if arguments.dry_run {
+        (
+            document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?,
+            merged,
+            None,
+        )
+    } else {
+        let (conflicts, merged) = worktree.write_at(None, |transaction| {
+            transaction.merge_branch(&branch)?;
+            Ok((
+                transaction.list_merge_conflicts(None, Unit::Scalar)?,
+                transaction.get_version().clone(),
+            ))
+        })?;
+        (conflicts, merged, Some(worktree.update_files()?))
+    };
     let description = describe_conflicts(&mut worktree, &merged, &conflicts)?;
     let result = json!({
         "branch": branch, "merged": !was_merged && !arguments.dry_run, "version": worktree.get_head()?,

@@ -1,0 +1,56 @@
+//! Ranges that follow their characters through later edits.
+
+use std::ops::Range;
+
+use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::Weave;
+
+use crate::Result;
+
+/// The text from a first character to a last one. An empty range stays after the character before it.
+#[derive(Clone, Copy)]
+pub(super) struct AnchoredRange {
+    /// `offset` and `length` count scalars at the parents of this delta.
+    pub delta: DeltaId,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl AnchoredRange {
+    /// Returns each of `ranges` in the version `clock`. A range past the end of its text gives `0..0`.
+    pub fn map_ranges(
+        ranges: &[Self],
+        weave: &mut Weave,
+        graph: &Graph,
+        clock: Clock,
+    ) -> Result<Vec<Range<u32>>> {
+        let list_anchors = |range: &Self| {
+            let parents = graph
+                .get_parent_clock(range.delta)
+                .expect("the delta was ingested");
+            let last = range.offset.saturating_add(range.length).saturating_sub(1);
+            [(parents, range.offset.min(last)), (parents, last)]
+        };
+        let anchors = weave.map_anchors(
+            graph,
+            &Vec::from_iter(ranges.iter().flat_map(list_anchors)),
+            clock,
+        )?;
+        let map_range = |(range, anchors): (&Self, &[Option<(u32, bool)>])| {
+            let &[Some((start, _)), Some((last, is_last_visible))] = anchors else {
+                return 0..0;
+            };
+            let end = last + u32::from(is_last_visible);
+            match (range.offset, range.length) {
+                (0, 0) => 0..0,
+                (_, 0) => end..end,
+                _ => start..end,
+            }
+        };
+        Ok(ranges
+            .iter()
+            .zip(anchors.chunks(2))
+            .map(map_range)
+            .collect())
+    }
+}

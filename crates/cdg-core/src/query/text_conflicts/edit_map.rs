@@ -1,0 +1,169 @@
+//! The edits of one version of a file, by line.
+//!
+//! Each line and each gap between lines is a *slot*: `2k` is the gap before line `k`, and `2k + 1`
+//! is that line. Text that was deleted at the start of a line is in the gap before it.
+
+use std::ops::{Range, RangeInclusive};
+
+use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::{Span, Weave};
+
+use super::lines::Lines;
+use crate::Result;
+
+/// Adjacent characters of one slot that consecutive deltas inserted or deleted.
+pub(super) struct EditSpan {
+    slot: usize,
+    /// The indexes of the characters in the file, counting deleted ones.
+    positions: Range<u32>,
+    pub first_id: DeltaId,
+    /// The change of the sequence number from one character to the next.
+    step: i32,
+    /// For a deletion, the insertion of its characters.
+    deleted: Option<Span>,
+}
+
+impl EditSpan {
+    fn get_id(&self, index: u32) -> DeltaId {
+        let distance = index.wrapping_mul(self.step as u32);
+        DeltaId::new(
+            self.first_id.actor,
+            self.first_id.sequence.wrapping_add(distance),
+        )
+    }
+
+    pub fn get_earliest_id(&self) -> DeltaId {
+        self.first_id
+            .min(self.get_id(self.positions.len() as u32 - 1))
+    }
+
+    pub fn get_latest_id(&self) -> DeltaId {
+        self.first_id
+            .max(self.get_id(self.positions.len() as u32 - 1))
+    }
+}
+
+/// What the edits that only one of two versions contains did to some slots.
+#[derive(Default)]
+pub(super) struct Effect {
+    /// The edits. An ID may repeat. Deleting text that the other version never had is no edit.
+    pub ids: Vec<DeltaId>,
+    pub has_insertions: bool,
+    /// The positions of the deleted characters, as sorted, maximal ranges.
+    pub deletions: Vec<Range<u32>>,
+}
+
+impl Effect {
+    /// Returns the effect of those of `spans` that are in `clock` but not in `other_clock`.
+    pub fn compute(graph: &Graph, spans: &[EditSpan], clock: Clock, other_clock: Clock) -> Self {
+        let mut effect = Self::default();
+        for span in spans {
+            if !graph.includes(clock, span.get_earliest_id())
+                || graph.includes(other_clock, span.get_latest_id())
+            {
+                continue;
+            }
+            let length = span.positions.len() as u32;
+            let is_uniform = span.step == 0 && span.deleted.is_none_or(|deleted| !deleted.is_typed);
+            let (part_count, part_length) = if is_uniform { (1, length) } else { (length, 1) };
+            for index in 0..part_count {
+                let id = span.get_id(index);
+                let insertion = span.deleted.and_then(|deleted| {
+                    Some(
+                        deleted
+                            .origin?
+                            .advance_by(index * u32::from(deleted.is_typed)),
+                    )
+                });
+                if !graph.includes(clock, id)
+                    || graph.includes(other_clock, id)
+                    || insertion.is_some_and(|insertion| !graph.includes(other_clock, insertion))
+                {
+                    continue;
+                }
+                effect.ids.push(id);
+                let start = span.positions.start + index;
+                match span.deleted {
+                    Some(_) => effect.deletions.push(start..start + part_length),
+                    None => effect.has_insertions = true,
+                }
+            }
+        }
+        crate::query::join_ranges(&mut effect.deletions);
+        effect
+    }
+}
+
+pub(super) struct EditMap {
+    spans: Vec<EditSpan>,
+}
+
+impl EditMap {
+    /// `lines` is the text of `weave` at `clock`.
+    pub fn build(
+        weave: &mut Weave,
+        graph: &Graph,
+        clock: Clock,
+        lines: &Lines<'_>,
+    ) -> Result<Self> {
+        let (mut spans, mut position, mut line) = (Vec::new(), 0, 0);
+        let mut advance_to = |offset: u32| {
+            while line + 1 < lines.get_count() && lines.get_start(line + 1) <= offset {
+                line += 1;
+            }
+            line
+        };
+        weave.visit_fragments(graph, clock, |fragment| {
+            let (offset, span) = (fragment.offset, fragment.span);
+            for deleter in fragment.deleters {
+                let line = advance_to(offset);
+                spans.push(EditSpan {
+                    slot: 2 * line + usize::from(lines.get_start(line) < offset),
+                    positions: position..position + span.length,
+                    first_id: deleter.id,
+                    step: deleter.step,
+                    deleted: Some(span),
+                });
+            }
+            let mut start = 0;
+            while let Some(origin) = span
+                .origin
+                .filter(|_| fragment.deleters.is_empty() && start < span.length)
+            {
+                let line = advance_to(offset + start);
+                let end = lines
+                    .get_start(line + 1)
+                    .saturating_sub(offset)
+                    .clamp(start + 1, span.length);
+                spans.push(EditSpan {
+                    slot: 2 * line + 1,
+                    positions: position + start..position + end,
+                    first_id: origin.advance_by(start * u32::from(span.is_typed)),
+                    step: span.is_typed.into(),
+                    deleted: None,
+                });
+                start = end;
+            }
+            position += span.length;
+        })?;
+        Ok(Self { spans })
+    }
+
+    fn list_slots(&self, slots: RangeInclusive<usize>) -> &[EditSpan] {
+        let spans = &self.spans[self
+            .spans
+            .partition_point(|span| span.slot < *slots.start())..];
+        &spans[..spans.partition_point(|span| span.slot <= *slots.end())]
+    }
+
+    pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {
+        self.list_slots(2 * line + 1..=2 * line + 1)
+    }
+
+    /// Lists the edits of `lines` and the gaps around them. An empty range stands for a gap and the
+    /// lines around it.
+    pub fn list_edits(&self, lines: &Range<usize>) -> &[EditSpan] {
+        let margin = usize::from(lines.is_empty());
+        self.list_slots((2 * lines.start).saturating_sub(margin)..=2 * lines.end + margin)
+    }
+}

@@ -1,0 +1,127 @@
+//! Conflict markers, which are only a view of a file and are never recorded.
+
+use serde::{Deserialize, Serialize};
+
+use super::lines::Lines;
+use crate::{ConflictSide, Document, Result, Source, Unit};
+
+const MIN_MARKER_LENGTH: usize = 7;
+
+/// The text of a file with both sides of each overlap between conflict markers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarkedText {
+    pub text: String,
+    separator: String,
+    blocks: Vec<MarkedBlock>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct MarkedBlock {
+    opening_marker: String,
+    closing_marker: String,
+    /// The text of the thread that the block replaces.
+    merged: String,
+}
+
+impl MarkedText {
+    fn is_marker(&self, line: &str) -> bool {
+        let line = line.trim_end();
+        self.blocks.iter().any(|block| {
+            [
+                &block.opening_marker,
+                &self.separator,
+                &block.closing_marker,
+            ]
+            .iter()
+            .any(|marker| *marker == line)
+        })
+    }
+
+    /// Returns whether `edited`, a later state of the text, still has one of its markers.
+    pub fn has_markers(&self, edited: &str) -> bool {
+        edited.lines().any(|line| self.is_marker(line))
+    }
+
+    /// Returns the text to record for `edited`, a later state of the text. A block that still has
+    /// its opening and closing markers counts as unchanged.
+    pub fn remove_markers(&self, edited: &str) -> String {
+        let (mut text, mut lines) = (String::new(), edited.split_inclusive('\n'));
+        while let Some(line) = lines.next() {
+            let mut later_lines = lines.clone();
+            if let Some(block) = self
+                .blocks
+                .iter()
+                .find(|block| block.opening_marker == line.trim_end())
+                && later_lines.any(|line| line.trim_end() == block.closing_marker)
+            {
+                text.push_str(&block.merged);
+                lines = later_lines;
+            } else if !self.is_marker(line) {
+                text.push_str(line);
+            }
+        }
+        text
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Returns the text file at `path` with its overlaps as conflict markers.
+    pub fn format_conflict_markers(
+        &mut self,
+        version: &[cdg_graph::DeltaId],
+        path: &str,
+    ) -> Result<MarkedText> {
+        let merged_text = self.read_file(version, path)?;
+        let lines = Lines::new(&merged_text);
+        let line_break = if merged_text.contains("\r\n") {
+            "\r\n"
+        } else {
+            "\n"
+        };
+        let mut separator = "=".repeat(MIN_MARKER_LENGTH);
+        while merged_text.lines().any(|line| line.trim_end() == separator) {
+            separator.push('=');
+        }
+        let (mut text, mut blocks, mut end) = (String::new(), Vec::new(), 0);
+        for conflict in self.list_conflicts(version, Some(path), None, Unit::Scalar)? {
+            let Some((offset, length)) = conflict.offset.zip(conflict.length) else {
+                continue;
+            };
+            let detail = self.describe_conflict(version, &conflict, Unit::Scalar)?;
+            let format_marker = |symbol: &str, side: &ConflictSide| {
+                let (branch, author) = (side.branch.escape_debug(), side.author.escape_debug());
+                format!(
+                    "{} {branch} ({author}, conflict {})",
+                    symbol.repeat(separator.len()),
+                    blocks.len() + 1
+                )
+            };
+            let block = MarkedBlock {
+                opening_marker: format_marker("<", &detail.sides[0]),
+                closing_marker: format_marker(">", &detail.sides[detail.sides.len() - 1]),
+                merged: detail.merged.unwrap_or_default(),
+            };
+            text.push_str(lines.get_text(end..offset as u32));
+            for (index, side) in detail.sides.iter().enumerate() {
+                let marker = if index == 0 {
+                    &block.opening_marker
+                } else {
+                    &separator
+                };
+                text.extend([marker, line_break, side.text.as_deref().unwrap_or_default()]);
+                if !text.ends_with('\n') {
+                    text.push_str(line_break);
+                }
+            }
+            text.extend([&block.closing_marker, line_break]);
+            blocks.push(block);
+            end = (offset + length) as u32;
+        }
+        text.push_str(&merged_text[lines.get_byte_offset(end)..]);
+        Ok(MarkedText {
+            text,
+            separator,
+            blocks,
+        })
+    }
+}

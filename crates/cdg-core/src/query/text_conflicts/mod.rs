@@ -1,0 +1,15 @@
+//! Conflicts within the text of a file. `docs/data-model.md` defines them.
+
+mod details;
+mod duplicates;
+mod edit_map;
+mod lines;
+mod markers;
+mod merge_check;
+mod overlaps;
+mod three_way;
+
+pub use details::{ConflictDetail, ConflictSide};
+pub use markers::MarkedText;
+pub(crate) use merge_check::FileCheck;
+pub(super) use overlaps::Overlap;

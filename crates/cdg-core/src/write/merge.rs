@@ -1,0 +1,126 @@
+//! Merges: the marker, the deletion of duplicate changes, and the records of the three-way check.
+
+use cdg_delta::limits::{MAX_PARENT_COUNT, MAX_REFERENCE_COUNT};
+use cdg_delta::{ConflictRecord, Operation, RunBody};
+use cdg_graph::{DeltaId, Frontier};
+
+use super::files::TreeStatus;
+use crate::query::MergeCheck;
+use crate::{Conflict, Error, Result, Source, Transaction, Unit};
+
+impl<S: Source> Transaction<'_, S> {
+    /// Merges the head of `branch`, deletes the second copy of each change that both sides made, and
+    /// records the three-way check of each text file that both changed.
+    ///
+    /// Returns `false`, and writes nothing, if `branch` is already merged. It must be the first write.
+    pub fn merge_branch(&mut self, branch: &str) -> Result<bool> {
+        let (target, source) = (self.commit.version.clone(), self.document.get_head(branch)?);
+        if source
+            .iter()
+            .all(|&id| self.document.index.graph.includes(self.clock, id))
+        {
+            return Ok(false);
+        }
+        let check = self.check_merge(&target, &source)?;
+        self.commit.version = target.iter().chain(source.iter()).copied().collect();
+        self.add_marker(
+            Operation::Merge {
+                source_branch: branch.into(),
+            },
+            &source,
+        )
+        .inspect_err(|_| self.commit.version = target)?;
+        self.clock = check.clock;
+        self.write_check(&check)?;
+        self.merge_check = Some(check);
+        Ok(true)
+    }
+
+    /// Lists up to `limit` conflicts that [`Self::merge_branch`] added, with offsets at its result.
+    pub fn list_merge_conflicts(
+        &mut self,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        match &self.merge_check {
+            Some(check) => self
+                .document
+                .list_checked_conflicts(check, true, limit, unit),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Does what [`Self::merge_branch`] does after its marker, for `local_version` and the received
+    /// tips that are concurrent with it. Returns whether that wrote anything. It must be the first
+    /// write, at a version that contains `local_version`.
+    pub fn reconcile_changes(&mut self, local_version: &[DeltaId]) -> Result<bool> {
+        let local_clock = self.document.get_clock(local_version)?;
+        let graph = &self.document.index.graph;
+        let tips = self.commit.version.iter().copied();
+        let received = Frontier::from_iter(tips.filter(|&id| !graph.includes(local_clock, id)));
+        if received.is_empty()
+            || local_version
+                .iter()
+                .any(|&id| !graph.includes(self.clock, id))
+            || self.document.contains_version(&received, local_version)?
+        {
+            return Ok(false);
+        }
+        let mut check = self.check_merge(local_version, &received)?;
+        self.document.retain_effective_checks(&mut check)?;
+        self.write_check(&check)?;
+        Ok(!self.commit.runs.is_empty())
+    }
+
+    fn check_merge(&mut self, target: &[DeltaId], source: &[DeltaId]) -> Result<MergeCheck> {
+        if !self.commit.runs.is_empty() {
+            return Err(Error::MergeAfterWrite);
+        }
+        self.tree_status = TreeStatus::Unloaded;
+        self.document.check_merge(target, source)
+    }
+
+    fn write_check(&mut self, check: &MergeCheck) -> Result<()> {
+        let marker_cause = self.get_marker_cause(&check.versions[1]);
+        let cause = std::mem::replace(&mut self.cause, marker_cause);
+        let result = check.files.iter().try_for_each(|file| {
+            let entry = &file.state.entry;
+            if !file.duplicates.is_empty() {
+                let splices = file
+                    .duplicates
+                    .iter()
+                    .rev()
+                    .map(|range| (range.start.into(), range.len() as u64, ""));
+                self.edit_file(&entry.path, &Vec::from_iter(splices), Unit::Scalar)?;
+            }
+            // Without a record, concurrent edits of adjacent lines still conflict.
+            if check
+                .versions
+                .iter()
+                .any(|version| version.len() > MAX_PARENT_COUNT)
+            {
+                return Ok(());
+            }
+            let groups = file
+                .regions
+                .chunks(file.regions.len().div_ceil(MAX_REFERENCE_COUNT).max(1));
+            let regions =
+                groups.map(|group| (group[0].start, group[group.len() - 1].end - group[0].start));
+            let record = ConflictRecord {
+                sides: check.versions.clone(),
+                regions: regions.collect(),
+            }
+            .into();
+            self.add_run(
+                Operation::MarkConflict {
+                    file: entry.file,
+                    record,
+                },
+                RunBody::default(),
+            )
+            .map(drop)
+        });
+        self.cause = cause;
+        result
+    }
+}

@@ -1,0 +1,298 @@
+//! The rules of the model for conflicts within a text, character by character.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use cdg_delta::{ConflictRecord, Operation};
+use cdg_graph::DeltaId;
+
+use crate::model::{File, Version};
+
+/// The insertion of a visible character, or the deletion of a character.
+struct Edit {
+    id: DeltaId,
+    /// Twice the line, plus one unless the character was deleted at the start of the line.
+    slot: usize,
+    /// The index and the inserting delta of the deleted character.
+    deleted: Option<(usize, Option<DeltaId>)>,
+}
+
+/// Lines or offsets, and the conflicting deltas.
+type Region = (Range<usize>, Vec<DeltaId>);
+
+struct Text<'a> {
+    version: &'a Version<'a>,
+    file: &'a File,
+    /// The offset of each line, and then the length.
+    starts: Vec<usize>,
+    edits: Vec<Edit>,
+    records: Vec<(DeltaId, &'a ConflictRecord)>,
+}
+
+fn list_ids(edits: &[&Edit]) -> Vec<DeltaId> {
+    edits.iter().map(|edit| edit.id).collect()
+}
+
+impl Text<'_> {
+    fn is_in_version(&self, id: DeltaId, version: &[DeltaId]) -> bool {
+        version
+            .iter()
+            .any(|&tip| self.version.model.is_ancestor(id, tip))
+    }
+
+    fn list_edits(&self, lines: &Range<usize>) -> Vec<&Edit> {
+        let margin = usize::from(lines.is_empty());
+        self.edits
+            .iter()
+            .filter(|edit| {
+                edit.slot + margin >= 2 * lines.start && edit.slot <= 2 * lines.end + margin
+            })
+            .collect()
+    }
+
+    fn list_effects(&self, lines: &Range<usize>, versions: [&[DeltaId]; 2]) -> [Vec<&Edit>; 2] {
+        [0, 1].map(|side| {
+            let mut edits = self.list_edits(lines);
+            let is_in_other = |id| self.is_in_version(id, versions[1 - side]);
+            edits.retain(|edit| {
+                self.is_in_version(edit.id, versions[side])
+                    && !is_in_other(edit.id)
+                    && edit
+                        .deleted
+                        .and_then(|(_, origin)| origin)
+                        .is_none_or(is_in_other)
+            });
+            edits
+        })
+    }
+
+    fn is_live_typing(&self, [first, second]: &[Vec<&Edit>; 2]) -> bool {
+        let deltas = Vec::from_iter(
+            first
+                .iter()
+                .chain(second)
+                .map(|edit| &self.version.model.deltas[&edit.id]),
+        );
+        let is_shared = |edit: &&Edit| {
+            edit.deleted.is_some() && second.iter().any(|other| other.deleted == edit.deleted)
+        };
+        !deltas.is_empty()
+            && !first.iter().any(is_shared)
+            && deltas.iter().all(|delta| {
+                delta.delete_count + delta.text.len() == 1
+                    && deltas.iter().all(|other| {
+                        other.header.branch == delta.header.branch
+                            && other.header.time_ms <= delta.header.time_ms + 5000
+                    })
+            })
+    }
+
+    fn is_checked(&self, pair: [DeltaId; 2]) -> bool {
+        self.records.iter().any(|(_, record)| {
+            let [first, second] = pair.map(|id| {
+                record
+                    .sides
+                    .each_ref()
+                    .map(|side| self.is_in_version(id, side))
+            });
+            first[0] != first[1] && second == [first[1], first[0]]
+        })
+    }
+
+    fn deletes_duplicate(&self, id: DeltaId) -> bool {
+        self.records.iter().any(|(record_id, record)| {
+            self.is_in_version(id, &[*record_id])
+                && !record.sides.iter().any(|side| self.is_in_version(id, side))
+        })
+    }
+
+    fn has_conflict(&self, line: usize, tips: &[DeltaId]) -> bool {
+        let mut distinct_tips = Vec::new();
+        'tips: for &tip in tips {
+            for &other in &distinct_tips {
+                if self.version.is_resolved(self.file, &[tip, other])
+                    || self.is_checked([tip, other])
+                {
+                    continue;
+                }
+                let effects = self.list_effects(&(line..line), [&[tip], &[other]]);
+                let [first, second] = effects
+                    .each_ref()
+                    .map(|edits| BTreeSet::from_iter(edits.iter().map(|edit| edit.deleted)));
+                if first == second && !first.contains(&None) {
+                    continue 'tips;
+                }
+                let is_redundant = |id, effect: &BTreeSet<_>, other| {
+                    effect.is_empty()
+                        || (!effect.contains(&None)
+                            && effect.is_subset(other)
+                            && self.deletes_duplicate(id))
+                };
+                if !is_redundant(tip, &first, &second)
+                    && !is_redundant(other, &second, &first)
+                    && !self.is_live_typing(&effects)
+                {
+                    return true;
+                }
+            }
+            distinct_tips.push(tip);
+        }
+        false
+    }
+
+    fn join_regions(&self, mut regions: Vec<Region>) -> Vec<Region> {
+        regions.sort_by_key(|(lines, _)| lines.start);
+        let mut joined = Vec::<Region>::new();
+        for (mut lines, mut sides) in regions {
+            if let Some((previous, previous_sides)) =
+                joined.pop_if(|(previous, _)| previous.end >= lines.start)
+            {
+                lines = previous.start..previous.end.max(lines.end);
+                sides.extend(previous_sides);
+            }
+            joined.push((lines, self.version.model.list_maximal(&sides).to_vec()));
+        }
+        joined
+    }
+
+    fn list_unchecked_regions(&self) -> Vec<Region> {
+        let line_count = self.starts.len() - 1;
+        let list_tips = |line| {
+            self.version
+                .model
+                .list_maximal(&list_ids(&self.list_edits(&(line..line))))
+                .to_vec()
+        };
+        let gaps = Vec::from_iter(
+            (0..=line_count).filter(|&line| self.has_conflict(line, &list_tips(line))),
+        );
+        let mut regions = Vec::<Region>::new();
+        for &gap in &gaps {
+            let sides = list_tips(gap);
+            let is_changed = |&line: &usize| {
+                self.edits.iter().any(|edit| {
+                    edit.slot == 2 * line + 1
+                        && self.is_in_version(edit.id, &sides)
+                        && sides
+                            .iter()
+                            .any(|&side| !self.is_in_version(edit.id, &[side]))
+                })
+            };
+            let before = regions.last().map_or(0, |(lines, _)| lines.end)..gap;
+            let after = gap..gaps
+                .iter()
+                .copied()
+                .find(|&next| next > gap)
+                .unwrap_or(line_count);
+            regions.push((
+                gap - before.rev().take_while(is_changed).count()
+                    ..gap + after.take_while(is_changed).count(),
+                sides,
+            ));
+        }
+        let mut regions = self.join_regions(regions);
+        regions.retain(|(lines, sides)| {
+            !self
+                .list_edits(lines)
+                .iter()
+                .any(|edit| self.version.descends_from_all(edit.id, sides))
+        });
+        for (lines, sides) in &mut regions {
+            sides.extend(list_ids(&self.list_edits(lines)));
+        }
+        regions
+    }
+
+    fn find_recorded_region(
+        &self,
+        id: DeltaId,
+        record: &ConflictRecord,
+        (offset, length): (u32, u32),
+    ) -> Option<Region> {
+        let (start, end) = self
+            .file
+            .map_range(&self.version.model.deltas[&id], offset, length);
+        let count_lines = |end: u64| {
+            self.starts[..self.starts.len() - 1]
+                .iter()
+                .filter(|&&start| (start as u64) < end)
+                .count()
+        };
+        let lines = count_lines(start + 1) - 1..count_lines(end);
+        let effects = self.list_effects(&lines, [&record.sides[0], &record.sides[1]]);
+        let sides = [0, 1]
+            .map(|side| {
+                if effects[side].is_empty() {
+                    record.sides[side].to_vec()
+                } else {
+                    list_ids(&effects[side])
+                }
+            })
+            .concat();
+        let is_correction = |edit: &&Edit| {
+            !self.is_in_version(edit.id, &[id]) && self.version.descends_from_all(edit.id, &sides)
+        };
+        let is_cleared = self.is_live_typing(&effects)
+            || self.version.is_resolved(self.file, &sides)
+            || self.list_edits(&lines).iter().any(is_correction);
+        (!is_cleared).then_some((lines, sides))
+    }
+}
+
+impl Version<'_> {
+    pub fn list_overlaps(&self, file: &File) -> Vec<Region> {
+        let (mut starts, mut edits, mut offset) = (vec![0], Vec::new(), 0);
+        for (index, character) in file.characters.iter().enumerate() {
+            let line = starts.len() - 1;
+            let (slot, deleted) = (
+                2 * line + usize::from(starts[line] < offset),
+                Some((index, character.origin)),
+            );
+            edits.extend(
+                character
+                    .deleters
+                    .iter()
+                    .map(|&id| Edit { id, slot, deleted }),
+            );
+            if character.deleters.is_empty() {
+                edits.extend(character.origin.map(|id| Edit {
+                    id,
+                    slot: 2 * line + 1,
+                    deleted: None,
+                }));
+                offset += 1;
+                starts.extend((character.value == '\n').then_some(offset));
+            }
+        }
+        starts.push(offset);
+        let records = self
+            .deltas
+            .iter()
+            .filter_map(|delta| match &delta.header.operation {
+                Operation::MarkConflict { file: id, record } if *id == file.id => {
+                    Some((delta.id, &**record))
+                }
+                _ => None,
+            });
+        let text = Text {
+            version: self,
+            file,
+            starts,
+            edits,
+            records: records.collect(),
+        };
+        let mut regions = text.list_unchecked_regions();
+        for &(id, record) in &text.records {
+            regions.extend(
+                record
+                    .regions
+                    .iter()
+                    .filter_map(|&region| text.find_recorded_region(id, record, region)),
+            );
+        }
+        let regions = text.join_regions(regions).into_iter();
+        regions
+            .map(|(lines, sides)| (text.starts[lines.start]..text.starts[lines.end], sides))
+            .collect()
+    }
+}
