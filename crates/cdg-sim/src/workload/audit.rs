@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_node::ShardId;
-use cdg_protocol::client::MemoryStore;
+use cdg_protocol::client::{MemoryStore, Until};
 use cdg_protocol::get_thread_shard;
-use cdg_protocol::host::read_thread_chunks;
+use cdg_protocol::host::read_stored_chunks;
 use cdg_protocol::store::{MemoryShards, WriteBatch};
 
 use super::{StoreCopy, Workload};
@@ -68,6 +68,7 @@ impl Workload {
                 cluster,
                 &self.threads[replica.thread_index],
                 LIVENESS_TIMEOUT,
+                Until::Complete,
             );
             self.update_replica(cluster, index, |_, _| {})?;
         }
@@ -138,7 +139,7 @@ impl Workload {
                 .iter()
                 .filter(|thread| get_thread_shard(&thread.name, shard_count) == shard)
             {
-                let chunks = read_thread_chunks(reader, shard, &thread.name);
+                let chunks = read_stored_chunks(reader, shard, &thread.name);
                 thread.check_erasure(&chunks.expect("the thread log is valid"))?;
             }
         }

@@ -41,8 +41,11 @@ pub(super) fn create_random_commit(
         let messages = document.list_message_ids(&head)?;
         // The latest messages are often not uploaded yet.
         let candidates = messages.iter().rev().take(1 << random.random_range(1..8));
-        if let Some(&message) = candidates.choose(random) {
-            let redaction = document.locate_message(message)?;
+        if let Some(&message) = candidates.choose(random)
+            && let redaction = document.locate_message(message)
+            && !matches!(redaction, Err(cdg_core::Error::MissingTranscript(_)))
+        {
+            let redaction = redaction?;
             let mut transaction = document.begin_transaction(writer, None, TIME_MS)?;
             model
                 .redactions
@@ -68,7 +71,7 @@ pub(super) fn create_random_commit(
 
     text_files.retain(|file| file.blob.is_none());
     let existing_path = text_files.choose(random).map(|file| &*file.path);
-    if let Some(path) = existing_path.filter(|_| random.random_ratio(3, 4)) {
+    if let Some(path) = existing_path.filter(|_| random.random_ratio(2, 3)) {
         let text = document.read_file(&head, path)?;
         return create_edit(
             random,
@@ -105,7 +108,7 @@ fn create_file_or_message(
             transaction.create_file(&path, "", FileMode::Regular)?
         }
         _ => {
-            let max_bytes = if random.random_ratio(1, 4) {
+            let max_bytes = if random.random() {
                 MAX_LARGE_MESSAGE_BYTES
             } else {
                 40

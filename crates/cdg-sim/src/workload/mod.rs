@@ -9,7 +9,7 @@ mod store;
 
 use std::time::Duration;
 
-use cdg_protocol::client::MemoryStore;
+use cdg_protocol::client::{MemoryStore, Until};
 use rand::Rng;
 
 use self::model::ThreadModel;
@@ -106,14 +106,19 @@ impl Workload {
         let index = cluster.get_random().random_range(0..self.replicas.len());
         let replica = &mut self.replicas[index];
         let model = &mut self.threads[replica.thread_index];
-        match cluster.get_random().random_range(0..100) {
+        let random = cluster.get_random();
+        let timeout = Duration::from_millis(random.random_range(10..10_000));
+        let until = if random.random() {
+            Until::Files
+        } else {
+            Until::Complete
+        };
+        match random.random_range(0..100) {
             0..22 => replica.save_random_write(cluster, model)?,
-            22..32 => {
-                let timeout = Duration::from_millis(cluster.get_random().random_range(10..10_000));
-                replica.start_sync(cluster, model, timeout);
-            }
-            32..36 => replica.set_live(cluster.get_random().random_ratio(2, 3)),
+            22..32 => replica.start_sync(cluster, model, timeout, until),
+            32..36 => replica.set_live(random.random_ratio(2, 3).then_some(until)),
             36..38 => replica.check_state(model)?,
+            38..46 => replica.fetch_transcript(cluster, timeout),
             _ => {
                 self.probes.send_probes(cluster);
                 return Ok(());

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_core::{Document, MemorySource, StateHash, Unit};
-use cdg_delta::{BlobId, Chunk, REDACTION_PLACEHOLDER, Run, RunBody};
+use cdg_delta::{BlobId, Chunk, REDACTION_PLACEHOLDER, Run, RunBody, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::ThreadName;
 use cdg_protocol::client::MemoryStore;
@@ -35,8 +35,10 @@ pub(super) struct ThreadModel {
     /// Pairs of a message and a delta that redacts it.
     pub redactions: Vec<(DeltaId, DeltaId)>,
     pub redacted_blobs: BTreeSet<BlobId>,
+    /// One run for each delta.
     runs: BTreeMap<DeltaId, Run>,
-    state_hashes: BTreeMap<DeltaSet, StateHash>,
+    /// The hashes of the files, and of the whole state if the key's flag is set.
+    state_hashes: BTreeMap<(DeltaSet, bool), StateHash>,
     character_count: u32,
 }
 
@@ -48,6 +50,12 @@ fn is_erased(body: &RunBody) -> bool {
     body.get_text()
         .chars()
         .all(|character| character == REDACTION_PLACEHOLDER)
+}
+
+/// Lists each delta of `run` as its own run.
+pub(super) fn split_run(run: &Run) -> impl Iterator<Item = Run> {
+    (run.header.id.sequence..run.header.get_end_sequence())
+        .map(|sequence| run.slice(sequence..sequence + 1))
 }
 
 impl ThreadModel {
@@ -75,10 +83,12 @@ impl ThreadModel {
 
     pub fn record_run(&mut self, run: &Run) {
         self.acknowledged.entry(run.header.id.actor).or_default();
-        assert!(
-            self.runs.insert(run.header.id, run.clone()).is_none(),
-            "a delta ID was reused"
-        );
+        for delta in split_run(run) {
+            assert!(
+                self.runs.insert(delta.header.id, delta).is_none(),
+                "a delta ID was reused"
+            );
+        }
     }
 
     pub fn record_acknowledgements(&mut self, store: &MemoryStore) {
@@ -95,31 +105,40 @@ impl ThreadModel {
         lengths.filter(|&(_, length)| length > 0).collect()
     }
 
+    /// Checks that each delta of `chunk`, which has its transcript, is as it was saved.
+    pub fn check_content(&self, chunk: &Chunk) -> Result<(), Violation> {
+        for run in chunk.decode_runs()?.iter().flat_map(split_run) {
+            let id = run.header.id;
+            let is_redacted =
+                self.redactions.iter().any(|&(message, _)| message == id) && is_erased(&run.body);
+            let is_original =
+                |saved: &Run| saved.header == run.header && (is_redacted || *saved == run);
+            ensure!(
+                Delivery,
+                self.runs.get(&id).is_some_and(is_original),
+                "delta {id} differs from the saved delta"
+            );
+        }
+        Ok(())
+    }
+
     /// Checks the next run of a replica that holds `stored`, and adds the run to `stored`.
-    pub fn check_delivery(&self, stored: &mut DeltaSet, run: &Run) -> Result<(), Violation> {
-        let id = run.header.id;
-        let is_redacted =
-            self.redactions.iter().any(|&(message, _)| message == id) && is_erased(&run.body);
-        let is_original = |saved: &Run| saved.header == run.header && (is_redacted || saved == run);
-        ensure!(
-            Delivery,
-            self.runs.get(&id).is_some_and(is_original),
-            "run {id} differs from the saved run"
-        );
+    pub fn check_delivery(stored: &mut DeltaSet, header: &RunHeader) -> Result<(), Violation> {
+        let id = header.id;
         let contains = |id: DeltaId| {
             stored
                 .get(&id.actor)
                 .is_some_and(|&length| id.sequence < length)
         };
         ensure!(Delivery, !contains(id), "run {id} was stored twice");
-        for dependency in run.header.list_dependencies() {
+        for dependency in header.list_dependencies() {
             ensure!(
                 CausalOrder,
                 contains(dependency),
                 "run {id} was stored before {dependency}"
             );
         }
-        stored.insert(id.actor, run.header.get_end_sequence());
+        stored.insert(id.actor, header.get_end_sequence());
         Ok(())
     }
 
@@ -172,14 +191,19 @@ impl ThreadModel {
             expected.first_key_value()
         );
 
-        let hash = document.compute_state_hash(&version)?;
-        let key = self.list_deltas(store);
-        let expected_hash = *self.state_hashes.entry(key).or_insert(hash);
-        ensure!(
-            Convergence,
-            hash == expected_hash,
-            "equal deltas gave the hashes {hash} and {expected_hash}"
-        );
+        let mut hashes = vec![(false, document.compute_file_hash(&version)?)];
+        if store.list_chunks().iter().all(Chunk::has_transcript) {
+            hashes.push((true, document.compute_state_hash(&version)?));
+        }
+        for (has_transcripts, hash) in hashes {
+            let key = (self.list_deltas(store), has_transcripts);
+            let expected_hash = *self.state_hashes.entry(key).or_insert(hash);
+            ensure!(
+                Convergence,
+                hash == expected_hash,
+                "equal deltas gave the hashes {hash} and {expected_hash}"
+            );
+        }
         Ok(())
     }
 
@@ -203,13 +227,16 @@ impl ThreadModel {
         Ok(())
     }
 
-    /// Returns the bodies of all runs, or nothing in a thread without redactions.
+    /// Returns the bodies of all runs that have their transcripts, or nothing in a thread without redactions.
     fn read_redactable_texts(
         &self,
         chunks: &[Chunk],
     ) -> Result<BTreeMap<DeltaId, RunBody>, Violation> {
         let mut bodies = BTreeMap::new();
-        for chunk in chunks.iter().filter(|_| !self.redactions.is_empty()) {
+        for chunk in chunks
+            .iter()
+            .filter(|chunk| chunk.has_transcript() && !self.redactions.is_empty())
+        {
             bodies.extend(
                 chunk
                     .decode_runs()?

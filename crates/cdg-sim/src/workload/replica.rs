@@ -5,24 +5,31 @@ use std::time::Duration;
 
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Writer};
 use cdg_delta::Chunk;
-use cdg_graph::ActorId;
+use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::client::{
-    ClientConfig, ClientOutput, MemoryStore, ReplicaStore, SocketId, SyncClient, SyncError,
+    ClientConfig, ClientOutput, MemoryStore, PendingTranscript, ReplicaStore, SocketId, SyncClient,
+    SyncError, Until,
 };
 use cdg_protocol::host::ConnectionId;
 use rand::Rng;
 
 use super::edits::create_random_commit;
-use super::model::{DeltaSet, ThreadModel};
+use super::model::{DeltaSet, ThreadModel, split_run};
 use super::store::CheckedStore;
 use crate::cluster::{Cluster, SocketEvent, format_address};
 use crate::violation::ensure;
 use crate::{Check, Violation};
 
-/// What a sync promises, as of its start.
+/// Below the size of a large message, so that faults fall between its pieces.
+const PIECE_BYTES: usize = 1500;
+
+/// What a sync or a fetch of transcripts promises, as of its start.
+#[derive(Default)]
 struct SyncPromise {
     saved: DeltaSet,
     acknowledged: DeltaSet,
+    until: Until,
+    fetched_delta: Option<DeltaId>,
 }
 
 pub(crate) struct Replica {
@@ -38,6 +45,8 @@ pub(crate) struct Replica {
     /// The deltas in `document`, and the number of chunks of `store` that they came from.
     ingested_deltas: DeltaSet,
     ingested_chunk_count: usize,
+    /// The indexes of those chunks that lacked their transcripts.
+    pending_chunk_indexes: Vec<usize>,
     writer: Writer,
     client: SyncClient,
     connections: BTreeMap<SocketId, ConnectionId>,
@@ -75,13 +84,12 @@ impl Replica {
             ),
             ingested_deltas: DeltaSet::new(),
             ingested_chunk_count: 0,
+            pending_chunk_indexes: Vec::new(),
             writer: Writer::new(ActorId(random.random()), &user, MAIN_BRANCH),
-            client: SyncClient::new(ClientConfig::new(
-                servers,
-                user,
-                model.name.clone(),
-                random.random(),
-            )),
+            client: SyncClient::new(ClientConfig {
+                piece_bytes: PIECE_BYTES,
+                ..ClientConfig::new(servers, user, model.name.clone(), random.random())
+            }),
             connections: BTreeMap::new(),
             pending_syncs: BTreeMap::new(),
         }
@@ -123,19 +131,50 @@ impl Replica {
         }
     }
 
-    pub(super) fn set_live(&mut self, is_live: bool) {
-        self.client.set_live(is_live);
+    pub(super) fn set_live(&mut self, until: Option<Until>) {
+        self.client.set_live_until(until);
     }
 
-    pub(super) fn start_sync(&mut self, cluster: &Cluster, model: &ThreadModel, timeout: Duration) {
-        let request = self
-            .client
-            .start_sync(self.get_clock_ms(cluster), timeout.as_millis() as u64);
+    pub(super) fn start_sync(
+        &mut self,
+        cluster: &Cluster,
+        model: &ThreadModel,
+        timeout: Duration,
+        until: Until,
+    ) {
+        let request = self.client.start_sync_until(
+            self.get_clock_ms(cluster),
+            timeout.as_millis() as u64,
+            until,
+        );
         let promise = SyncPromise {
             saved: model.list_deltas(&self.store),
             acknowledged: model.acknowledged.clone(),
+            until,
+            fetched_delta: None,
         };
         self.pending_syncs.insert(request, promise);
+    }
+
+    /// Fetches the last transcript that the store lacks, if there is one.
+    pub(super) fn fetch_transcript(&mut self, cluster: &Cluster, timeout: Duration) {
+        if let Some(chunk) = self.list_pending_transcripts().pop() {
+            let (id, now_ms) = (chunk.ranges[0].get_first_id(), self.get_clock_ms(cluster));
+            let request =
+                self.client
+                    .fetch_transcripts(now_ms, timeout.as_millis() as u64, vec![id]);
+            let promise = SyncPromise {
+                fetched_delta: Some(id),
+                ..SyncPromise::default()
+            };
+            self.pending_syncs.insert(request, promise);
+        }
+    }
+
+    fn list_pending_transcripts(&mut self) -> Vec<PendingTranscript> {
+        self.store
+            .list_pending_transcripts()
+            .expect("a store in memory is readable")
     }
 
     pub(super) fn is_syncing(&self) -> bool {
@@ -172,7 +211,17 @@ impl Replica {
             self.store.insert_blob(content);
         }
         commit.runs.iter().for_each(|run| model.record_run(run));
-        for chunk in Chunk::encode_all(&commit.runs) {
+        // Deltas that are saved one by one make the client and the host join them.
+        let chunks = match cluster.get_random().random_ratio(1, 3) {
+            true => commit
+                .runs
+                .iter()
+                .flat_map(split_run)
+                .map(|run| Chunk::encode(&[run]))
+                .collect(),
+            false => Chunk::encode_all(&commit.runs),
+        };
+        for chunk in chunks {
             self.store
                 .save_chunk(chunk)
                 .expect("a local write follows its dependencies");
@@ -242,25 +291,24 @@ impl Replica {
 
     /// Checks the new chunks of the store and adds them to the document.
     fn ingest_chunks(&mut self, model: &ThreadModel) -> Result<(), Violation> {
-        let mut has_redacted_run = false;
         while let Some(chunk) = self
             .store
             .list_chunks()
             .get(self.ingested_chunk_count)
             .cloned()
         {
+            self.pending_chunk_indexes.push(self.ingested_chunk_count);
             self.ingested_chunk_count += 1;
-            for run in chunk.decode_runs()? {
-                model.check_delivery(&mut self.ingested_deltas, &run)?;
-                has_redacted_run |= model.redactions.iter().any(|&(id, _)| id == run.header.id);
-                for blob in run.header.list_blobs() {
+            for header in chunk.decode_structure()? {
+                ThreadModel::check_delivery(&mut self.ingested_deltas, &header)?;
+                for blob in header.list_blobs() {
                     let Ok(Some(content)) = self.store.read_blob(blob) else {
                         ensure!(
                             CausalOrder,
                             model.redacted_blobs.contains(blob)
                                 && self.store.contains_blob(blob) == Ok(true),
                             "run {} was stored before its blob",
-                            run.header.id
+                            header.id
                         );
                         continue;
                     };
@@ -273,6 +321,19 @@ impl Replica {
                 }
             }
             self.document.add_chunk(chunk)?;
+        }
+        let (chunks, mut has_redacted_run) = (self.store.list_chunks(), false);
+        for index in self
+            .pending_chunk_indexes
+            .extract_if(.., |index| chunks[*index].has_transcript())
+        {
+            model.check_content(&chunks[index])?;
+            for header in chunks[index].decode_structure()? {
+                has_redacted_run |= model.redactions.iter().any(|&(id, _)| id == header.id);
+            }
+            self.document
+                .get_source_mut()
+                .replace_chunk(index, chunks[index].clone());
         }
         if has_redacted_run {
             model.check_erasure(self.store.list_chunks())?;
@@ -295,6 +356,23 @@ impl Replica {
                 Freshness,
                 is_stored,
                 "a sync missed acknowledged deltas of {actor:?}"
+            );
+        }
+        for range in self
+            .list_pending_transcripts()
+            .iter()
+            .flat_map(|chunk| &chunk.ranges)
+        {
+            let is_synced = promise
+                .acknowledged
+                .get(&range.actor)
+                .is_some_and(|&length| range.start < length);
+            let is_promised = (is_synced && promise.until == Until::Complete)
+                || promise.fetched_delta.is_some_and(|id| range.contains(id));
+            ensure!(
+                Freshness,
+                !is_promised,
+                "a request missed the transcript of {range:?}"
             );
         }
         self.successful_sync_count += 1;
