@@ -1,0 +1,52 @@
+# A log of delta ranges, read and rewritten by jobs
+
+## Problem
+
+Three measured faults had one cause: the host treated each stored run as an immutable unit, and worked on it in the Raft thread.
+
+- Keystrokes that were saved one by one took 3.5 times the bytes and 7 times the CPU of the same keystrokes saved in batches.
+  Cursors, the chain hash and duplicate checks counted runs, so nothing could join them.
+- One word in 420 messages of 500 kB made a redaction's batch exceed the limit of a Raft entry. The host aborted, the client
+  retried, and the next host aborted.
+- A 9 MB message was one frame and one Raft entry, and restarted from zero after every outage.
+
+## Decisions
+
+**A cursor hashes the set of delta IDs.** A sum that telescopes over adjacent ranges is the only form that we found which both sides
+can compute from any division into runs. It no longer covers headers or order. Content is checked by digests, and two logs with the
+same prefix set are interchangeable for a replica.
+
+**Redactions are a stream, and entries do not carry them.** The options were compared by reasoning:
+
+| Option | Outcome |
+| --- | --- |
+| Keep a copy of each redaction in the entries that it names | Rejected: an entry grows with the number of redactions, and a size refusal would block that client for ever. |
+| Store the IDs of the applied redactions in each entry | Rejected: still unbounded, and a follower has no index to find them by. |
+| Send all the log's redactions first, by their log offsets | Chosen. An entry needs no label, because applying a range twice changes nothing. A replica can acknowledge an early redaction, since it comes with its cursor, so it no longer uploads it back. |
+
+The price is that a new replica receives each redaction twice, and that redactions get entries of their own.
+
+**Jobs are closures over a shard snapshot.** Asynchronous single reads would have turned every multi-step lookup into a state
+machine. A lock around the live store would have let a job see half of a join. With a persistent memtable a snapshot is a few
+reference counts. A continuation checks one version number for what changed while its job ran.
+
+**One rewrite at a time for each thread.** A join used to be discarded when a redaction overlapped it. Now a redaction stays pending
+until a step that started after its commit has covered it, so no rewrite needs to be undone.
+
+**Pieces are stored where they stay.** Staging a large upload and copying it into its entry would write it to Raft twice. The entry names
+the pieces instead. They are keyed by a number that the host assigns, not by the client's hash, so a later upload cannot overwrite them.
+
+**Transcripts are pushed by log offset, and repaired by delta range.** Pulling each transcript would have needed a second balancer,
+because the host assigns downloads to nodes, and only the host has an index of deltas. As a second position in the log, transcripts use
+the same delegation. The request by deltas is needed anyway for a message that is read early.
+
+**The migration is a rewrite, on first use.** A pass at start-up would have had to produce equal bytes on replicas that had applied
+different prefixes of their logs, and would have read 4.4 million dormant threads before serving one.
+
+## Wrong guesses
+
+| Guess | What showed it | Fix |
+| --- | --- | --- |
+| Only queued uploads need to count against the node's memory | The overload test: 20 sessions each had one upload inside a validation job | A step counts until it ends |
+| A job's snapshot and the redactions that it was given agree | Reading the code: a rewrite can commit between the two, and an equal duplicate then looks different | Compare again if a redaction committed meanwhile |
+| Tests may redact any range of a keystroke | The random test: a range past the end of its delta reaches the next one once they are joined | A range must lie within its delta, as the writers already ensure |
