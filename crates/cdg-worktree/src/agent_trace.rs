@@ -4,43 +4,53 @@
 //! than whitespace. Imported text is left out: its author is in git.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
-use cdg_client::Document;
-use cdg_core::FileReader;
-use cdg_delta::Role;
+use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
 use serde_json::{Value, json};
 
 use crate::error::Result;
-use crate::record::IMPORT_AUTHOR;
+use crate::origins::TracedSpan;
+use crate::other_threads::OtherThreads;
+use crate::worktree::Worktree;
 
 /// Inclusive ranges of line numbers, counted from 1.
 type LineRanges = Vec<(u64, u64)>;
 
+/// A message, its thread, and how text was linked to it.
+type Link = (DeltaId, Arc<str>, Certainty);
+
 /// `commit` is the git commit that has the files of `version`, if there is one. `format_url`
-/// returns the link to a message.
+/// returns the link to a message of a thread.
 pub fn build_agent_trace(
-    document: &mut Document,
+    worktree: &mut Worktree,
     version: &[DeltaId],
     commit: Option<&str>,
-    format_url: &dyn Fn(DeltaId) -> String,
+    format_url: &dyn Fn(&str, DeltaId) -> String,
 ) -> Result<Value> {
-    let mut templates: HashMap<DeltaId, Option<Value>> = HashMap::new();
+    let mut templates: HashMap<Link, Value> = HashMap::new();
+    let mut threads = OtherThreads::new(worktree.get_layout());
     let mut files = Vec::new();
-    for entry in document.list_files(version)? {
+    for entry in worktree.get_document().list_files(version)? {
         if entry.blob.is_some() || entry.imported_blob.is_some() {
             continue;
         }
         let mut conversations = Vec::new();
-        for (message, ranges) in document.map_file(version, &entry.path, list_line_ranges)? {
-            if let std::collections::hash_map::Entry::Vacant(entry) = templates.entry(message) {
-                entry.insert(describe_conversation(document, message, format_url)?);
+        let text = worktree.get_document().read_file(version, &entry.path)?;
+        for (link, ranges) in
+            list_line_ranges(&text, &worktree.trace_text(version, &entry.path, 0, None)?)
+        {
+            if !templates.contains_key(&link) {
+                templates.insert(
+                    link.clone(),
+                    describe_conversation(&mut threads, &link, format_url)?,
+                );
             }
-            if let Some(mut conversation) = templates[&message].clone() {
-                let describe = |(start, end)| json!({ "start_line": start, "end_line": end });
-                conversation["ranges"] = ranges.into_iter().map(describe).collect();
-                conversations.push(conversation);
-            }
+            let mut conversation = templates[&link].clone();
+            let describe = |(start, end)| json!({ "start_line": start, "end_line": end });
+            conversation["ranges"] = ranges.into_iter().map(describe).collect();
+            conversations.push(conversation);
         }
         if !conversations.is_empty() {
             files.push(json!({ "path": entry.path, "conversations": conversations }));
@@ -59,42 +69,52 @@ pub fn build_agent_trace(
     Ok(record)
 }
 
-fn list_line_ranges(file: &mut FileReader<'_>) -> cdg_core::Result<BTreeMap<DeltaId, LineRanges>> {
-    let (text, length) = (file.read_text()?, file.get_length()?);
+fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRanges> {
     let (mut characters, mut line) = (text.chars(), 1);
-    let mut ranges: BTreeMap<DeltaId, LineRanges> = BTreeMap::new();
-    file.visit_spans(0..length, |span| {
-        let ranges = ranges.entry(span.message).or_default();
+    let mut ranges: BTreeMap<Link, LineRanges> = BTreeMap::new();
+    for span in spans {
+        let link = (
+            span.origin.message,
+            span.get_thread().clone(),
+            span.origin.certainty,
+        );
+        let ranges = ranges.entry(link).or_default();
         for character in characters.by_ref().take(span.length as usize) {
             match ranges.last_mut() {
-                _ if character.is_whitespace() => line += u64::from(character == '\n'),
+                _ if character.is_whitespace() || span.is_from_git() => {
+                    line += u64::from(character == '\n')
+                }
                 Some((_, end)) if *end + 1 >= line => *end = line,
                 _ => ranges.push((line, line)),
             }
         }
-    })?;
+    }
     ranges.retain(|_, ranges| !ranges.is_empty());
-    Ok(ranges)
+    ranges
 }
 
-/// Returns `None` for an import.
 fn describe_conversation(
-    document: &mut Document,
-    message: DeltaId,
-    format_url: &dyn Fn(DeltaId) -> String,
-) -> Result<Option<Value>> {
-    let chain = document.list_message_chain(message)?;
-    let contributor = match chain[0].role {
-        Role::System if *chain[0].author == *IMPORT_AUTHOR => return Ok(None),
-        Role::Tool | Role::Assistant => "ai",
+    threads: &mut OtherThreads,
+    (message, thread, certainty): &Link,
+    format_url: &dyn Fn(&str, DeltaId) -> String,
+) -> Result<Value> {
+    let chain = threads
+        .open_replica(thread)?
+        .map(|replica| replica.get_document().list_message_chain(*message));
+    let chain = chain.transpose()?.unwrap_or_default();
+    let contributor = match chain.first().map(|cause| cause.role) {
+        Some(Role::Tool | Role::Assistant) => "ai",
         // An editor, a formatter and an agent without hooks all look the same on disk.
-        Role::System | Role::User => "unknown",
+        _ => "unknown",
     };
     let prompts = chain.iter().filter(|message| message.role == Role::User);
     let related: Value = prompts
-        .map(|prompt| json!({ "type": "prompt", "url": format_url(prompt.message) }))
+        .map(|prompt| json!({ "type": "prompt", "url": format_url(thread, prompt.message) }))
         .collect();
-    Ok(Some(
-        json!({ "url": format_url(message), "contributor": { "type": contributor }, "related": related }),
-    ))
+    Ok(json!({
+        "url": format_url(thread, *message),
+        "contributor": { "type": contributor },
+        "related": related,
+        "certainty": certainty,
+    }))
 }

@@ -57,6 +57,10 @@ pub enum Error {
     Database(#[from] rusqlite::Error),
     #[error("the capture database has format version {0}, which needs a later release of cdg")]
     UnsupportedDatabase(u32),
+    #[error(
+        "the capture database is damaged at {0:?}; delete capture.sqlite to rebuild it from the disk"
+    )]
+    CorruptValue(String),
     #[error("the spool file {0:?} does not match its checksum")]
     CorruptSpoolFile(PathBuf),
     #[error("the file index in the capture database is corrupt")]
@@ -74,6 +78,16 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn is_lock_timeout(&self) -> bool {
+        match self {
+            Self::Io { source, .. } => source.kind() == io::ErrorKind::WouldBlock,
+            Self::Database(error) => {
+                error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseBusy)
+            }
+            _ => false,
+        }
+    }
+
     /// Formats the error followed by each of its sources.
     pub fn format_chain(&self) -> String {
         let first: &dyn std::error::Error = self;

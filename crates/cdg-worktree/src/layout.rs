@@ -532,7 +532,7 @@ pub(crate) fn acquire_setup_lock(repository_directory: &Path) -> Result<File> {
 
 pub(crate) fn lock_file(path: &Path) -> Result<File> {
     let file = open_lock_file(path)?;
-    file.lock().add_context("lock", path)?;
+    crate::lock_timeout::lock_file(&file).add_context("lock", path)?;
     Ok(file)
 }
 

@@ -72,7 +72,8 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     } else if !worktree.load_state()?.has_joined() {
         join_at_commit(&mut worktree, &repository, MAIN_BRANCH)?;
     }
-    if let Some(previous) = &previous {
+    if let Some(previous) = &mut previous {
+        worktree.continue_conversations(previous)?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
         worktree
             .capture
@@ -127,7 +128,7 @@ fn import_commit(
     recorder.join_branch(MAIN_BRANCH, Frontier::default(), true)?;
     if let Some(commit) = commit {
         recorder.write_at_base(get_time_ms(), |transaction, _| {
-            append_import_message(transaction, commit)?.apply_to(transaction)?;
+            append_import_message(transaction, commit)?;
             Ok(transaction.import_tree(commit, manifest.clone())?)
         })?;
     }

@@ -294,6 +294,7 @@ impl Worktree {
                     new,
                     was_blob,
                     cause: None,
+                    hunks: None,
                 });
             }
         }
@@ -307,8 +308,7 @@ impl Worktree {
             format!("Restored from version {}.", ids.join(",")),
         );
         self.write_at(Some(&head), |transaction| {
-            Cause::append_system_message(transaction, &author, &text, None)?
-                .apply_to(transaction)?;
+            Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),
                 None => Ok(updates.len()),

@@ -7,68 +7,30 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use cdg_client::{register_vfs, reserve_checksum_bytes};
 use rusqlite::config::DbConfig;
-use rusqlite::{
-    Connection, OpenFlags, OptionalExtension, Params, Row, Transaction, TransactionBehavior, params,
-};
+use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior, params};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
+use super::checksum::{append_checksum, remove_checksum};
+use super::event_files::EventFiles;
 use super::large_values::LargeValues;
-use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
+use super::migration::migrate_database;
 use crate::disk::index::DirectoryRecord;
 use crate::disk::scan::Scope;
-use crate::error::{Error, IoContext, Result};
-use crate::hooks::event::HookEvent;
+use crate::error::{IoContext, Result};
 use crate::json::{decode_json, encode_json};
+use crate::lock_timeout;
 
 const MAX_KEPT_LOG_BYTES: u64 = 1 << 20;
 const MAX_WARNING_COUNT: u32 = 200;
-
-const SCHEMA: &str = "
-    PRAGMA auto_vacuum = FULL;
-    PRAGMA journal_mode = WAL;
-    BEGIN IMMEDIATE;
-    CREATE TABLE IF NOT EXISTS directories (
-        path TEXT PRIMARY KEY, has_ignore_rules INTEGER NOT NULL, record BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS spool (
-        sequence INTEGER PRIMARY KEY AUTOINCREMENT, nonce INTEGER NOT NULL DEFAULT (random()),
-        time_ms INTEGER NOT NULL, observation BLOB NOT NULL, text TEXT NOT NULL);
-    CREATE TABLE IF NOT EXISTS spooled_files (
-        sequence INTEGER, path TEXT, mode INTEGER NOT NULL, bytes BLOB NOT NULL,
-        PRIMARY KEY (sequence, path));
-    CREATE TABLE IF NOT EXISTS warnings (message TEXT PRIMARY KEY, count INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS properties (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
-    PRAGMA user_version = 1;
-    COMMIT;";
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Observation {
-    /// Files changed. If a hook's scan found them, the next entry is that hook.
-    Changes {
-        precedes_hook: bool,
-    },
-    /// Git wrote files or changed its branch.
-    #[serde(alias = "import")]
-    Git(super::git_changes::GitChange),
-    Hook(HookEvent),
-}
-
-pub struct SpoolEntry {
-    pub sequence: i64,
-    /// Identifies the entry in the store. Unlike `sequence`, it is not reused after this database
-    /// is deleted or restored from a backup.
-    pub nonce: i64,
-    pub time_ms: u64,
-    pub observation: Observation,
-}
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Database {
     connection: Connection,
     log_path: PathBuf,
-    large_values: LargeValues,
+    pub(super) large_values: LargeValues,
+    pub(super) event_files: EventFiles,
 }
 
 impl Drop for Database {
@@ -90,24 +52,20 @@ impl Drop for Database {
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
-        let connection =
-            Connection::open_with_flags_and_vfs(path, OpenFlags::default(), register_vfs())?;
-        connection.busy_timeout(Duration::from_secs(20))?;
-        let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        match version {
-            0 => {
-                reserve_checksum_bytes(&connection)?;
-                connection.execute_batch(SCHEMA)?;
-            }
-            1 => {}
-            _ => return Err(Error::UnsupportedDatabase(version)),
-        }
-        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;")?;
+        let connection = Connection::open(path)?;
+        connection.busy_handler(Some(|attempt_count| {
+            lock_timeout::wait_for_retry(attempt_count as u32, BUSY_TIMEOUT)
+        }))?;
+        connection.execute_batch(
+            "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;",
+        )?;
+        migrate_database(&connection, path)?;
         let mut log_path = path.to_owned();
         log_path.as_mut_os_string().push("-wal");
         Ok(Self {
             connection,
             log_path,
+            event_files: EventFiles::new(path),
             large_values: LargeValues {
                 directory: path.with_file_name(""),
             },
@@ -133,12 +91,12 @@ impl Database {
         Ok(value)
     }
 
-    fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
+    pub(super) fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
         self.connection.prepare_cached(sql)?.execute(parameters)?;
         Ok(())
     }
 
-    fn query_rows<T, C: FromIterator<T>>(
+    pub(super) fn query_rows<T, C: FromIterator<T>>(
         &self,
         sql: &str,
         parameters: impl Params,
@@ -150,9 +108,21 @@ impl Database {
             .collect()
     }
 
-    fn query_blob(&self, sql: &str, key: &str) -> Result<Option<Vec<u8>>> {
+    pub(super) fn query_row<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read_row: impl FnMut(&Row<'_>) -> Result<T>,
+    ) -> Result<Option<T>> {
         let mut statement = self.connection.prepare_cached(sql)?;
-        Ok(statement.query_row([key], |row| row.get(0)).optional()?)
+        statement
+            .query_and_then(parameters, read_row)?
+            .next()
+            .transpose()
+    }
+
+    fn query_blob(&self, sql: &str, key: &str) -> Result<Option<Vec<u8>>> {
+        self.query_row(sql, [key], |row| remove_checksum(key, row.get(0)?))
     }
 
     pub fn get_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
@@ -163,7 +133,7 @@ impl Database {
     pub fn set_value(&self, key: &str, value: &impl Serialize) -> Result<()> {
         let sql = "INSERT INTO properties VALUES (?1, ?2)
                    ON CONFLICT DO UPDATE SET value = ?2 WHERE value != ?2";
-        self.execute(sql, params![key, encode_json(value)])
+        self.execute(sql, params![key, append_checksum(key, encode_json(value))])
     }
 
     pub fn read_directory(&self, path: &str) -> Result<Option<Vec<u8>>> {
@@ -174,7 +144,10 @@ impl Database {
     pub fn read_directories(&self, scope: &Scope) -> Result<HashMap<String, Vec<u8>>> {
         let Scope::Paths(paths) = scope else {
             let sql = "SELECT path, record FROM directories";
-            return self.query_rows(sql, [], |row| Ok((row.get(0)?, row.get(1)?)));
+            return self.query_rows(sql, [], |row| {
+                let path: String = row.get(0)?;
+                remove_checksum(&path, row.get(1)?).map(|record| (path, record))
+            });
         };
         let mut records = HashMap::new();
         for path in paths {
@@ -209,98 +182,32 @@ impl Database {
             ON CONFLICT DO UPDATE SET has_ignore_rules = ?2, record = ?3 WHERE record != ?3";
         self.execute(
             sql,
-            params![path, !record.ignore_texts.is_empty(), record.encode()],
+            params![
+                path,
+                !record.ignore_texts.is_empty(),
+                append_checksum(path, record.encode())
+            ],
         )
     }
 
-    pub fn append_entry(
-        &self,
-        time_ms: u64,
-        observation: &Observation,
-        text: &str,
-        changes: &[FileChange],
-    ) -> Result<()> {
-        let sql = "INSERT INTO spool (time_ms, observation, text) VALUES (?, ?, x'')";
-        self.execute(sql, params![time_ms as i64, encode_json(observation)])?;
-        let sequence = self.connection.last_insert_rowid();
-        let text = self.large_values.write_value(sequence, text.as_bytes())?;
-        self.execute(
-            "UPDATE spool SET text = ? WHERE sequence = ?",
-            params![text, sequence],
-        )?;
-        for FileChange { path, content } in changes {
-            let mode = content
-                .as_ref()
-                .map_or(0, |content| encode_mode(content.mode));
-            let bytes = content.as_ref().map_or(&[][..], |content| &content.bytes);
-            let bytes = self.large_values.write_value(sequence, bytes)?;
-            let sql = "INSERT INTO spooled_files VALUES (?, ?, ?, ?)";
-            self.execute(sql, params![sequence, path, mode, bytes])?;
-        }
-        Ok(())
-    }
-
-    pub fn list_entries(&self) -> Result<Vec<SpoolEntry>> {
-        let sql = "SELECT sequence, time_ms, observation, nonce FROM spool ORDER BY sequence";
-        self.query_rows(sql, [], |row| {
-            Ok(SpoolEntry {
-                sequence: row.get(0)?,
-                nonce: row.get(3)?,
-                time_ms: row.get::<_, i64>(1)? as u64,
-                observation: decode_json(&row.get::<_, Vec<u8>>(2)?, "the spool")?,
-            })
-        })
-    }
-
-    pub fn get_entry_count(&self) -> Result<u32> {
-        let mut statement = self
-            .connection
-            .prepare_cached("SELECT count(*) FROM spool")?;
-        Ok(statement.query_row([], |row| row.get(0))?)
-    }
-
-    pub fn list_spooled_paths(&self) -> Result<Vec<String>> {
-        let sql = "SELECT DISTINCT path FROM spooled_files ORDER BY path";
-        self.query_rows(sql, [], |row| Ok(row.get(0)?))
-    }
-
-    pub fn read_text(&self, sequence: i64) -> Result<String> {
-        let sql = "SELECT text FROM spool WHERE sequence = ?";
-        let mut statement = self.connection.prepare_cached(sql)?;
-        let bytes = statement.query_row([sequence], |row| {
-            Ok(self.large_values.read_value(row.get_ref(0)?))
-        })??;
-        Ok(String::from_utf8_lossy(&bytes).into_owned())
-    }
-
-    pub fn list_changed_paths(&self, sequence: i64) -> Result<Vec<String>> {
-        let sql = "SELECT path FROM spooled_files WHERE sequence = ? ORDER BY path";
-        self.query_rows(sql, [sequence], |row| Ok(row.get(0)?))
-    }
-
-    pub fn read_changes(&self, sequence: i64) -> Result<Vec<FileChange>> {
-        let sql = "SELECT path, mode, bytes FROM spooled_files WHERE sequence = ? ORDER BY path";
-        self.query_rows(sql, [sequence], |row| {
-            let bytes = self.large_values.read_value(row.get_ref(2)?)?.into();
-            let content = decode_mode(row.get(1)?).map(|mode| FileContent { mode, bytes });
-            Ok(FileChange {
-                path: row.get(0)?,
-                content,
-            })
-        })
-    }
-
-    /// Removes the entries up to `sequence` and erases their bytes, so that a later redaction
-    /// leaves no copy here.
-    pub fn remove_entries(&self, sequence: i64) -> Result<()> {
-        self.run_transaction(|| {
-            self.execute("DELETE FROM spool WHERE sequence <= ?", [sequence])?;
-            self.execute("DELETE FROM spooled_files WHERE sequence <= ?", [sequence])
-        })?;
-        self.large_values.remove_values(sequence)?;
+    /// Erases the earlier versions of all pages.
+    pub(super) fn truncate_log(&self) -> Result<()> {
         Ok(self
             .connection
             .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+    }
+
+    pub(super) fn add_ignored_paths(&self, paths: &[String]) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO ignored_paths VALUES (?)";
+        paths.iter().try_for_each(|path| self.execute(sql, [path]))
+    }
+
+    pub(super) fn remove_ignored_path(&self, path: &str) -> Result<()> {
+        self.execute("DELETE FROM ignored_paths WHERE path = ?", [path])
+    }
+
+    pub(super) fn list_ignored_paths(&self) -> Result<Vec<String>> {
+        self.query_rows("SELECT path FROM ignored_paths", [], |row| Ok(row.get(0)?))
     }
 
     pub fn add_warning(&self, message: &str, count: u32) -> Result<()> {
@@ -322,21 +229,30 @@ impl Database {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Error;
+    use crate::capture::spool::Observation;
+    use crate::disk::content::{FileChange, FileContent};
 
     #[test]
-    fn reports_a_flipped_bit_in_spooled_text() {
+    fn reports_a_flipped_bit_in_a_spooled_file() {
         for repeat_count in [1, 1 << 20] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("capture.sqlite");
             let database = Database::open(&path).unwrap();
+            let content = FileContent {
+                mode: cdg_delta::FileMode::Regular,
+                bytes: "prompt".repeat(repeat_count).into(),
+            };
+            let change = FileChange {
+                path: "a".to_owned(),
+                content: Some(content),
+            };
             let observation = Observation::Changes {
                 precedes_hook: false,
             };
-            database
-                .append_entry(0, &observation, &"prompt".repeat(repeat_count), &[])
-                .unwrap();
-            // This removes nothing, and moves the log into the database file.
-            database.remove_entries(0).unwrap();
+            database.append_entry(0, &observation, &[change]).unwrap();
+            assert_eq!(database.read_changes(1).unwrap().len(), 1);
+            database.truncate_log().unwrap();
             drop(database);
             for entry in std::fs::read_dir(directory.path()).unwrap() {
                 let path = entry.unwrap().path();
@@ -346,7 +262,7 @@ mod tests {
                     std::fs::write(path, bytes).unwrap();
                 }
             }
-            assert!(Database::open(&path).unwrap().read_text(1).is_err());
+            assert!(Database::open(&path).unwrap().read_changes(1).is_err());
         }
     }
 
@@ -355,10 +271,10 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("capture.sqlite");
         let database = Database::open(&path).unwrap();
-        database.execute("PRAGMA user_version = 2", []).unwrap();
+        database.execute("PRAGMA user_version = 3", []).unwrap();
         assert!(matches!(
             Database::open(&path),
-            Err(Error::UnsupportedDatabase(2))
+            Err(Error::UnsupportedDatabase(3))
         ));
     }
 }

@@ -1,7 +1,7 @@
 //! Large spooled values are files beside the database. In the database, each would be written
 //! twice, one page at a time: to the write-ahead log, and by the checkpoint.
 //!
-//! A spool column holds either the value as a blob, or the name of its file as text:
+//! A spool column holds either the value and its checksum as a blob, or the name of its file as text:
 //! `spool-SEQUENCE-NONCE-CRC32`.
 
 use std::fs::{self, File};
@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use rusqlite::types::{ToSqlOutput, ValueRef};
 
+use super::checksum::{append_checksum, remove_checksum};
 use crate::error::{Error, IoContext, Result};
 
 const MAX_INLINE_BYTES: usize = 1 << 20;
@@ -24,9 +25,14 @@ fn format_checksum(bytes: &[u8]) -> String {
 
 impl LargeValues {
     /// Returns the column value for `bytes`. If that names a file, the file is durable.
-    pub fn write_value<'a>(&self, sequence: i64, bytes: &'a [u8]) -> Result<ToSqlOutput<'a>> {
+    pub fn write_value(
+        &self,
+        sequence: i64,
+        key: &str,
+        bytes: &[u8],
+    ) -> Result<ToSqlOutput<'static>> {
         if bytes.len() <= MAX_INLINE_BYTES {
-            return Ok(bytes.into());
+            return Ok(append_checksum(key, bytes.to_vec()).into());
         }
         let checksum = format_checksum(bytes);
         let name = format!("spool-{sequence}-{:016x}-{checksum}", rand::random::<u64>());
@@ -41,9 +47,12 @@ impl LargeValues {
         Ok(name.into())
     }
 
-    pub fn read_value(&self, value: ValueRef<'_>) -> Result<Vec<u8>> {
+    pub fn read_value(&self, key: &str, value: ValueRef<'_>) -> Result<Vec<u8>> {
         let Ok(name) = value.as_str() else {
-            return Ok(value.as_blob().map_err(rusqlite::Error::from)?.to_vec());
+            return remove_checksum(
+                key,
+                value.as_blob().map_err(rusqlite::Error::from)?.to_vec(),
+            );
         };
         let path = self.directory.join(name);
         let bytes = fs::read(&path).add_context("read", &path)?;
@@ -53,8 +62,8 @@ impl LargeValues {
         Ok(bytes)
     }
 
-    /// Removes the files of the entries up to `sequence`, including those of aborted transactions.
-    pub fn remove_values(&self, sequence: i64) -> Result<()> {
+    /// Removes the files of the entries whose sequence numbers `should_remove` accepts.
+    pub fn remove_values(&self, should_remove: impl Fn(i64) -> bool) -> Result<()> {
         let parse_sequence = |name: &str| {
             name.strip_prefix("spool-")?
                 .split_once('-')?
@@ -68,7 +77,7 @@ impl LargeValues {
                 .file_name()
                 .to_str()
                 .and_then(parse_sequence)
-                .is_some_and(|found| found <= sequence)
+                .is_some_and(&should_remove)
             {
                 fs::remove_file(entry.path()).add_context("remove", entry.path())?;
             }

@@ -3,27 +3,40 @@
 //! The spool keeps each intermediate state of a file, so two tool calls that edit one file stay
 //! distinct although no watcher runs. The `record` module turns the spool into deltas.
 
+mod checksum;
 pub mod database;
+pub mod event_files;
 mod file_rules;
 pub mod git_changes;
 pub mod index_editor;
 mod large_values;
+mod migration;
 pub mod scanning;
+pub mod spool;
+pub mod unrecorded_writes;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
 use crate::clock::get_time_ms;
+use crate::diff::mentions_name;
 use crate::disk::handle::DirectoryHandle;
-use crate::disk::list_ancestors;
 use crate::disk::scan::Scope;
+use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
-use crate::hooks::event::{EventKind, HookEvent};
+use crate::hooks::event::{EventKind, HookEvent, ToolEffect};
+use crate::hooks::failures::{clear_failures, list_failures};
 use crate::layout::{Layout, LockKind};
-use database::{Database, Observation};
+use database::Database;
+use event_files::EventId;
 use scanning::DiskState;
+use spool::Observation;
+use unrecorded_writes::WriteFilter;
+
+/// How long a call without an opening hook is assumed to have run.
+const ASSUMED_CALL_DURATION_MS: u64 = 600_000;
 
 /// Something that was not captured.
 #[derive(Serialize)]
@@ -73,52 +86,70 @@ impl Capture {
         let state = self.scan_disk(scope, None)?;
         let is_kept = should_keep(&state);
         if is_kept {
-            self.save_disk_state(state, None)?;
+            self.save_disk_state(state, None::<fn() -> _>)?;
         }
         Ok(is_kept)
     }
 
     /// Spools the changes that precede `event`, and then the event.
-    pub fn observe_hook(&mut self, event: HookEvent, text: &str) -> Result<()> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
-        let scope = event.get_scope();
-        let written_paths = match &event.kind {
-            EventKind::ToolEnd(call) => Some(call.paths.clone()),
-            _ => None,
+    pub fn observe_hook(&self, id: EventId, event: &mut HookEvent, text: &str) -> Result<()> {
+        let database = &self.database;
+        let Some(scope) = event.get_scope() else {
+            return database.run_transaction(|| {
+                database.append_unspooled_events()?;
+                database.append_event(id, event, text)
+            });
         };
-        let observation = Observation::Hook(event);
-        let result = scope.map(|scope| {
-            let state = self.scan_disk(&scope, written_paths.as_deref())?;
-            self.save_disk_state(state, Some((&observation, text)))
-        });
-        // A later scan can find the files again, but nothing repeats the event.
-        if !matches!(result, Some(Ok(()))) {
-            self.database
-                .append_entry(get_time_ms(), &observation, text, &[])?;
-        }
-        result.unwrap_or(Ok(()))
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let EventKind::ToolEnd(call) = &event.kind else {
+            let state = self.scan_disk(&scope, None)?;
+            return self.save_disk_state(state, Some(|| database.append_event(id, event, text)));
+        };
+        let (state, call_key) = (
+            self.scan_disk(&scope, Some(&call.paths))?,
+            event.format_call_key(call),
+        );
+        event.is_unscanned = state
+            .unsettled_paths
+            .iter()
+            .any(|path| call.paths.contains(path) || mentions_name(text, split_path(path).1));
+        let append_event = || {
+            if let EventKind::ToolEnd(call) = &mut event.kind
+                && call.effect == ToolEffect::WritesAnyPath
+                && call.unrecorded_path.is_none()
+            {
+                let start_time_ms = database.find_start_time(&call_key)?;
+                let start_time_ms = start_time_ms
+                    .unwrap_or(id.get_time_ms().saturating_sub(ASSUMED_CALL_DURATION_MS));
+                call.unrecorded_path =
+                    self.find_unrecorded_write(start_time_ms, text, WriteFilter::Any)?;
+            }
+            database.append_event(id, event, text)
+        };
+        self.save_disk_state(state, Some(append_event))
     }
 
+    /// `append_event` appends the hook whose scan `state` is from.
     fn save_disk_state(
         &self,
         mut state: DiskState,
-        hook: Option<(&Observation, &str)>,
+        append_event: Option<impl FnOnce() -> Result<()>>,
     ) -> Result<()> {
         let (database, time_ms) = (&self.database, get_time_ms());
         let git_change = self.extract_git_change(&mut state)?;
         database.run_transaction(|| {
+            database.append_unspooled_events()?;
+            database.add_ignored_paths(&state.ignored_paths)?;
             if let Some((change, files)) = git_change {
-                database.append_entry(time_ms, &Observation::Git(change), "", &files)?;
+                database.append_entry(time_ms, &Observation::Git(change), &files)?;
             }
             if !state.changes.is_empty() {
                 let observation = Observation::Changes {
-                    precedes_hook: hook.is_some(),
+                    precedes_hook: append_event.is_some(),
                 };
-                database.append_entry(time_ms, &observation, "", &state.changes)?;
+                database.append_entry(time_ms, &observation, &state.changes)?;
             }
-            if let Some((observation, text)) = hook {
-                database.append_entry(time_ms, observation, text, &[])?;
-            }
+            append_event.map_or(Ok(()), |append_event| append_event())?;
             self.save_index(state)
         })
     }
@@ -149,9 +180,8 @@ impl Capture {
         for (path, reason) in self.list_skipped_paths()? {
             counts.insert(format!("{path} is not recorded: {reason}"), 1);
         }
-        let log = std::fs::read(self.layout.get_failure_log_path()).unwrap_or_default();
-        for line in String::from_utf8_lossy(&log).lines() {
-            *counts.entry(line.to_owned()).or_default() += 1;
+        for message in list_failures(&self.layout) {
+            *counts.entry(message).or_default() += 1;
         }
         Ok(counts
             .into_iter()
@@ -160,8 +190,7 @@ impl Capture {
     }
 
     pub fn clear_warnings(&self) -> Result<()> {
-        let path = self.layout.get_failure_log_path();
-        std::fs::write(&path, "").add_context("truncate", &path)?;
+        clear_failures(&self.layout)?;
         self.database.clear_warnings()
     }
 }

@@ -5,12 +5,16 @@
 //! characters a new origin. Tokens avoid both.
 
 mod segments;
+mod words;
 
 use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
 
 use segments::diff_in_segments;
+pub(crate) use words::{
+    hash_line, is_word_character, list_line_ranges, list_word_ranges, list_words, mentions_name,
+};
 
 /// `(offset, delete_count, text)` in Unicode scalar values. Splices apply in order.
 pub type Splice<'a> = (u64, u64, &'a str);
@@ -23,6 +27,15 @@ pub struct Replacement {
 }
 
 pub fn compute_splices<'a>(old: &str, new: &'a str) -> Vec<Splice<'a>> {
+    convert_to_splices(old, new, diff_text(old, new))
+}
+
+/// Returns one splice for each of `replacements`, which are ascending byte ranges.
+pub(crate) fn convert_to_splices<'a>(
+    old: &str,
+    new: &'a str,
+    replacements: impl IntoIterator<Item = Replacement>,
+) -> Vec<Splice<'a>> {
     let (mut byte_offset, mut scalar_offset) = (0, 0);
     let convert = |replacement: Replacement| {
         scalar_offset += new[byte_offset..replacement.new.start].chars().count() as u64;
@@ -30,7 +43,7 @@ pub fn compute_splices<'a>(old: &str, new: &'a str) -> Vec<Splice<'a>> {
         let delete_count = old[replacement.old].chars().count() as u64;
         (scalar_offset, delete_count, &new[replacement.new])
     };
-    diff_text(old, new).into_iter().map(convert).collect()
+    replacements.into_iter().map(convert).collect()
 }
 
 /// Returns the changed byte ranges, in ascending order.
@@ -166,10 +179,6 @@ fn convert_to_bytes(
         *new = new_offsets[new.start]..new_offsets[new.end];
     }
     replacements
-}
-
-pub fn is_word_character(character: char) -> bool {
-    character.is_alphanumeric() || character == '_'
 }
 
 /// Returns whether `character` modifies the one before it: a combining mark, a variation

@@ -54,12 +54,19 @@ pub struct HookEvent {
     pub turn: Option<String>,
     pub transcript: Option<PathBuf>,
     pub kind: EventKind,
+    /// The hook could not scan, so a later entry may hold changes that precede the event.
+    #[serde(default)]
+    pub is_unscanned: bool,
+    /// The IDs of the session's background tasks that are still running, if the agent lists them.
+    pub running_tasks: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     Prompt,
+    /// The agent prompted itself with the output of a task or of another agent. It has no text.
+    Notification(Notification),
     ToolStart(ToolCall),
     ToolEnd(ToolCall),
     SubagentStart,
@@ -69,22 +76,48 @@ pub enum EventKind {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notification {
+    pub task: Option<String>,
+    /// The call that started the task.
+    pub call: Option<String>,
+    pub has_ended: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ToolCall {
     pub id: String,
+    /// The shell call that the agent replaced by this patch. Only that one is in the transcript.
+    pub outer_call: Option<String>,
     pub effect: ToolEffect,
     /// The files that the call is known to write.
     pub paths: Vec<String>,
-    /// The subagent that the call started, known when it ends.
+    pub edits: Vec<StatedEdit>,
+    /// The subagent that the call started or resumed.
     pub spawned_subagent: Option<String>,
+    /// The task that continues after the closing hook. It is empty if the agent gives no ID.
+    pub background_task: Option<String>,
+    /// An ignored or filtered file that the call writes. Its input may hold that file's content.
+    pub unrecorded_path: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// A replacement that a call's input states.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatedEdit {
+    pub path: String,
+    /// `None` if the call replaces the whole file.
+    pub old_text: Option<String>,
+    pub new_text: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToolEffect {
     ReadsOnly,
     SpawnsSubagent,
     WritesNamedPaths,
     /// A shell command or an unknown tool.
+    #[default]
     WritesAnyPath,
 }
 
@@ -97,13 +130,35 @@ impl HookEvent {
                 ToolEffect::WritesNamedPaths => Some(Scope::from_paths(&call.paths)),
                 ToolEffect::WritesAnyPath => Some(Scope::Changed),
             },
-            EventKind::Prompt => Some(Scope::Changed),
-            EventKind::SubagentStart | EventKind::Stop | EventKind::SessionEnd => None,
+            EventKind::SubagentStart => None,
+            _ => Some(Scope::Changed),
         }
     }
 
-    /// Returns whether the tool calls that are open in `conversation` can no longer end.
-    pub fn abandons_calls(&self, conversation: &Conversation, turn: Option<&str>) -> bool {
+    /// Returns whether every change that precedes the event is in an earlier spool entry.
+    pub fn is_fully_scanned(&self) -> bool {
+        !self.is_unscanned && matches!(self.get_scope(), Some(Scope::Changed))
+    }
+
+    /// Returns an event without content, with the same conversation, turn and transcript.
+    pub fn copy_context(&self) -> Self {
+        Self {
+            conversation: self.conversation.clone(),
+            turn: self.turn.clone(),
+            transcript: self.transcript.clone(),
+            kind: EventKind::Stop,
+            is_unscanned: false,
+            running_tasks: None,
+        }
+    }
+
+    /// Returns the external ID of the message of `call`.
+    pub fn format_call_key(&self, call: &ToolCall) -> String {
+        self.conversation.format_external_id(Role::Tool, &call.id)
+    }
+
+    /// Returns whether the turn `turn` of `conversation` is over.
+    pub fn ends_turn(&self, conversation: &Conversation, turn: Option<&str>) -> bool {
         match self.kind {
             // A prompt that the user sends during a turn has that turn's ID.
             EventKind::Prompt if turn.is_some() && turn == self.turn.as_deref() => false,

@@ -4,31 +4,40 @@
 //! opens neither the store, the transcript nor a socket.
 
 pub(crate) mod event;
+pub(crate) mod failures;
 mod install;
 pub(crate) mod masking;
+mod notification;
 mod payload;
 mod tools;
 pub(crate) mod transcript;
 
-use std::fs::File;
-use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
 pub use event::Agent;
 pub use install::{install_hooks, uninstall_hooks};
 
 use crate::capture::Capture;
+use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
+use crate::lock_timeout::run_with_timeout;
 use crate::nested::select_layout;
 use payload::Payload;
 
-/// The failure log stops growing at this size, until `cdg status --clear-warnings`.
-const MAX_FAILURE_LOG_BYTES: u64 = 1 << 20;
+/// Enough for the hooks of parallel calls to take turns. After it, the event is saved without a scan.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// The first hook in a nested git worktree creates its state, without which no event can be saved.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Captures one hook payload. It cannot fail: an error is logged for `cdg status`, and outside a
-/// working directory it does nothing.
-pub fn handle_hook(agent: Agent, input: &[u8]) {
+/// Captures one hook payload. Outside a working directory it does nothing. A failure is logged for
+/// `cdg status`, and is returned only if that is impossible.
+pub fn handle_hook(agent: Agent, input: &[u8]) -> Result<()> {
+    run_with_timeout(LOCK_TIMEOUT, || capture_input(agent, input))
+}
+
+fn capture_input(agent: Agent, input: &[u8]) -> Result<()> {
     let payload = Payload::parse(input);
     let directory = payload
         .as_ref()
@@ -40,34 +49,44 @@ pub fn handle_hook(agent: Agent, input: &[u8]) {
         project_directory.as_deref().map(Path::new),
         Some(Path::new(".")),
     ];
-    let Some(layout) = candidates
-        .iter()
-        .find_map(|start| Layout::discover((*start)?).ok())
-    else {
-        return;
+    let found = candidates
+        .into_iter()
+        .flatten()
+        .map(Layout::discover)
+        .find(|result| !matches!(result, Err(Error::NotInitialized(_))));
+    let Some(layout) = found.transpose()? else {
+        return Ok(());
     };
-    if let Err(error) = payload.and_then(|payload| capture_payload(&layout, agent, &payload)) {
-        // The agent reads the hook's output, so there is nowhere else to report a second failure.
-        log_failure(&layout, agent, &error).ok();
-    }
+    let result = payload.and_then(|payload| capture_payload(&layout, agent, &payload));
+    result.or_else(|error| {
+        let message = format!("{} hook failed: {}", agent.get_name(), error.format_chain());
+        failures::log_failure(&layout, &message).map_err(|_| error)
+    })
 }
 
 fn capture_payload(layout: &Layout, agent: Agent, payload: &Payload) -> Result<()> {
-    let mut capture = Capture::open(select_layout(layout, &payload.resolve_target_path()?)?)?;
-    match payload.create_event(agent, &capture)? {
-        Some((event, text)) => capture.observe_hook(event, &masking::mask_credentials(&text)),
-        None => Ok(()),
-    }
-}
-
-fn log_failure(layout: &Layout, agent: Agent, error: &Error) -> std::io::Result<()> {
-    let path = layout.get_failure_log_path();
-    let mut file = File::options().create(true).append(true).open(path)?;
-    if file.metadata()?.len() < MAX_FAILURE_LOG_BYTES {
-        let message = format!("{} hook failed: {}", agent.get_name(), error.format_chain());
-        let masked = masking::mask_credentials(&message).replace('\n', " ");
-        let line: String = masked.chars().take(500).chain(['\n']).collect();
-        file.write_all(line.as_bytes())?;
-    }
-    Ok(())
+    let path = payload.resolve_target_path()?;
+    let layout = run_with_timeout(SETUP_TIMEOUT, || select_layout(layout, &path))?;
+    let capture = Capture::open(layout.clone());
+    // Without an answer, the input is withheld.
+    let is_unrecorded = |path: &str| {
+        let check = |capture: &Capture| {
+            Ok::<_, Error>(capture.report_nested_checkout(path)? || capture.is_ignored(path)?)
+        };
+        !matches!(capture.as_ref().map(check), Ok(Ok(false)))
+    };
+    let Some((mut event, text)) = payload.create_event(agent, &layout, &is_unrecorded) else {
+        return Ok(());
+    };
+    let (id, text) = (EventId::generate(), masking::mask_credentials(&text));
+    let result = capture.and_then(|capture| capture.observe_hook(id, &mut event, &text));
+    result.or_else(|error| {
+        // A later scan can find the files again, but nothing repeats the event.
+        EventFiles::new(&layout.get_database_path()).write_event(id, &event, &text, true)?;
+        if error.is_lock_timeout() {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }

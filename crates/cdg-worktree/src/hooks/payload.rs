@@ -9,12 +9,12 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::event::{Agent, Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
+use super::notification::parse_notification;
 use super::tools;
-use crate::capture::Capture;
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::json::decode_json;
-use crate::layout::resolve_path;
+use crate::layout::{Layout, resolve_path};
 
 /// A longer ID is replaced by its hash, so that an external ID stays within its limit.
 const MAX_ID_BYTES: usize = 200;
@@ -32,6 +32,9 @@ pub struct Payload {
     last_assistant_message: Option<String>,
     tool_name: Option<String>,
     tool_use_id: Option<String>,
+    parent_tool_use_id: Option<String>,
+    #[serde(default)]
+    background_tasks: Value,
     #[serde(default)]
     tool_input: Value,
     tool_response: Option<Box<RawValue>>,
@@ -45,19 +48,24 @@ impl Payload {
     }
 
     /// Returns the event and its message text, or `None` for an event that is not recorded.
+    /// `is_unrecorded` says whether the content of the file at a thread path must stay local.
     pub fn create_event(
         &self,
         agent: Agent,
-        capture: &Capture,
-    ) -> Result<Option<(HookEvent, Cow<'_, str>)>> {
+        layout: &Layout,
+        is_unrecorded: &dyn Fn(&str) -> bool,
+    ) -> Option<(HookEvent, Cow<'_, str>)> {
         let (kind, text) = match self.hook_event_name.as_str() {
-            "UserPromptSubmit" => (EventKind::Prompt, self.prompt.as_deref().map(Cow::from)),
+            "UserPromptSubmit" => match self.prompt.as_deref().and_then(parse_notification) {
+                Some(notification) => (EventKind::Notification(notification), None),
+                None => (EventKind::Prompt, self.prompt.as_deref().map(Cow::from)),
+            },
             "PreToolUse" => {
-                let (call, text) = self.describe_call(capture)?;
+                let (call, text) = self.describe_call(layout, is_unrecorded);
                 (EventKind::ToolStart(call), Some(text.into()))
             }
             "PostToolUse" | "PostToolUseFailure" => {
-                let (call, text) = self.describe_call(capture)?;
+                let (call, text) = self.describe_call(layout, is_unrecorded);
                 (EventKind::ToolEnd(call), Some(text.into()))
             }
             "SubagentStart" => (EventKind::SubagentStart, None),
@@ -66,7 +74,7 @@ impl Payload {
                 self.last_assistant_message.as_deref().map(Cow::from),
             ),
             "SessionEnd" => (EventKind::SessionEnd, None),
-            _ => return Ok(None),
+            _ => return None,
         };
         let event = HookEvent {
             conversation: Conversation {
@@ -80,66 +88,86 @@ impl Payload {
                 .as_deref()
                 .map(|path| self.make_absolute(path)),
             kind,
+            is_unscanned: false,
+            running_tasks: self.background_tasks.as_array().map(|tasks| {
+                let ids = tasks.iter().filter_map(|task| task["id"].as_str());
+                ids.map(str::to_owned).collect()
+            }),
         };
-        Ok(Some((event, text.unwrap_or_default())))
+        Some((event, text.unwrap_or_default()))
     }
 
     /// Returns the first file that the call names, or else the agent's current directory.
     pub fn resolve_target_path(&self) -> Result<PathBuf> {
         let name = self.tool_name.as_deref().unwrap_or_default();
-        let (_, named_paths) = tools::classify_call(name, &self.tool_input);
+        let named_paths = tools::list_named_paths(name, &self.tool_input);
         resolve_path(&self.make_absolute(Path::new(named_paths.first().unwrap_or(&"."))))
     }
 
-    fn describe_call(&self, capture: &Capture) -> Result<(ToolCall, String)> {
-        let name = self.tool_name.as_deref().unwrap_or("unknown tool");
-        let (effect, mut named_paths) = tools::classify_call(name, &self.tool_input);
+    fn describe_call(
+        &self,
+        layout: &Layout,
+        is_unrecorded: &dyn Fn(&str) -> bool,
+    ) -> (ToolCall, String) {
+        let (name, input) = (
+            self.tool_name.as_deref().unwrap_or("unknown tool"),
+            &self.tool_input,
+        );
+        let effect = tools::classify_tool(name);
+        let named_paths = tools::list_named_paths(name, input);
         let response = self.tool_response.as_deref();
         let response = response.filter(|_| effect != ToolEffect::WritesNamedPaths);
         let response = response.and_then(tools::parse_response).unwrap_or_default();
         let convert_path = |path: &str| {
             // A tool writes through a symlink, so the file that changes is its target.
             let absolute = resolve_path(&self.make_absolute(Path::new(path))).ok()?;
-            capture.get_layout().get_thread_path(&absolute).ok()
+            layout.get_thread_path(&absolute).ok()
         };
 
-        // The input of a call that writes an unrecorded file holds that file's content.
-        let mut unrecorded_paths = Vec::new();
-        let shell_targets = tools::list_shell_targets(&self.tool_input);
-        for path in named_paths.iter().chain(&shell_targets) {
-            let is_unrecorded = match convert_path(path) {
-                Some(thread_path) => {
-                    capture.report_nested_checkout(&thread_path)?
-                        || capture.is_ignored(&thread_path)?
-                }
-                None => effect == ToolEffect::WritesNamedPaths,
-            };
-            unrecorded_paths.extend(is_unrecorded.then_some(*path));
-        }
-        let text = match unrecorded_paths.first() {
-            Some(path) => {
-                format!("{name}\nInput omitted: {path} is ignored or outside the thread.")
-            }
-            None => tools::format_call(name, &self.tool_input),
+        let shell_targets = tools::list_shell_targets(input);
+        let unrecorded_path = named_paths.iter().chain(&shell_targets).find(|path| {
+            convert_path(path).map_or(effect == ToolEffect::WritesNamedPaths, |path| {
+                is_unrecorded(&path)
+            })
+        });
+        let text = match unrecorded_path {
+            Some(_) => name.to_owned(),
+            None => tools::format_call(name, input),
         };
-
-        if self.hook_event_name == "PostToolUseFailure" {
-            named_paths.clear();
-        }
-        let reported_paths = response
-            .bash_edit_diff
-            .iter()
-            .flat_map(|diff| &diff.changed_files);
-        let paths = named_paths
-            .into_iter()
-            .chain(reported_paths.map(String::as_str));
-        let call = ToolCall {
+        let addressee = input["to"].as_str().map(str::to_owned);
+        let subagent = response.agent_id.or(addressee);
+        let is_background = input["run_in_background"] == true;
+        let task = response
+            .background_task_id
+            .or(is_background.then(String::new));
+        let mut call = ToolCall {
             id: normalize_id(&self.tool_use_id).unwrap_or_else(|| compute_digest(&text)),
+            outer_call: normalize_id(&self.parent_tool_use_id).filter(|_| name == "apply_patch"),
             effect,
-            paths: paths.filter_map(convert_path).collect(),
-            spawned_subagent: normalize_id(&response.agent_id),
+            spawned_subagent: normalize_id(&subagent)
+                .filter(|_| effect == ToolEffect::SpawnsSubagent),
+            unrecorded_path: unrecorded_path.map(|path| (*path).to_owned()),
+            ..ToolCall::default()
         };
-        Ok((call, text))
+        if self.hook_event_name != "PostToolUseFailure" {
+            let reported_paths = response
+                .bash_edit_diff
+                .iter()
+                .flat_map(|diff| &diff.changed_files);
+            let paths = named_paths
+                .iter()
+                .copied()
+                .chain(reported_paths.map(String::as_str));
+            call.paths = paths.filter_map(convert_path).collect();
+            call.background_task = task.filter(|_| effect == ToolEffect::WritesAnyPath);
+            call.edits = tools::list_stated_edits(name, input);
+            call.edits.retain_mut(|edit| {
+                let path = convert_path(&edit.path);
+                let path = path.filter(|path| unrecorded_path.is_none() || !is_unrecorded(path));
+                path.map(|path| edit.path = path).is_some()
+            });
+        }
+        (call, text)
     }
 
     fn make_absolute(&self, path: &Path) -> PathBuf {

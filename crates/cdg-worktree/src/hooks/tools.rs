@@ -4,14 +4,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::event::ToolEffect;
-
-const PATCH_PATH_PREFIXES: [&str; 4] = [
-    "*** Add File:",
-    "*** Update File:",
-    "*** Delete File:",
-    "*** Move to:",
-];
+use super::event::{StatedEdit, ToolEffect};
 
 /// Parameters that are shown first, in this order.
 const LEADING_PARAMETERS: [&str; 5] = [
@@ -27,8 +20,10 @@ const LEADING_PARAMETERS: [&str; 5] = [
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct ToolResponse {
-    #[serde(alias = "agent_id")]
+    #[serde(alias = "agent_id", alias = "resumedAgentId")]
     pub agent_id: Option<String>,
+    #[serde(alias = "taskId")]
+    pub background_task_id: Option<String>,
     pub bash_edit_diff: Option<ShellEdits>,
 }
 
@@ -51,22 +46,91 @@ pub fn parse_response(response: &RawValue) -> Option<ToolResponse> {
     Some(parsed)
 }
 
-/// Returns the effect of the tool `name`, and the paths that `input` says it writes.
-pub fn classify_call<'a>(name: &str, input: &'a Value) -> (ToolEffect, Vec<&'a str>) {
-    match name {
-        "Edit" | "MultiEdit" | "Write" | "NotebookEdit" => {
-            let path = input["file_path"]
-                .as_str()
-                .or(input["notebook_path"].as_str());
-            (ToolEffect::WritesNamedPaths, Vec::from_iter(path))
+pub fn classify_tool(name: &str) -> ToolEffect {
+    // Codex joins a tool's namespace and name.
+    match name.strip_prefix("collaboration").unwrap_or(name) {
+        "Edit" | "MultiEdit" | "Write" | "NotebookEdit" | "apply_patch" => {
+            ToolEffect::WritesNamedPaths
         }
-        "apply_patch" => (ToolEffect::WritesNamedPaths, list_patch_paths(input)),
-        "Agent" | "Task" | "spawn_agent" => (ToolEffect::SpawnsSubagent, Vec::new()),
-        "Read" | "Grep" | "Glob" | "LS" | "WebFetch" | "WebSearch" | "TodoWrite" | "ToolSearch"
-        | "AskUserQuestion" | "EnterPlanMode" | "ExitPlanMode" | "update_plan" | "view_image"
-        | "request_user_input" | "wait_agent" => (ToolEffect::ReadsOnly, Vec::new()),
-        _ => (ToolEffect::WritesAnyPath, list_patch_paths(input)),
+        "Agent" | "Task" | "SendMessage" | "spawn_agent" | "send_input" | "followup_task" => {
+            ToolEffect::SpawnsSubagent
+        }
+        "Read" | "Grep" | "Glob" | "LS" | "LSP" | "WebFetch" | "WebSearch" | "TodoWrite"
+        | "ToolSearch" | "AskUserQuestion" | "EnterPlanMode" | "ExitPlanMode" | "TaskCreate"
+        | "TaskGet" | "TaskList" | "TaskUpdate" | "TaskOutput" | "TaskStop" | "BashOutput"
+        | "update_plan" | "view_image" | "request_user_input" | "wait_agent" | "send_message"
+        | "list_agents" | "close_agent" | "interrupt_agent" => ToolEffect::ReadsOnly,
+        _ => ToolEffect::WritesAnyPath,
     }
+}
+
+/// Lists the files that a call says it writes, as its input spells them.
+pub fn list_named_paths<'a>(name: &str, input: &'a Value) -> Vec<&'a str> {
+    let path = input["file_path"]
+        .as_str()
+        .or(input["notebook_path"].as_str());
+    let path = path.filter(|_| classify_tool(name) == ToolEffect::WritesNamedPaths);
+    let headers = get_command(input).lines().filter_map(parse_patch_header);
+    path.into_iter()
+        .chain(headers.map(|(_, path)| path))
+        .collect()
+}
+
+/// Lists the replacements that a call states, with paths as its input spells them.
+pub fn list_stated_edits(name: &str, input: &Value) -> Vec<StatedEdit> {
+    let create_edit = |old_text: Option<&str>, new_text: &Value| {
+        Some(StatedEdit {
+            path: input["file_path"].as_str()?.to_owned(),
+            old_text: old_text.map(str::to_owned),
+            new_text: new_text.as_str()?.to_owned(),
+        })
+    };
+    let parse_edit = |edit: &Value| {
+        let old_text = edit["old_string"].as_str().unwrap_or_default();
+        create_edit(Some(old_text), &edit["new_string"])
+    };
+    match name {
+        "Write" => Vec::from_iter(create_edit(None, &input["content"])),
+        "Edit" | "MultiEdit" => {
+            let edits = input["edits"].as_array().into_iter().flatten();
+            edits.chain([input]).filter_map(parse_edit).collect()
+        }
+        "apply_patch" => parse_patch(get_command(input)),
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the action and the path of a line that starts a section of a Codex patch.
+fn parse_patch_header(line: &str) -> Option<(&str, &str)> {
+    let (action, path) = line.trim().strip_prefix("*** ")?.split_once(':')?;
+    matches!(
+        action,
+        "Add File" | "Update File" | "Delete File" | "Move to"
+    )
+    .then_some((action, path.trim()))
+}
+
+fn parse_patch(patch: &str) -> Vec<StatedEdit> {
+    let mut edits: Vec<StatedEdit> = Vec::new();
+    for line in patch.split_inclusive('\n') {
+        match (parse_patch_header(line), edits.last_mut()) {
+            (Some(("Move to", path)), Some(edit)) => edit.path = path.to_owned(),
+            (Some((action, path)), _) => edits.push(StatedEdit {
+                path: path.to_owned(),
+                // The line break says that the first line is whole.
+                old_text: (action == "Update File").then(|| "\n".to_owned()),
+                new_text: "\n".to_owned(),
+            }),
+            (None, Some(edit)) => {
+                edit.new_text.extend(line.strip_prefix('+'));
+                if let Some(old_text) = &mut edit.old_text {
+                    old_text.extend(line.strip_prefix('-'));
+                }
+            }
+            (None, None) => {}
+        }
+    }
+    edits
 }
 
 fn get_command(input: &Value) -> &str {
@@ -76,17 +140,8 @@ fn get_command(input: &Value) -> &str {
         .unwrap_or_default()
 }
 
-fn list_patch_paths(input: &Value) -> Vec<&str> {
-    let lines = get_command(input).lines().map(str::trim);
-    let paths = lines.filter_map(|line| {
-        PATCH_PATH_PREFIXES
-            .iter()
-            .find_map(|prefix| line.strip_prefix(prefix))
-    });
-    paths.map(str::trim).collect()
-}
-
-/// Lists the files to which a shell command writes literal text, as `echo KEY=1 >> .env` does.
+/// Lists the files to which a shell command writes literal text, as `echo KEY=1 >> .env` does. They
+/// matter when no changed file remains: the call is denied, or removes the file again.
 pub fn list_shell_targets(input: &Value) -> Vec<&str> {
     const MAX_TARGET_COUNT: usize = 64;
     let has_literal = |line: &&str| {
@@ -139,6 +194,26 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn reads_the_lines_of_each_file_in_a_patch() {
+        let patch = "*** Begin Patch\n*** Add File: a\n+one\n*** Update File: b\n*** Move to: c\n\
+                     @@\n context\n-two\n+three\n*** End Patch";
+        let create_edit = |path: &str, old_text: Option<&str>, new_text: &str| StatedEdit {
+            path: path.to_owned(),
+            old_text: old_text.map(str::to_owned),
+            new_text: new_text.to_owned(),
+        };
+        let input = json!({ "command": patch });
+        assert_eq!(list_named_paths("apply_patch", &input), ["a", "b", "c"]);
+        assert_eq!(
+            list_stated_edits("apply_patch", &input),
+            [
+                create_edit("a", None, "\none\n"),
+                create_edit("c", Some("\ntwo\n"), "\nthree\n")
+            ]
+        );
+    }
 
     #[test]
     fn finds_the_targets_of_literal_shell_writes() {

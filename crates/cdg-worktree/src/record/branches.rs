@@ -16,8 +16,8 @@ use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::{Cause, IMPORT_AUTHOR, Origin, Recorder, read_content};
-use crate::capture::database::SpoolEntry;
 use crate::capture::git_changes::GitChange;
+use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
@@ -109,19 +109,19 @@ impl BranchState {
     }
 }
 
-pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) -> Result<Cause> {
+/// The message becomes the cause of the later writes.
+pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) -> Result<DeltaId> {
     let text = format!("Imported from git commit {commit}.");
-    Cause::append_system_message(transaction, IMPORT_AUTHOR, &text, None)
+    Cause::begin_system_change(transaction, IMPORT_AUTHOR, &text)
 }
 
-/// Writes `record`, which precedes the changes that it describes. Returns their cause.
+/// Writes `record`, which precedes the changes that it describes.
 pub(super) fn begin_git_change(
     transaction: &mut Transaction<'_>,
     record: &GitRecord,
-) -> Result<Cause> {
-    let cause = append_import_message(transaction, &record.commit)?;
-    transaction.add_git_record(record.clone(), Some(cause.message))?;
-    Ok(cause)
+) -> Result<DeltaId> {
+    let message = append_import_message(transaction, &record.commit)?;
+    Ok(transaction.add_git_record(record.clone(), Some(message))?)
 }
 
 /// Returns the import that starts the thread with all files of a commit, and that commit.

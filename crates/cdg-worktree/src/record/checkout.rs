@@ -26,7 +26,7 @@ use crate::clock::get_time_ms;
 
 use crate::disk::handle::DirectoryHandle;
 
-use crate::capture::database::Observation;
+use crate::capture::spool::Observation;
 use crate::disk::scan::Scope;
 use crate::disk::write::{FileWrite, StagedFile, WriteError, sync_directory};
 use crate::disk::{list_ancestors, split_path};

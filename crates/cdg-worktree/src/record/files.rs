@@ -1,47 +1,41 @@
 //! Compares file contents with a version of the thread, and writes the difference as deltas.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use cdg_client::{Document, ErrorKind, Transaction};
 use cdg_core::Unit;
-use cdg_delta::Role;
+use cdg_delta::Origin;
 use cdg_graph::DeltaId;
 
+use super::Cause;
 use super::redactions::reapply_redactions;
 use super::renames::match_renames;
-use crate::diff::compute_splices;
+use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::error::Result;
 
+/// One splice. Its ranges count bytes of the file's old and new text.
 #[derive(Clone)]
-pub struct Cause {
-    pub message: DeltaId,
-    pub is_inferred: bool,
-    pub author: Arc<str>,
+pub struct Hunk {
+    pub change: Replacement,
+    /// `None` stands for the cause of the file's update.
+    pub cause: Option<Cause>,
+    /// Whether the input of its cause holds the text.
+    pub is_stated: bool,
+    pub origin: Option<Origin>,
 }
 
-impl Cause {
-    pub fn append_system_message(
-        transaction: &mut Transaction<'_>,
-        author: &str,
-        text: &str,
-        external_id: Option<&str>,
-    ) -> Result<Self> {
-        transaction.set_author(author);
-        let message = transaction.append_message(Role::System, text, None, external_id)?;
-        Ok(Self {
-            message,
-            is_inferred: false,
-            author: author.into(),
-        })
-    }
-
-    /// Makes this the cause of the transaction's later writes.
-    pub fn apply_to(&self, transaction: &mut Transaction<'_>) -> cdg_core::Result<()> {
-        transaction.set_author(&self.author);
-        transaction.set_cause(Some(self.message), self.is_inferred)
+impl From<Replacement> for Hunk {
+    fn from(change: Replacement) -> Self {
+        Self {
+            change,
+            cause: None,
+            is_stated: false,
+            origin: None,
+        }
     }
 }
 
@@ -53,6 +47,8 @@ pub struct FileUpdate {
     pub was_blob: bool,
     /// `None` keeps the transaction's current cause.
     pub cause: Option<Cause>,
+    /// `None` stands for a plain diff.
+    pub hunks: Option<Vec<Hunk>>,
 }
 
 impl FileUpdate {
@@ -70,7 +66,26 @@ impl FileUpdate {
             new,
             was_blob: entry.is_some_and(|entry| entry.blob.is_some()),
             cause: None,
+            hunks: None,
         })
+    }
+
+    /// Returns the texts that the splices start from and result in. A binary file has no splices.
+    pub fn get_texts(&self) -> (&str, &str) {
+        // Another client's text file may be longer than `as_text` allows.
+        let old = self
+            .old
+            .as_ref()
+            .and_then(|(_, content)| str::from_utf8(&content.bytes).ok());
+        let new = self.new.as_ref().and_then(|(_, content)| content.as_text());
+        let old = old.filter(|_| !self.was_blob && (new.is_some() || self.new.is_none()));
+        (old.unwrap_or_default(), new.unwrap_or_default())
+    }
+
+    pub fn get_hunks(&self) -> Cow<'_, [Hunk]> {
+        let (old, new) = self.get_texts();
+        let compute_hunks = || diff_text(old, new).into_iter().map(Hunk::from).collect();
+        self.hunks.as_deref().map_or_else(compute_hunks, Cow::from)
     }
 
     pub fn list_paths(&self) -> impl Iterator<Item = &str> {
@@ -238,28 +253,49 @@ fn write_content(
     update: &FileUpdate,
     new: &FileContent,
 ) -> cdg_core::Result<()> {
-    let Some((_, old)) = &update.old else {
-        return match new.as_text() {
-            Some(text) => transaction.create_file(path, text, new.mode),
-            None => transaction.create_binary_file(path, new.bytes.clone(), new.mode),
+    let is_text = new.as_text().is_some();
+    match &update.old {
+        None if is_text => transaction.create_file(path, "", new.mode)?,
+        None => transaction.create_binary_file(path, new.bytes.clone(), new.mode)?,
+        Some((_, old)) => {
+            if old.mode != new.mode {
+                transaction.set_mode(path, new.mode)?;
+            }
+            if update.was_blob || !is_text {
+                if old.bytes == new.bytes {
+                    return Ok(());
+                }
+                transaction.set_blob(path, (!is_text).then(|| new.bytes.clone()))?;
+            }
+        }
+    }
+    write_hunks(transaction, path, update)
+}
+
+fn write_hunks(
+    transaction: &mut Transaction<'_>,
+    path: &str,
+    update: &FileUpdate,
+) -> cdg_core::Result<()> {
+    let ((old, new), hunks) = (update.get_texts(), update.get_hunks());
+    let splices = convert_to_splices(old, new, hunks.iter().map(|hunk| hunk.change.clone()));
+    let mut remaining_splices = &splices[..];
+    let shares_run = |left: &Hunk, right: &Hunk| {
+        left.cause == right.cause && left.origin.is_none() && right.origin.is_none()
+    };
+    for run in hunks.chunk_by(shares_run) {
+        let splices = remaining_splices
+            .split_off(..run.len())
+            .expect("each hunk has a splice");
+        if let Some(cause) = run[0].cause.as_ref().or(update.cause.as_ref()) {
+            cause.apply_to(transaction)?;
+        }
+        match run[0].origin.clone() {
+            Some(origin) => {
+                transaction.edit_file_with_origin(path, splices[0], origin, Unit::Scalar)?
+            }
+            None => transaction.edit_file(path, splices, Unit::Scalar)?,
         };
-    };
-    if old.mode != new.mode {
-        transaction.set_mode(path, new.mode)?;
     }
-    if old.bytes == new.bytes {
-        return Ok(());
-    }
-    let Some(new_text) = new.as_text() else {
-        return transaction.set_blob(path, Some(new.bytes.clone()));
-    };
-    let mut old_text = "";
-    if update.was_blob {
-        transaction.set_blob(path, None)?;
-    } else {
-        old_text = std::str::from_utf8(&old.bytes).expect("the thread's text is UTF-8");
-    }
-    transaction
-        .edit_file(path, &compute_splices(old_text, new_text), Unit::Scalar)
-        .map(drop)
+    Ok(())
 }

@@ -130,7 +130,7 @@ impl Recorder<'_> {
             path: swap.path.clone(),
             content: Some(content),
         };
-        let origin = Origin::Disk(&Default::default());
+        let origin = Origin::Disk(&self.create_attribution(get_time_ms()));
         self.record_group(
             BaseKind::Displaced(swap.id),
             base,

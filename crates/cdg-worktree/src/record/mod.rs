@@ -9,12 +9,14 @@
 mod attribution;
 mod bases;
 mod branches;
+mod cause;
 mod checkout;
 mod files;
 mod journal;
-mod messages;
+mod origins;
 mod redactions;
 mod renames;
+mod sessions;
 pub mod state;
 
 use std::collections::BTreeMap;
@@ -27,48 +29,38 @@ use cdg_graph::Frontier;
 pub use branches::{
     BranchStatus, Departure, append_import_message, find_first_import, list_git_changes,
 };
+pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
-pub use files::{Cause, FileUpdate, list_suffixed_paths, read_content, write_updates};
+pub use files::{FileUpdate, list_suffixed_paths, read_content, write_updates};
 pub use journal::BatchFilter;
 
 use crate::capture::Capture;
-use crate::capture::database::{Observation, SpoolEntry};
 use crate::capture::index_editor::IndexEditor;
+use crate::capture::spool::{Observation, SpoolEntry};
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::layout::LockKind;
+use crate::origins::OriginSources;
 use attribution::Attribution;
+use origins::ChangeGroup;
 use state::RecorderState;
 
 pub const IMPORT_AUTHOR: &str = "git";
 const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; \
     move it out of the directory, sync, and repeat the edit";
-/// Changes with no known cause share one `system` message for each interval of this length.
-const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
 
 /// How long a spool entry may wait for information that would improve its link.
 #[derive(Clone, Copy)]
 pub struct Timeouts {
-    /// For the closing hook of a tool call that was open when a file changed.
-    pub open_call_ms: u64,
-    /// For a tool call to appear in the transcript, which the agent writes asynchronously.
-    pub transcript_ms: u64,
+    /// For the closing hook of an edit call that names a changed file.
+    open_call_ms: u64,
 }
 
 impl Timeouts {
-    pub const NONE: Self = Self {
-        open_call_ms: 0,
-        transcript_ms: 0,
-    };
-    /// Waits only for running tool calls.
+    pub const NONE: Self = Self { open_call_ms: 0 };
     pub const SETTLED: Self = Self {
-        transcript_ms: 0,
-        ..Self::BACKGROUND
-    };
-    pub const BACKGROUND: Self = Self {
-        open_call_ms: 120_000,
-        transcript_ms: 1_000,
+        open_call_ms: 5_000,
     };
 }
 
@@ -92,6 +84,7 @@ pub struct Recorder<'a> {
     replica: &'a mut Replica,
     author: &'a str,
     state: RecorderState,
+    origin_sources: Option<OriginSources>,
     _lock: File,
 }
 
@@ -106,6 +99,7 @@ impl<'a> Recorder<'a> {
             replica,
             author,
             state,
+            origin_sources: None,
             _lock: lock,
         };
         recorder.select_branch()?;
@@ -134,10 +128,15 @@ impl<'a> Recorder<'a> {
             paths.extend(database.list_changed_paths(entry.sequence)?);
             recorded_count += 1;
         }
-        if let Some(last) = entries[..recorded_count].last() {
-            self.replica.get_store().flush()?;
-            database.remove_entries(last.sequence)?;
+        if recorded_count == entries.len() {
+            self.settle_sessions()?;
         }
+        let last = entries[..recorded_count].last();
+        if last.is_some() {
+            self.replica.get_store().flush()?;
+        }
+        let retained_nonces = self.state.sessions.list_retained_nonces();
+        database.remove_entries(last.map_or(0, |entry| entry.sequence), &retained_nonces)?;
         paths.sort_unstable();
         paths.dedup();
         Ok(paths)
@@ -152,24 +151,19 @@ impl<'a> Recorder<'a> {
     ) -> Result<bool> {
         let age_ms = get_time_ms().abs_diff(entry.time_ms);
         match &entry.observation {
-            Observation::Hook(event) => {
-                if age_ms < timeouts.transcript_ms && self.is_missing_from_transcript(event)? {
-                    return Ok(false);
-                }
-                self.record_event(entry, event, later)?;
-            }
+            Observation::Hook(event) => self.record_event(entry, event, later)?,
             Observation::Git(change) => self.record_git_change(entry, change)?,
             Observation::Changes { precedes_hook } => {
-                let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 if age_ms < timeouts.open_call_ms {
                     let paths = self
                         .capture
                         .get_database()
                         .list_changed_paths(entry.sequence)?;
-                    if paths.iter().any(|path| attribution.awaits_open_call(path)) {
+                    if self.has_open_edit(&paths, entry, later) {
                         return Ok(false);
                     }
                 }
+                let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 let changes = self.capture.get_database().read_changes(entry.sequence)?;
                 self.select_bases(&changes)?;
                 self.record_changes(changes, &Origin::Disk(&attribution), entry.time_ms)?;
@@ -244,29 +238,23 @@ impl<'a> Recorder<'a> {
         if updates.is_empty() {
             return Ok(());
         }
-        let document = self.replica.get_document();
         if let Origin::Disk(attribution) = origin {
-            attribution.assign_causes(document, &mut updates)?;
+            attribution.assign_causes(&mut updates);
         }
-        let suffixed_paths = list_suffixed_paths(document, &base, &updates)?;
-        let (layout, author) = (self.capture.get_layout(), self.author);
+        let group = ChangeGroup {
+            base: &base,
+            time_ms,
+            is_from_git: matches!(origin, Origin::Git(_)),
+        };
+        self.assign_origins(&group, &mut updates)?;
+        let suffixed_paths = list_suffixed_paths(self.replica.get_document(), &base, &updates)?;
+        let layout = self.capture.get_layout();
         let mut state = self.state.clone();
-        let (refusals, _) =
+        let (refusals, version) =
             self.replica
                 .write_batch_at(Some(&base), time_ms, |transaction, batch| {
-                    if updates.iter().any(|update| update.cause.is_none()) {
-                        let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
-                        let cause = match origin {
-                            Origin::Git(record) => branches::begin_git_change(transaction, record)?,
-                            Origin::Disk(_) => append_disk_message(
-                                transaction,
-                                author,
-                                &format!("{}:{interval}", layout.get_id()),
-                            )?,
-                        };
-                        for update in &mut updates {
-                            update.cause.get_or_insert_with(|| cause.clone());
-                        }
+                    if let Origin::Git(record) = origin {
+                        branches::begin_git_change(transaction, record)?;
                     }
                     let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                     let version = transaction.get_version();
@@ -286,6 +274,7 @@ impl<'a> Recorder<'a> {
                     Ok::<_, crate::Error>(refusals)
                 })?;
         self.state = state;
+        self.index_updates(&group, &version, &updates)?;
         self.report_refusals(&refusals)
     }
 
@@ -332,15 +321,4 @@ impl<'a> Recorder<'a> {
         update(&mut self.state);
         self.write_at_base(0, |_, _| Ok(()))
     }
-}
-
-fn append_disk_message(
-    transaction: &mut Transaction<'_>,
-    author: &str,
-    key: &str,
-) -> Result<Cause> {
-    let text =
-        format!("Changed on disk in the working directory of {author}, by no recorded tool call.");
-    let external_id = format!("disk:{key}:{}", crate::digest::compute_digest(author));
-    Cause::append_system_message(transaction, author, &text, Some(&external_id))
 }

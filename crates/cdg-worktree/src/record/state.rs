@@ -1,20 +1,18 @@
 //! The recorder's state. It is store metadata, so it commits atomically with the deltas it describes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::{Batch, Store};
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::branches::BranchState;
+use super::sessions::{CallPhase, Sessions};
 use crate::error::Result;
-use crate::hooks::event::{Conversation, ToolCall, ToolEffect};
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
 
 const KEY_PREFIX: &str = "worktree/";
-/// Each list of recent calls, prompts and subagents drops its oldest item beyond this length.
-const MAX_RECENT_COUNT: usize = 128;
 /// A call that has been open for longer no longer delays remote changes to its files.
 const MAX_CALL_DURATION_MS: u64 = 15 * 60 * 1000;
 
@@ -38,32 +36,14 @@ pub struct RecorderState {
     pub redaction_count: usize,
     /// The nonce of the last spool entry that is completely recorded.
     pub recorded_nonce: Option<i64>,
-    pub open_calls: VecDeque<OpenCall>,
-    pub prompts: VecDeque<Prompt>,
-    /// Each subagent and the message that started it.
-    pub subagents: VecDeque<(Conversation, DeltaId)>,
+    #[serde(flatten)]
+    pub sessions: Sessions,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct PendingCheckout {
     pub nonce: u64,
     pub target: Frontier,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OpenCall {
-    pub conversation: Conversation,
-    pub turn: Option<String>,
-    pub call: ToolCall,
-    pub message: DeltaId,
-    pub start_time_ms: u64,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Prompt {
-    pub conversation: Conversation,
-    pub turn: Option<String>,
-    pub message: DeltaId,
 }
 
 impl RecorderState {
@@ -82,17 +62,14 @@ impl RecorderState {
 
     /// Takes what links the messages of a subagent in a nested worktree to the call that started it.
     pub fn inherit_conversations(&mut self, parent: &RecorderState) {
-        self.prompts.clone_from(&parent.prompts);
-        self.subagents.clone_from(&parent.subagents);
-        self.open_calls.clone_from(&parent.open_calls);
-        self.open_calls
-            .retain(|open_call| open_call.call.effect == ToolEffect::SpawnsSubagent);
+        self.sessions = parent.sessions.fork();
     }
 
     /// Lists the files that a tool call names, and may have read without having written them yet.
     pub fn list_open_call_paths(&self, time_ms: u64) -> impl Iterator<Item = &String> {
-        let recent = self.open_calls.iter().filter(move |open_call| {
-            time_ms.abs_diff(open_call.start_time_ms) < MAX_CALL_DURATION_MS
+        let recent = self.sessions.open_calls.iter().filter(move |open_call| {
+            open_call.phase == CallPhase::Running
+                && time_ms.abs_diff(open_call.start_time_ms) < MAX_CALL_DURATION_MS
         });
         recent.flat_map(|open_call| &open_call.call.paths)
     }
@@ -111,11 +88,4 @@ impl RecorderState {
 
 fn format_key(layout: &Layout) -> String {
     format!("{KEY_PREFIX}{}", layout.get_id())
-}
-
-pub fn push_recent<T>(items: &mut VecDeque<T>, item: T) {
-    if items.len() >= MAX_RECENT_COUNT {
-        items.pop_front();
-    }
-    items.push_back(item);
 }

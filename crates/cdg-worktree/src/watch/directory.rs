@@ -194,7 +194,7 @@ impl DirectoryWatcher {
         let paths = self
             .worktree
             .open_recorder()?
-            .drain_spool(Timeouts::BACKGROUND)?;
+            .drain_spool(Timeouts::SETTLED)?;
         driver.into_iter().for_each(SyncDriver::notify_saved);
         if !paths.is_empty() {
             report(WatchEvent::Recorded(self.get_layout(), &paths));

@@ -1,13 +1,16 @@
 //! `cdg blame`: from a character, a line or a file to the messages that caused it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use cdg_client::Document;
 use cdg_core::{BlameSpan, Unit};
+use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
-use cdg_worktree::Worktree;
+use cdg_worktree::{OtherThreads, TracedSpan, Worktree};
 use serde::Serialize;
 use serde_json::json;
 
@@ -29,15 +32,28 @@ pub struct BlameArguments {
     format: FormatArguments,
 }
 
+/// Why a delta was written. Only the first three fields are known if its thread is not on this disk.
 #[derive(Serialize)]
-struct CharacterBlame<'a> {
-    delta: DeltaId,
+struct CauseView {
+    thread: Arc<str>,
     #[serde(flatten)]
     authorship: Authorship,
-    time: u64,
-    /// Whether the cause was inferred from timing.
-    inferred: bool,
+    certainty: Certainty,
+    time: Option<u64>,
     messages: Vec<MessageView>,
+    candidates: Vec<MessageView>,
+}
+
+#[derive(Serialize)]
+struct CharacterBlame<'a> {
+    /// The delta that inserted the character in this thread.
+    delta: DeltaId,
+    #[serde(flatten)]
+    origin: CauseView,
+    inferred: bool,
+    /// The cause of `delta`, if that moved, restored or imported the character.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    moved_by: Option<CauseView>,
     path: &'a str,
     line: usize,
     column: u64,
@@ -52,62 +68,188 @@ struct LineBlame<'a> {
     line: Line<'a>,
     delta: DeltaId,
     message: DeltaId,
+    certainty: Certainty,
+    thread: &'a str,
+}
+
+/// A range of a file at one version.
+struct TracedText {
+    thread: Arc<str>,
+    imports: HashSet<DeltaId>,
+    insertions: Vec<BlameSpan>,
+    origins: Vec<TracedSpan>,
+}
+
+/// Reads the directory's thread, and the others in which text originates.
+struct Threads {
+    worktree: Worktree,
+    others: OtherThreads,
 }
 
 pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     let mut worktree = super::open_recorded_worktree()?;
     let location = Location::parse(&worktree, &arguments.location)?;
     let (version, text) = location.read_text(&mut worktree, arguments.revision.as_deref())?;
+    let mut threads = Threads {
+        others: OtherThreads::new(worktree.get_layout()),
+        worktree,
+    };
     let path = location.path.as_str();
     let Some(line) = location.find_line(&text)? else {
-        return print_file_blame(&mut worktree, &version, path, &text, arguments.format);
+        return print_file_blame(&mut threads, &version, path, &text, arguments.format);
     };
     let (offset, length) = match location.column {
         Some(column) => (line.offset + column as u64 - 1, 1),
         None => (line.offset, line.length),
     };
-    let span = find_newest_span(&mut worktree, &version, path, offset, length)?;
-    let header = worktree.get_document().get_run_header(span.delta)?;
+    let traced = TracedText::load(&mut threads.worktree, &version, path, offset, Some(length))?;
+    let (offset, insertion, span) =
+        traced.find_newest_character(threads.worktree.get_document(), offset, length)?;
     let link = Link {
-        thread: Some(worktree.get_layout().get_thread()),
+        thread: Some(&traced.thread),
         version: &version,
         path: Some(path),
-        offset: Some(span.offset),
+        offset: Some(offset),
         ..Link::default()
     };
+    let is_moved = span.origin.character.delta != insertion.delta;
+    let moved_by = is_moved.then(|| {
+        load_cause(
+            threads.worktree.get_document(),
+            insertion.delta,
+            insertion.message,
+        )
+    });
     let blame = CharacterBlame {
         link: link.format_url(&arguments.links.web_url),
-        delta: span.delta,
-        authorship: Authorship::load(&worktree, span.delta, header.author)?,
-        time: header.time_ms,
-        inferred: header.certainty != cdg_delta::Certainty::Exact,
-        messages: MessageView::load_chain(&mut worktree, span.message)?,
+        delta: insertion.delta,
+        origin: threads.load_origin(span)?,
+        inferred: span.origin.certainty == Certainty::Inferred,
+        moved_by: moved_by.transpose()?,
         path,
         line: line.number,
-        column: span.offset - line.offset + 1,
-        offset: span.offset,
+        column: offset - line.offset + 1,
+        offset,
         version: &version,
     };
     arguments.format.print_result(&blame, |printer| {
         print_character_blame(printer, &blame, line.text)
     })?;
-    worktree.get_document().save_snapshots()?;
+    threads.worktree.get_document().save_snapshots()?;
     Ok(())
 }
 
-fn find_newest_span(
-    worktree: &mut Worktree,
-    version: &Frontier,
-    path: &str,
-    offset: u64,
-    length: u64,
-) -> Result<BlameSpan> {
-    let document = worktree.get_document();
-    let spans = document.blame_file(version, path, offset, Some(length), Unit::Scalar)?;
-    let newest = spans
-        .into_iter()
-        .max_by_key(|span| (document.get_graph().get_depth(span.delta), span.delta));
-    newest.with_context(|| format!("{path} has no character at offset {offset}"))
+impl TracedText {
+    fn load(
+        worktree: &mut Worktree,
+        version: &Frontier,
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Self> {
+        let document = worktree.get_document();
+        Ok(Self {
+            imports: document
+                .list_imports(version)?
+                .into_iter()
+                .map(|(delta, _)| delta)
+                .collect(),
+            insertions: document.blame_file(version, path, offset, length, Unit::Scalar)?,
+            origins: worktree.trace_text(version, path, offset, length)?,
+            thread: worktree.get_layout().get_thread().into(),
+        })
+    }
+
+    /// Returns the offset, the insertion and the origin of the character in a range that was written last.
+    fn find_newest_character(
+        &self,
+        document: &Document,
+        offset: u64,
+        length: u64,
+    ) -> Result<(u64, &BlameSpan, &TracedSpan)> {
+        let first_index = self
+            .origins
+            .partition_point(|span| span.offset + span.length <= offset);
+        let spans = self.origins[first_index..]
+            .iter()
+            .take_while(|span| span.offset < offset + length);
+        // Another thread's edit is newer than the rest of the import, and older than this thread's edits.
+        let newest = spans.max_by_key(|span| {
+            let delta = span.origin.character.delta;
+            let depth =
+                (*span.get_thread() == self.thread).then(|| document.get_graph().get_depth(delta));
+            (!self.imports.contains(&delta), depth, delta)
+        });
+        let span =
+            newest.with_context(|| format!("the file has no character at offset {offset}"))?;
+        let offset = offset.max(span.offset);
+        let index = self
+            .insertions
+            .partition_point(|span| span.offset + span.length <= offset);
+        Ok((offset, &self.insertions[index], span))
+    }
+}
+
+impl Threads {
+    fn open_document(&mut self, thread: &str) -> Result<Option<&mut Document>> {
+        if self.worktree.get_layout().get_thread() == thread {
+            return Ok(Some(self.worktree.get_document()));
+        }
+        Ok(self
+            .others
+            .open_replica(thread)?
+            .map(|replica| replica.get_document()))
+    }
+
+    fn load_origin(&mut self, span: &TracedSpan) -> Result<CauseView> {
+        let (origin, certainty) = (&span.origin, span.origin.certainty);
+        Ok(match self.open_document(span.get_thread())? {
+            Some(document) => CauseView {
+                certainty,
+                ..load_cause(document, origin.character.delta, origin.message)?
+            },
+            None => CauseView {
+                thread: span.get_thread().clone(),
+                authorship: origin.author.clone().into(),
+                certainty,
+                time: None,
+                messages: Vec::new(),
+                candidates: Vec::new(),
+            },
+        })
+    }
+}
+
+fn load_cause(document: &mut Document, delta: DeltaId, message: DeltaId) -> Result<CauseView> {
+    let header = document.get_run_header(delta)?;
+    let mut candidates = Vec::new();
+    for candidate in header
+        .attribution
+        .iter()
+        .flat_map(|attribution| &attribution.candidates)
+    {
+        candidates.extend(
+            MessageView::read_chain(document, *candidate)?
+                .into_iter()
+                .next(),
+        );
+    }
+    Ok(CauseView {
+        thread: document.get_source().get_thread().into(),
+        authorship: Authorship::read(document.get_source(), delta, header.author)?,
+        certainty: header.certainty,
+        time: Some(header.time_ms),
+        messages: MessageView::read_chain(document, message)?,
+        candidates,
+    })
+}
+
+fn describe_certainty(certainty: Certainty) -> Option<&'static str> {
+    match certainty {
+        Certainty::Exact => None,
+        Certainty::Inferred => Some("inferred"),
+        Certainty::Unknown => Some("unknown"),
+    }
 }
 
 fn print_character_blame(
@@ -132,69 +274,143 @@ fn print_character_blame(
     printer.print_line(format!("    {}", excerpt.replace('\t', "    ")))?;
     printer.print_styled(Style::Cyan, format!("    {:prefix_width$}^", ""))?;
     printer.print_line(format!("Delta:  {}", blame.delta))?;
-    printer.print_line(format!("Author: {}", blame.authorship))?;
-    printer.print_line(format!("Date:   {}", format_time(blame.time)))?;
-    if blame.inferred {
-        printer.print_line("Cause:  inferred from timing")?;
+    let origin = &blame.origin;
+    printer.print_line(format!("Thread: {}", origin.thread))?;
+    printer.print_line(format!("Author: {}", origin.authorship))?;
+    if let Some(time) = origin.time {
+        printer.print_line(format!("Date:   {}", format_time(time)))?;
+    }
+    if let Some(certainty) = describe_certainty(origin.certainty) {
+        printer.print_line(format!("Cause:  {certainty}"))?;
     }
     printer.print_line(format!("Link:   {}", blame.link))?;
-    for message in &blame.messages {
+    if origin.messages.is_empty() {
+        printer.print_line(
+            "The messages are in that thread, which is not on this disk (use `cdg clone`).",
+        )?;
+    }
+    for message in &origin.messages {
         printer.print_line("")?;
         message.print_block(printer, false)?;
+    }
+    let moves = blame
+        .moved_by
+        .as_ref()
+        .map_or(&[][..], |cause| &cause.messages);
+    for (title, messages) in [
+        ("Candidates:", &origin.candidates[..]),
+        ("Moved or restored by:", moves),
+    ] {
+        if !messages.is_empty() {
+            printer.print_line("")?;
+            printer.print_styled(Style::Bold, title)?;
+        }
+        for message in messages {
+            printer.print_line(format!("    {}", message.format_summary()))?;
+        }
     }
     Ok(())
 }
 
 /// Prints each line with the number of the message behind its newest character, then the messages.
 fn print_file_blame(
-    worktree: &mut Worktree,
+    threads: &mut Threads,
     version: &Frontier,
     path: &str,
     text: &str,
     format: FormatArguments,
 ) -> Result<()> {
-    let (mut lines, mut messages, mut message_indexes) = (Vec::new(), Vec::new(), HashMap::new());
+    let traced = TracedText::load(&mut threads.worktree, version, path, 0, None)?;
+    let (mut lines, mut numbered_spans, mut numbers) = (Vec::new(), Vec::new(), HashMap::new());
     for line in list_lines(text) {
-        let BlameSpan { delta, message, .. } =
-            find_newest_span(worktree, version, path, line.offset, line.length)?;
-        if let std::collections::hash_map::Entry::Vacant(entry) = message_indexes.entry(message) {
-            entry.insert(messages.len());
-            messages.push(MessageView::load(worktree, message)?);
-        }
+        let (_, insertion, span) = traced.find_newest_character(
+            threads.worktree.get_document(),
+            line.offset,
+            line.length,
+        )?;
+        numbers.entry(span.origin.message).or_insert_with(|| {
+            numbered_spans.push(span);
+            numbered_spans.len()
+        });
         lines.push(LineBlame {
             line,
-            delta,
-            message,
+            delta: insertion.delta,
+            message: span.origin.message,
+            certainty: span.origin.certainty,
+            thread: span.get_thread(),
         });
     }
-    let result = format
-        .json
-        .then(|| json!({ "path": path, "version": version, "lines": lines, "messages": messages }));
-    format.print_result(&result, |printer| {
-        let format_label = |(message, number): (&MessageView, usize)| {
-            truncate_text(&format!("[{number}] {}", message.authorship), 40).into_owned()
-        };
-        let labels: Vec<String> = messages.iter().zip(1..).map(format_label).collect();
+    if format.json {
+        let mut result = describe_spans(threads, &traced.origins, &numbers)?;
+        (result["path"], result["version"], result["lines"]) =
+            (json!(path), json!(version), json!(lines));
+        return format.print_result(&result, |_| Ok(()));
+    }
+    let causes = numbered_spans
+        .iter()
+        .map(|span| threads.load_origin(span))
+        .collect::<Result<Vec<_>>>()?;
+    let labels = Vec::from_iter(lines.iter().map(|line| {
+        let number = numbers[&line.message];
+        let marker =
+            describe_certainty(line.certainty).map(|certainty| format!(" ({certainty} cause)"));
+        let label = format!("[{number}] {}", causes[number - 1].authorship);
+        format!(
+            "{}{}",
+            truncate_text(&label, 40),
+            marker.unwrap_or_default()
+        )
+    }));
+    format.print_result(&(), |printer| {
         let label_width = labels
             .iter()
             .map(|label| label.chars().count())
             .max()
             .unwrap_or(0);
         let number_width = lines.len().to_string().len();
-        for LineBlame { line, message, .. } in &lines {
-            let label = &labels[message_indexes[message]];
+        for (LineBlame { line, .. }, label) in lines.iter().zip(&labels) {
             printer.print_line(format!(
                 "{label:label_width$} {:number_width$}) {}",
                 line.number, line.text
             ))?;
         }
         printer.print_line("")?;
-        let mut numbered = messages.iter().zip(1..);
-        numbered.try_for_each(|(message, number)| {
-            printer.print_styled(
-                Style::Yellow,
-                format!("[{number}] {}", message.format_summary()),
-            )
+        causes.iter().zip(1..).try_for_each(|(cause, number)| {
+            let summary = cause.messages.first().map(MessageView::format_summary);
+            let summary =
+                summary.unwrap_or_else(|| format!("A message in thread {}", cause.thread));
+            printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
         })
     })
+}
+
+/// Returns `spans`, the `messages` that have `numbers`, and as `ancestors` all others behind `spans`.
+fn describe_spans(
+    threads: &mut Threads,
+    spans: &[TracedSpan],
+    numbers: &HashMap<DeltaId, usize>,
+) -> Result<serde_json::Value> {
+    let (mut views, mut descriptions) = (HashMap::new(), Vec::new());
+    for span @ TracedSpan {
+        offset,
+        length,
+        origin,
+    } in spans
+    {
+        if !views.contains_key(&origin.message)
+            && let Some(document) = threads.open_document(span.get_thread())?
+        {
+            let chain = MessageView::read_chain(document, origin.message)?;
+            views.extend(chain.into_iter().map(|view| (view.message, view)));
+        }
+        descriptions.push(json!({
+            "offset": offset, "length": length,
+            "thread": origin.thread, "message": origin.message, "certainty": origin.certainty,
+        }));
+    }
+    let mut views = Vec::from_iter(views.into_values());
+    views.sort_by_key(|view| (numbers.get(&view.message), view.message));
+    let messages =
+        views.split_off(views.partition_point(|view| !numbers.contains_key(&view.message)));
+    Ok(json!({ "spans": descriptions, "messages": messages, "ancestors": views }))
 }

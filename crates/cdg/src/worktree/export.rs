@@ -83,17 +83,21 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
         }
         ExportCommand::AgentTrace(arguments) => {
             let version = resolve_revision(&mut worktree, &arguments.revision)?;
-            let format_url = |message| {
+            let format_url = |message_thread: &str, message| {
                 let link = Link {
-                    thread: Some(&thread),
-                    version: &version,
+                    thread: Some(message_thread),
+                    version: if message_thread == thread {
+                        &version
+                    } else {
+                        &[]
+                    },
                     message: Some(message),
                     ..Link::default()
                 };
                 link.format_url(&arguments.links.web_url)
             };
             let record = build_agent_trace(
-                worktree.get_document(),
+                &mut worktree,
                 &version,
                 arguments.commit.as_deref(),
                 &format_url,

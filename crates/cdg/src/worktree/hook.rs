@@ -48,8 +48,7 @@ pub fn run_hook(command: HookCommand) -> Result<()> {
     let mut input = Vec::new();
     // After a failed read, the truncated payload is reported as invalid.
     std::io::stdin().read_to_end(&mut input).ok();
-    handle_hook(agent, &input);
-    Ok(())
+    handle_hook(agent, &input).context("the cdg hook failed")
 }
 
 fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result<()> {

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
+use cdg_client::{Document, Store};
 use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
@@ -28,11 +29,24 @@ pub struct Authorship {
 
 impl Authorship {
     pub fn load(worktree: &Worktree, delta: DeltaId, author: Arc<str>) -> Result<Self> {
-        let uploader = worktree.get_store().get_uploader(delta)?;
+        Self::read(worktree.get_store(), delta, author)
+    }
+
+    pub fn read(store: &Store, delta: DeltaId, author: Arc<str>) -> Result<Self> {
+        let uploader = store.get_uploader(delta)?;
         Ok(Self {
             relayed_by: uploader.filter(|uploader| **uploader != *author),
             author,
         })
+    }
+}
+
+impl From<Arc<str>> for Authorship {
+    fn from(author: Arc<str>) -> Self {
+        Self {
+            author,
+            relayed_by: None,
+        }
     }
 }
 
@@ -59,19 +73,23 @@ pub struct MessageView {
 impl MessageView {
     pub fn load(worktree: &mut Worktree, message: DeltaId) -> Result<Self> {
         let message = worktree.get_document().get_message(message)?;
-        Self::new(worktree, message)
+        Self::new(worktree.get_store(), message)
     }
 
     /// Loads `message`, and then its parents up to the prompt.
     pub fn load_chain(worktree: &mut Worktree, message: DeltaId) -> Result<Vec<Self>> {
-        let chain = worktree.get_document().list_message_chain(message)?;
+        Self::read_chain(worktree.get_document(), message)
+    }
+
+    pub fn read_chain(document: &mut Document, message: DeltaId) -> Result<Vec<Self>> {
+        let chain = document.list_message_chain(message)?;
         chain
             .into_iter()
-            .map(|message| Self::new(worktree, message))
+            .map(|message| Self::new(document.get_source(), message))
             .collect()
     }
 
-    fn new(worktree: &Worktree, message: Message) -> Result<Self> {
+    fn new(store: &Store, message: Message) -> Result<Self> {
         let Message {
             message,
             role,
@@ -80,7 +98,7 @@ impl MessageView {
             author,
             time,
         } = message;
-        let authorship = Authorship::load(worktree, message, author)?;
+        let authorship = Authorship::read(store, message, author)?;
         Ok(Self {
             message,
             role,

@@ -6,12 +6,12 @@ use serde_json::{Value, json};
 
 use crate::fixture::Checkout;
 
-fn write_transcript(checkout: &Checkout, path: &str, records: &[Value]) {
+pub fn write_transcript(checkout: &Checkout, path: &str, records: &[Value]) {
     let lines: Vec<String> = records.iter().map(|record| format!("{record}\n")).collect();
     checkout.write_file(&format!("../{path}"), lines.concat());
 }
 
-fn create_claude_reply(text: &str, call_id: &str) -> [Value; 2] {
+pub fn create_claude_reply(text: &str, call_id: &str) -> [Value; 2] {
     let blocks = [
         json!({ "type": "text", "text": text }),
         json!({ "type": "tool_use", "id": call_id, "input": {} }),
@@ -51,7 +51,7 @@ fn each_edit_links_to_its_own_call_and_prompt_without_a_watcher() {
     assert!(
         checkout
             .run_cdg("blame tax.py:5:1")
-            .contains("inferred from timing")
+            .contains("Cause:  inferred")
     );
     assert!(
         checkout
@@ -95,8 +95,11 @@ fn a_write_that_the_watcher_sees_before_the_closing_hook_links_to_the_call() {
             checkout.list_causes("tax.py:1:8"),
             [format!("tool: {tool}")]
         );
-        // The call's message and one splice.
-        assert_eq!(checkout.get_delta_count(), initial_count + 2);
+        // The call's message and one splice. A shell call's input is added when it has ended.
+        assert_eq!(
+            checkout.get_delta_count(),
+            initial_count + 2 + u64::from(tool == "Bash")
+        );
     }
 }
 
@@ -227,11 +230,7 @@ fn the_transcript_adds_assistant_text_and_links_parallel_subagents() {
         "user: Fix the tax",
     ];
     assert_eq!(checkout.list_causes("tax.py:1:8"), expected);
-    assert!(
-        checkout
-            .run_cdg("status")
-            .contains("unknown type \"hologram\"")
-    );
+    assert_eq!(checkout.run_json("status")["warnings"], json!([]));
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! The working directory commands, through the real `cdg` and `git` programs.
 
+mod causes;
 mod commands;
+mod hook_faults;
+mod origins;
 
 mod editing;
 mod fixture;

@@ -4,6 +4,7 @@
 //! A transcript is read once, incrementally. Only the locations of texts are kept, so a text
 //! reaches the store only when a recorded tool call refers to it.
 
+mod cursor;
 mod records;
 
 use std::fs::{self, File};
@@ -18,10 +19,8 @@ use super::masking;
 use crate::capture::database::Database;
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
+use cursor::{Cursor, IndexUpdates};
 use records::{Record, parse_record};
-
-/// Bounds the assistant text blocks that are linked to one tool call.
-const MAX_REPLY_BLOCK_COUNT: usize = 32;
 
 pub struct TranscriptText {
     /// Equal for every tool call that follows this text.
@@ -38,17 +37,10 @@ pub struct TextLocation {
     digest: String,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CallContext {
     pub prompt: Option<TextLocation>,
     pub reply: Vec<TextLocation>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Cursor {
-    inode: u64,
-    offset: u64,
-    context: CallContext,
 }
 
 pub struct Transcript<'a> {
@@ -83,6 +75,13 @@ impl<'a> Transcript<'a> {
             .get_value(&self.format_key(&format!("call/{call_id}")))
     }
 
+    /// Returns whether a Codex command has started and not finished. Such a command raises no
+    /// closing hook unless the model polls it.
+    pub fn is_running(&self, call_id: &str) -> Result<bool> {
+        let key = self.format_key(&format!("completed/{call_id}"));
+        Ok(self.agent == Agent::Codex && self.database.get_value::<bool>(&key)?.is_none())
+    }
+
     fn format_key(&self, name: &str) -> String {
         format!(
             "transcript/{}/{name}",
@@ -115,10 +114,8 @@ impl<'a> Transcript<'a> {
         let metadata = self.file.metadata().add_context("inspect", &self.path)?;
         let mut cursor: Cursor = self.database.get_value(&key)?.unwrap_or_default();
         if cursor.inode != metadata.ino() || cursor.offset > metadata.len() {
-            cursor = Cursor {
-                inode: metadata.ino(),
-                ..Cursor::default()
-            };
+            cursor = Cursor::default();
+            cursor.inode = metadata.ino();
         }
         if cursor.offset == metadata.len() {
             return Ok(());
@@ -135,7 +132,7 @@ impl<'a> Transcript<'a> {
             > 0
         {
             let record = parse_record(self.agent, &line);
-            if !line.ends_with(b"\n") && matches!(record, Record::Unknown(_)) {
+            if !line.ends_with(b"\n") && matches!(record, Record::Malformed) {
                 // The agent is still writing this line.
                 break;
             }
@@ -148,69 +145,48 @@ impl<'a> Transcript<'a> {
                 self.database
                     .set_value(&self.format_key(&format!("call/{call_id}")), context)?;
             }
-            for (description, count) in &updates.unknown_counts {
+            for (call_id, context) in &updates.completions {
+                if self.find_context(call_id)?.is_none() {
+                    self.database
+                        .set_value(&self.format_key(&format!("call/{call_id}")), context)?;
+                }
+                self.database
+                    .set_value(&self.format_key(&format!("completed/{call_id}")), &true)?;
+            }
+            for (subagent, call_id) in &updates.delegations {
+                let key = format_delegation_key(subagent);
+                let mut calls: Vec<String> = self.database.get_value(&key)?.unwrap_or_default();
+                if !calls.contains(call_id) {
+                    calls.push(call_id.clone());
+                    self.database.set_value(&key, &calls)?;
+                }
+            }
+            if updates.malformed_count > 0 {
                 let agent = self.agent.get_name();
-                let message = format!("skipped {description} in a {agent} transcript");
-                self.database.add_warning(&message, *count)?;
+                let message = format!("skipped a malformed record in a {agent} transcript");
+                self.database
+                    .add_warning(&message, updates.malformed_count)?;
             }
             self.database.set_value(&key, &cursor)
         })
     }
 }
 
-#[derive(Default)]
-struct IndexUpdates {
-    calls: Vec<(String, CallContext)>,
-    unknown_counts: std::collections::BTreeMap<String, u32>,
+fn format_delegation_key(subagent: &str) -> String {
+    format!("transcript/delegations/{subagent}")
 }
 
-impl Cursor {
-    fn advance(&mut self, record: Record, length: usize, updates: &mut IndexUpdates) {
-        let offset = self.offset;
-        self.offset += length as u64;
-        let locate = |text: &str| TextLocation {
-            offset,
-            length,
-            digest: compute_digest(text),
-        };
-        let CallContext { prompt, reply } = &mut self.context;
-        match record {
-            Record::Prompt(text) => {
-                *prompt = Some(locate(&text));
-                reply.clear();
-            }
-            Record::Output { text, calls } => {
-                let location = locate(&text);
-                // Codex writes each reply twice: as a response item and as an event.
-                let is_repeated = reply
-                    .last()
-                    .is_some_and(|last| last.digest == location.digest);
-                if !is_repeated && !text.trim().is_empty() {
-                    reply.drain(..(reply.len() + 1).saturating_sub(MAX_REPLY_BLOCK_COUNT));
-                    reply.push(location);
-                }
-                for call_id in calls {
-                    let context = CallContext {
-                        prompt: prompt.clone(),
-                        reply: reply.clone(),
-                    };
-                    updates.calls.push((call_id, context));
-                }
-            }
-            Record::ToolResult => reply.clear(),
-            Record::Skipped => {}
-            Record::Unknown(description) => {
-                *updates.unknown_counts.entry(description).or_default() += 1;
-            }
-        }
-    }
-}
-
-/// Returns the ID of the tool call that started the event's subagent, from Claude Code's sidecar.
-pub fn read_spawning_call(event: &HookEvent) -> Option<String> {
-    let bytes = fs::read(find_subagent_file(event, "meta.json")?).ok()?;
-    let sidecar: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
-    sidecar["toolUseId"].as_str().map(str::to_owned)
+/// Lists the IDs of the tool calls that gave the event's subagent a task, oldest first. Claude Code
+/// names one in a sidecar file, and Codex names them in the caller's transcript.
+pub fn list_spawning_calls(database: &Database, event: &HookEvent) -> Result<Vec<String>> {
+    let read_sidecar = || {
+        let bytes = fs::read(find_subagent_file(event, "meta.json")?).ok()?;
+        let sidecar: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
+        sidecar["toolUseId"].as_str().map(str::to_owned)
+    };
+    let subagent = event.conversation.subagent.as_deref().unwrap_or_default();
+    let calls = database.get_value(&format_delegation_key(subagent))?;
+    Ok(calls.unwrap_or_else(|| Vec::from_iter(read_sidecar())))
 }
 
 /// Finds `SESSION/subagents/**/agent-ID.EXTENSION` beside the main transcript `SESSION.jsonl`.

@@ -1,7 +1,7 @@
 //! Parses one line of a Claude Code transcript or a Codex rollout.
 //!
-//! Neither format is a stable interface. A record type that is not listed here is reported in
-//! `cdg status`, so that a format change is noticed.
+//! Neither format is a stable interface, and both gain record types in most releases. Those are
+//! skipped. A message that cannot be parsed is reported in `cdg status`.
 
 use std::borrow::Cow;
 
@@ -9,45 +9,34 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::hooks::Agent;
-
-const SKIPPED_CLAUDE_TYPES: [&str; 10] = [
-    "system",
-    "attachment",
-    "progress",
-    "summary",
-    "custom-title",
-    "ai-title",
-    "file-history-snapshot",
-    "queue-operation",
-    "last-prompt",
-    "permission-mode",
-];
-
-const SKIPPED_CODEX_TYPES: [&str; 10] = [
-    "session_meta",
-    "turn_context",
-    "compacted",
-    "inter_agent_communication",
-    "inter_agent_communication_metadata",
-    "token_usage_record",
-    "world_state",
-    "retained_context",
-    "security_risk_score",
-    "realtime_item",
-];
+use crate::hooks::notification::parse_notification;
 
 #[derive(Debug, PartialEq)]
 pub enum Record {
     Prompt(String),
     /// Assistant text, which may be empty, followed by the IDs of tool calls.
     Output {
+        /// Equal for the records of one model response.
+        response: Option<String>,
         text: String,
         calls: Vec<String>,
+        time_ms: Option<i64>,
     },
     ToolResult,
+    /// A command or a patch finished. A script that the model wrote may have made the call.
+    Completion {
+        call: String,
+        start_time_ms: Option<i64>,
+    },
+    /// `call` gave `subagent` a task.
+    Delegation {
+        call: String,
+        subagent: String,
+    },
+    /// The assistant text so far leads to no later call: a turn starts, or a summary replaces it.
+    Boundary,
     Skipped,
-    /// Holds a description for the warning.
-    Unknown(String),
+    Malformed,
 }
 
 /// The fields that are read from any object of either format. Large values stay unparsed.
@@ -60,6 +49,10 @@ struct Object<'a> {
     id: Option<String>,
     call_id: Option<String>,
     text: Option<String>,
+    agent_thread_id: Option<String>,
+    started_at_ms: Option<i64>,
+    #[serde(borrow)]
+    timestamp: Option<&'a RawValue>,
     #[serde(borrow)]
     message: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -79,70 +72,90 @@ pub fn parse_record(agent: Agent, line: &[u8]) -> Record {
     if line.trim_ascii().is_empty() {
         return Record::Skipped;
     }
-    let record = serde_json::from_slice(line)
-        .ok()
-        .and_then(|object| match agent {
-            Agent::Claude => parse_claude_record(&object),
-            Agent::Codex => parse_codex_record(&object),
-        });
-    record.unwrap_or_else(|| Record::Unknown("a malformed record".to_owned()))
+    /// The other fields of an unknown record may have any type.
+    #[derive(Deserialize)]
+    struct Header {
+        #[serde(default, rename = "type")]
+        kind: String,
+    }
+    let parse = || match (agent, &*serde_json::from_slice::<Header>(line).ok()?.kind) {
+        (Agent::Claude, "user" | "assistant") => {
+            parse_claude_record(&serde_json::from_slice(line).ok()?)
+        }
+        (Agent::Codex, "response_item" | "event_msg") => {
+            parse_codex_record(&serde_json::from_slice(line).ok()?)
+        }
+        (Agent::Codex, "compacted") => Some(Record::Boundary),
+        _ => Some(Record::Skipped),
+    };
+    parse().unwrap_or(Record::Malformed)
 }
 
 fn parse_claude_record(record: &Object<'_>) -> Option<Record> {
-    if !matches!(&*record.kind, "user" | "assistant") {
-        return Some(classify_other(&record.kind, &SKIPPED_CLAUDE_TYPES));
-    }
-    let blocks = parse_blocks(parse_field::<Object<'_>>(record.message)?.content)?;
+    let message: Object<'_> = parse_field(record.message)?;
+    let blocks = parse_blocks(message.content)?;
     let is_generated = record.is_meta == Some(true) || record.is_compact_summary == Some(true);
     Some(if record.kind == "assistant" {
         let calls = blocks.iter().filter(|block| block.kind == "tool_use");
         let calls = calls.filter_map(|block| block.id.clone()).collect();
         Record::Output {
+            response: message.id,
             text: join_text(blocks),
             calls,
+            time_ms: None,
         }
     } else if blocks.iter().any(|block| block.kind == "tool_result") {
         Record::ToolResult
     } else if is_generated {
         Record::Skipped
     } else {
-        Record::Prompt(join_text(blocks))
+        create_prompt(join_text(blocks))
     })
 }
 
+fn create_prompt(text: String) -> Record {
+    parse_notification(&text).map_or(Record::Prompt(text), |_| Record::Boundary)
+}
+
 fn parse_codex_record(record: &Object<'_>) -> Option<Record> {
-    if !matches!(&*record.kind, "response_item" | "event_msg") {
-        return Some(classify_other(&record.kind, &SKIPPED_CODEX_TYPES));
-    }
     let mut item: Object<'_> = parse_field(record.payload)?;
+    let start_time_ms = item.started_at_ms;
     if item.kind == "item_completed" {
         item = parse_field(item.item)?;
     }
     let create_output = |text, call: Option<String>| Record::Output {
+        response: None,
         text,
         calls: Vec::from_iter(call),
+        time_ms: parse_field::<&str>(record.timestamp)
+            .and_then(|time| time.parse().ok())
+            .map(jiff::Timestamp::as_millisecond),
     };
     let read_content = || parse_blocks(item.content).map(join_text);
     // A user-role `message` is skipped: it repeats the prompt, or is injected context.
     let is_assistant = item.role.as_deref() == Some("assistant");
     Some(match &*item.kind {
-        "user_message" => Record::Prompt(parse_field(item.message)?),
-        "UserMessage" => Record::Prompt(read_content()?),
-        "agent_message" => create_output(parse_field(item.message)?, None),
+        "user_message" => create_prompt(parse_field(item.message)?),
+        "UserMessage" => create_prompt(read_content()?),
+        // As a response item, it is a message between agents.
+        "agent_message" if record.kind == "event_msg" => {
+            create_output(parse_field(item.message)?, None)
+        }
         "AgentMessage" => create_output(read_content()?, None),
         "message" if is_assistant => create_output(read_content()?, None),
         "function_call" | "custom_tool_call" => create_output(String::new(), item.call_id),
         "function_call_output" | "custom_tool_call_output" => Record::ToolResult,
+        "FileChange" | "CommandExecution" | "McpToolCall" => Record::Completion {
+            call: item.id?,
+            start_time_ms,
+        },
+        "SubAgentActivity" => Record::Delegation {
+            call: item.id?,
+            subagent: item.agent_thread_id?,
+        },
+        "task_started" | "turn_aborted" => Record::Boundary,
         _ => Record::Skipped,
     })
-}
-
-fn classify_other(kind: &str, skipped_types: &[&str]) -> Record {
-    if skipped_types.contains(&kind) {
-        return Record::Skipped;
-    }
-    let kind: String = kind.chars().take(64).collect();
-    Record::Unknown(format!("a record of unknown type {kind:?}"))
 }
 
 fn parse_field<'a, T: Deserialize<'a>>(field: Option<&'a RawValue>) -> Option<T> {

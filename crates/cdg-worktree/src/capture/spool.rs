@@ -1,0 +1,274 @@
+//! The spool: the changed files and hook events that are not recorded yet, in order.
+
+use std::collections::HashSet;
+
+use rusqlite::params;
+use serde::{Deserialize, Serialize};
+
+use super::database::Database;
+use super::event_files::EventId;
+use super::git_changes::GitChange;
+use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
+use crate::error::{Error, Result};
+use crate::hooks::event::{EventKind, HookEvent, StatedEdit};
+use crate::json::{decode_json, encode_json};
+
+/// The key in the checksum of an entry's observation and text.
+pub(super) const ENTRY_KEY: &str = "spool";
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Observation {
+    /// Files changed. If a hook's scan found them, the next entry is that hook.
+    Changes {
+        precedes_hook: bool,
+    },
+    /// Git wrote files or changed its branch.
+    #[serde(alias = "import")]
+    Git(GitChange),
+    Hook(Box<HookEvent>),
+}
+
+pub struct SpoolEntry {
+    pub sequence: i64,
+    /// Identifies the entry in the store. Unlike `sequence`, it is not reused after this database
+    /// is deleted or restored from a backup.
+    pub nonce: i64,
+    pub time_ms: u64,
+    pub observation: Observation,
+}
+
+/// The evidence that a tool call's input gives.
+#[derive(Default)]
+pub struct CallInput {
+    pub text: String,
+    pub edits: Vec<StatedEdit>,
+}
+
+impl SpoolEntry {
+    pub fn get_event(&self) -> Option<&HookEvent> {
+        match &self.observation {
+            Observation::Hook(event) => Some(event),
+            _ => None,
+        }
+    }
+}
+
+impl Database {
+    /// Call this inside a transaction, as each method that appends.
+    pub fn append_entry(
+        &self,
+        time_ms: u64,
+        observation: &Observation,
+        changes: &[FileChange],
+    ) -> Result<()> {
+        let sequence = self.insert_entry(rand::random(), time_ms, observation, "")?;
+        for FileChange { path, content } in changes {
+            let mode = content
+                .as_ref()
+                .map_or(0, |content| encode_mode(content.mode));
+            let bytes = content.as_ref().map_or(&[][..], |content| &content.bytes);
+            let bytes = self.large_values.write_value(sequence, path, bytes)?;
+            let sql = "INSERT INTO spooled_files VALUES (?, ?, ?, ?)";
+            self.execute(sql, params![sequence, path, mode, bytes])?;
+        }
+        Ok(())
+    }
+
+    pub fn append_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<()> {
+        let time_ms = self.event_files.write_event(id, event, text, false)?;
+        self.insert_entry(
+            id.nonce,
+            time_ms,
+            &Observation::Hook(event.clone().into()),
+            text,
+        )
+        .map(drop)
+    }
+
+    fn insert_entry(
+        &self,
+        nonce: i64,
+        time_ms: u64,
+        observation: &Observation,
+        text: &str,
+    ) -> Result<i64> {
+        let mut call_key = None;
+        if let Observation::Hook(event) = observation
+            && let EventKind::ToolStart(call) = &event.kind
+        {
+            call_key = Some(event.format_call_key(call));
+        }
+        let observation = encode_json(observation);
+        let sql = "SELECT seq + 1 FROM sqlite_sequence WHERE name = 'spool'";
+        let sequence = self.query_row(sql, [], |row| Ok(row.get(0)?))?.unwrap_or(1);
+        let observation = self
+            .large_values
+            .write_value(sequence, ENTRY_KEY, &observation)?;
+        let text = self
+            .large_values
+            .write_value(sequence, ENTRY_KEY, text.as_bytes())?;
+        let sql = "INSERT INTO spool (sequence, nonce, time_ms, observation, text, call_key) VALUES (?, ?, ?, ?, ?, ?)";
+        self.execute(
+            sql,
+            params![sequence, nonce, time_ms as i64, observation, text, call_key],
+        )?;
+        Ok(sequence)
+    }
+
+    /// Lists the events that are only in files: their hook could not use the database, or damage to
+    /// the write-ahead log has undone its transaction.
+    fn list_unspooled_events(&self) -> Result<Vec<EventId>> {
+        let mut ids = self.event_files.list_events()?;
+        if !ids.is_empty() {
+            let nonces: HashSet<i64> =
+                self.query_rows("SELECT nonce FROM spool", [], |row| Ok(row.get(0)?))?;
+            ids.retain(|id| !nonces.contains(&id.nonce));
+        }
+        Ok(ids)
+    }
+
+    pub(super) fn append_unspooled_events(&self) -> Result<()> {
+        for id in self.list_unspooled_events()? {
+            match self.event_files.read_event(id) {
+                Ok((mut event, text)) => {
+                    event.is_unscanned = true;
+                    self.insert_entry(
+                        id.nonce,
+                        id.get_time_ms(),
+                        &Observation::Hook(event.into()),
+                        &text,
+                    )?;
+                }
+                Err(Error::CorruptValue(_)) => {
+                    self.add_warning("a hook event was damaged on disk, and is not recorded", 1)?;
+                    // An empty entry has the file removed, after the warning is durable.
+                    let observation = Observation::Changes {
+                        precedes_hook: false,
+                    };
+                    self.insert_entry(id.nonce, id.get_time_ms(), &observation, "")?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_entries(&self) -> Result<Vec<SpoolEntry>> {
+        if !self.list_unspooled_events()?.is_empty() {
+            self.run_transaction(|| self.append_unspooled_events())?;
+        }
+        self.query_entries("NOT is_recorded", [])
+    }
+
+    fn query_entries(
+        &self,
+        condition: &str,
+        parameters: impl rusqlite::Params,
+    ) -> Result<Vec<SpoolEntry>> {
+        let sql = format!(
+            "SELECT sequence, time_ms, observation, nonce FROM spool WHERE {condition} ORDER BY sequence"
+        );
+        self.query_rows(&sql, parameters, |row| {
+            let observation = self.large_values.read_value(ENTRY_KEY, row.get_ref(2)?)?;
+            Ok(SpoolEntry {
+                sequence: row.get(0)?,
+                nonce: row.get(3)?,
+                time_ms: row.get::<_, i64>(1)? as u64,
+                observation: decode_json(&observation, "the spool")?,
+            })
+        })
+    }
+
+    pub fn get_entry_count(&self) -> Result<u32> {
+        let sql = "SELECT count(*) FROM spool WHERE NOT is_recorded";
+        let row_count = self.query_row(sql, [], |row| Ok(row.get(0)?))?.unwrap_or(0);
+        Ok(row_count + self.list_unspooled_events()?.len() as u32)
+    }
+
+    pub fn list_spooled_paths(&self) -> Result<Vec<String>> {
+        let sql = "SELECT DISTINCT path FROM spooled_files ORDER BY path";
+        self.query_rows(sql, [], |row| Ok(row.get(0)?))
+    }
+
+    pub fn read_text(&self, sequence: i64) -> Result<String> {
+        let sql = "SELECT text FROM spool WHERE sequence = ?";
+        let bytes = self.query_row(sql, [sequence], |row| {
+            self.large_values.read_value(ENTRY_KEY, row.get_ref(0)?)
+        })?;
+        Ok(
+            String::from_utf8_lossy(&bytes.ok_or(rusqlite::Error::QueryReturnedNoRows)?)
+                .into_owned(),
+        )
+    }
+
+    /// Returns an empty input if no entry has `nonce`.
+    pub fn read_call_input(&self, nonce: Option<i64>) -> Result<CallInput> {
+        if let Some(entry) = self.query_entries("nonce = ?", [nonce])?.pop()
+            && let Observation::Hook(event) = entry.observation
+            && let EventKind::ToolStart(call) | EventKind::ToolEnd(call) = event.kind
+        {
+            return Ok(CallInput {
+                text: self.read_text(entry.sequence)?,
+                edits: call.edits,
+            });
+        }
+        Ok(CallInput::default())
+    }
+
+    /// Returns the time of the opening hook of a call that has not ended.
+    pub(super) fn find_start_time(&self, call_key: &str) -> Result<Option<u64>> {
+        let sql = "SELECT time_ms FROM spool WHERE call_key = ? ORDER BY sequence DESC";
+        self.query_row(sql, [call_key], |row| Ok(row.get::<_, i64>(0)? as u64))
+    }
+
+    pub fn list_changed_paths(&self, sequence: i64) -> Result<Vec<String>> {
+        let sql = "SELECT path FROM spooled_files WHERE sequence = ? ORDER BY path";
+        self.query_rows(sql, [sequence], |row| Ok(row.get(0)?))
+    }
+
+    pub fn read_changes(&self, sequence: i64) -> Result<Vec<FileChange>> {
+        let sql = "SELECT path, mode, bytes FROM spooled_files WHERE sequence = ? ORDER BY path";
+        self.query_rows(sql, [sequence], |row| {
+            let path: String = row.get(0)?;
+            let bytes = self.large_values.read_value(&path, row.get_ref(2)?)?.into();
+            let content = decode_mode(row.get(1)?).map(|mode| FileContent { mode, bytes });
+            Ok(FileChange { path, content })
+        })
+    }
+
+    /// Removes the entries up to `sequence` and erases their bytes, so that a later redaction leaves
+    /// no copy here. Those with `retained_nonces` stay readable until a later call omits them.
+    pub fn remove_entries(&self, sequence: i64, retained_nonces: &[i64]) -> Result<()> {
+        let sql = "SELECT sequence, nonce FROM spool WHERE sequence <= ? OR is_recorded";
+        let rows: Vec<(i64, i64)> =
+            self.query_rows(sql, [sequence], |row| Ok((row.get(0)?, row.get(1)?)))?;
+        let removed = rows
+            .iter()
+            .filter(|(_, nonce)| !retained_nonces.contains(nonce));
+        let removed_sequences: HashSet<i64> = removed.map(|(sequence, _)| *sequence).collect();
+        if sequence == 0 && removed_sequences.is_empty() {
+            return Ok(());
+        }
+        // A file that outlived its row would be spooled again.
+        let nonces: HashSet<i64> = rows.iter().map(|(_, nonce)| *nonce).collect();
+        self.event_files
+            .remove_events(|id| nonces.contains(&id.nonce))?;
+        self.run_transaction(|| {
+            for sequence in &removed_sequences {
+                self.execute("DELETE FROM spool WHERE sequence = ?", [sequence])?;
+            }
+            self.execute(
+                "UPDATE spool SET is_recorded = 1 WHERE sequence <= ? AND NOT is_recorded",
+                [sequence],
+            )?;
+            self.execute("DELETE FROM spooled_files WHERE sequence <= ?", [sequence])
+        })?;
+        // This also removes the values of aborted transactions, which have no row.
+        self.large_values.remove_values(|found| {
+            removed_sequences.contains(&found)
+                || (found <= sequence && rows.iter().all(|row| row.0 != found))
+        })?;
+        self.truncate_log()
+    }
+}

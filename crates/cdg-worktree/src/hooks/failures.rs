@@ -1,0 +1,46 @@
+//! The log of failed hooks. It is a plain file, because the failure may be in the database.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use super::masking::mask_credentials;
+use crate::error::{IoContext, Result};
+use crate::layout::Layout;
+
+/// The log stops growing at this size, until `cdg status --clear-warnings`.
+const MAX_LOG_BYTES: u64 = 1 << 20;
+const MAX_LINE_LENGTH: usize = 500;
+const UNLOGGED_FAILURE: &str = "a hook failed and could not log why; the disk may have been full";
+
+/// An empty file, which a full disk usually still accepts.
+fn get_marker_path(layout: &Layout) -> PathBuf {
+    layout.get_failure_log_path().with_extension("unlogged")
+}
+
+pub fn log_failure(layout: &Layout, message: &str) -> io::Result<()> {
+    let append_line = || {
+        let path = layout.get_failure_log_path();
+        let mut file = File::options().create(true).append(true).open(path)?;
+        if file.metadata()?.len() < MAX_LOG_BYTES {
+            let masked = mask_credentials(message).replace('\n', " ");
+            let line: String = masked.chars().take(MAX_LINE_LENGTH).chain(['\n']).collect();
+            file.write_all(line.as_bytes())?;
+        }
+        file.sync_all()
+    };
+    append_line().or_else(|_| File::create(get_marker_path(layout)).map(drop))
+}
+
+pub fn list_failures(layout: &Layout) -> Vec<String> {
+    let log = fs::read(layout.get_failure_log_path()).unwrap_or_default();
+    let marker = get_marker_path(layout).exists().then_some(UNLOGGED_FAILURE);
+    let log = String::from_utf8_lossy(&log);
+    log.lines().chain(marker).map(str::to_owned).collect()
+}
+
+pub fn clear_failures(layout: &Layout) -> Result<()> {
+    let paths = [layout.get_failure_log_path(), get_marker_path(layout)];
+    let mut existing = paths.iter().filter(|path| path.exists());
+    existing.try_for_each(|path| fs::remove_file(path).add_context("remove", path))
+}

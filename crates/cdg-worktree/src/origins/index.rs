@@ -1,0 +1,212 @@
+//! The repository's index of recent file versions. It is a cache, and holds hashes but no text.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cdg_delta::BlobId;
+use cdg_graph::Frontier;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Params, params};
+use serde::{Deserialize, Serialize};
+
+use super::TracedSpan;
+use super::matching::Lines;
+use crate::error::{Error, IoContext, Result};
+use crate::json::{decode_json, encode_json};
+
+const RETENTION_MS: u64 = 30 * DAY_MS;
+const DAY_MS: u64 = 24 * 3600 * 1000;
+/// A longer change is sampled. A match extends from any one of its lines.
+const MAX_INDEXED_LINE_COUNT: usize = 4096;
+const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL;
+    CREATE TABLE IF NOT EXISTS versions (
+        id INTEGER PRIMARY KEY AUTOINCREMENT, thread TEXT NOT NULL, path TEXT NOT NULL,
+        blob BLOB NOT NULL, time_ms INTEGER NOT NULL, record BLOB NOT NULL);
+    CREATE INDEX IF NOT EXISTS versions_by_thread ON versions (thread);
+    CREATE INDEX IF NOT EXISTS versions_by_path ON versions (path);
+    CREATE INDEX IF NOT EXISTS versions_by_blob ON versions (blob);
+    CREATE TABLE IF NOT EXISTS lines (
+        hash INTEGER, version INTEGER, PRIMARY KEY (hash, version)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS imports (
+        key TEXT PRIMARY KEY, thread TEXT NOT NULL, spans BLOB NOT NULL);";
+
+/// What happened to the indexed lines of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LineEvent {
+    /// An edit has just written them.
+    Inserted,
+    /// The next edit deleted them.
+    Deleted,
+    /// They left the disk without an edit: through git, or a change of thread.
+    Shelved,
+}
+
+/// One version of one file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FileVersion {
+    pub thread: Arc<str>,
+    pub version: Frontier,
+    pub path: String,
+    pub time_ms: u64,
+    pub event: LineEvent,
+    /// Ascending ranges of line indexes.
+    pub lines: Vec<Range<usize>>,
+}
+
+/// IDs increase with time.
+pub type VersionId = i64;
+
+pub struct OriginIndex {
+    connection: Connection,
+}
+
+impl OriginIndex {
+    /// Replaces a damaged index by an empty one.
+    pub fn open(path: &Path) -> Result<Self> {
+        match Self::open_existing(path) {
+            Err(Error::Database(error))
+                if matches!(
+                    error.sqlite_error_code(),
+                    Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt)
+                ) =>
+            {
+                std::fs::remove_file(path).add_context("remove", path)?;
+                Self::open_existing(path)
+            }
+            result => result,
+        }
+    }
+
+    fn open_existing(path: &Path) -> Result<Self> {
+        let connection = Connection::open(path)?;
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        connection.execute_batch(SCHEMA)?;
+        Ok(Self { connection })
+    }
+
+    pub fn add_versions<'a>(
+        &self,
+        versions: impl IntoIterator<Item = (FileVersion, &'a Lines<'a>)>,
+    ) -> Result<()> {
+        let transaction = self.connection.unchecked_transaction()?;
+        let mut latest_time_ms = 0;
+        for (version, lines) in versions {
+            let sql =
+                "INSERT INTO versions (thread, path, blob, time_ms, record) VALUES (?, ?, ?, ?, ?)";
+            let FileVersion {
+                thread,
+                path,
+                time_ms,
+                ..
+            } = &version;
+            let values = params![
+                thread,
+                path,
+                hash_text(lines.text),
+                *time_ms as i64,
+                encode_json(&version)
+            ];
+            let id = transaction.prepare_cached(sql)?.insert(values)?;
+            let mut statement =
+                transaction.prepare_cached("INSERT OR IGNORE INTO lines VALUES (?, ?)")?;
+            let indexes = version.lines.iter().flat_map(Range::clone);
+            for (hash, _) in lines.sample_hashes(indexes, MAX_INDEXED_LINE_COUNT) {
+                statement.execute([hash as i64, id])?;
+            }
+            latest_time_ms = *time_ms;
+        }
+        self.remove_versions_before(latest_time_ms.saturating_sub(RETENTION_MS) as i64)?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Reads every row, and so does nothing until a day of versions has expired.
+    fn remove_versions_before(&self, time_ms: i64) -> Result<()> {
+        let sql =
+            "SELECT 1 FROM versions WHERE id = (SELECT min(id) FROM versions) AND time_ms < ?";
+        if self
+            .connection
+            .prepare_cached(sql)?
+            .exists([time_ms - DAY_MS as i64])?
+        {
+            self.connection
+                .execute("DELETE FROM versions WHERE time_ms < ?", [time_ms])?;
+            self.connection.execute_batch(
+                "DELETE FROM lines WHERE version NOT IN (SELECT id FROM versions);
+                 DELETE FROM imports WHERE thread NOT IN (SELECT thread FROM versions);",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn query_ids(&self, sql: &str, parameters: impl Params) -> Result<Vec<VersionId>> {
+        let mut statement = self.connection.prepare_cached(sql)?;
+        statement
+            .query_and_then(parameters, |row| Ok(row.get(0)?))?
+            .collect()
+    }
+
+    pub fn read_version(&self, id: VersionId) -> Result<FileVersion> {
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT record FROM versions WHERE id = ?")?;
+        let record: Vec<u8> = statement.query_row([id], |row| row.get(0))?;
+        decode_json(&record, "the origin index")
+    }
+
+    pub fn find_first_version(&self, thread: &str) -> Result<Option<VersionId>> {
+        let sql = "SELECT id FROM versions WHERE thread = ? ORDER BY id LIMIT 1";
+        Ok(self.query_ids(sql, [thread])?.pop())
+    }
+
+    /// Returns the newest version before `end` of the file at `path` that has exactly `text`.
+    pub fn find_equal_version(
+        &self,
+        path: &str,
+        text: &str,
+        end: VersionId,
+    ) -> Result<Option<VersionId>> {
+        let sql = "SELECT id FROM versions INDEXED BY versions_by_blob
+                   WHERE blob = ? AND path = ? AND id < ? ORDER BY id DESC LIMIT 1";
+        Ok(self
+            .query_ids(sql, params![hash_text(text), path, end])?
+            .pop())
+    }
+
+    /// Lists the newest versions before `end` of the file at `path`, newest first.
+    pub fn list_path_versions(&self, path: &str, end: VersionId) -> Result<Vec<VersionId>> {
+        let sql = "SELECT id FROM versions WHERE path = ? AND id < ? ORDER BY id DESC LIMIT 3";
+        self.query_ids(sql, params![path, end])
+    }
+
+    /// Lists the newest versions before `end` that have an indexed line with `hash`, newest first.
+    pub fn list_line_versions(&self, hash: u64, end: VersionId) -> Result<Vec<VersionId>> {
+        let sql = "SELECT version FROM lines WHERE hash = ? AND version < ? ORDER BY version DESC LIMIT 8";
+        self.query_ids(sql, [hash as i64, end])
+    }
+
+    pub fn read_import(&self, key: &str) -> Result<Option<Vec<TracedSpan>>> {
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT spans FROM imports WHERE key = ?")?;
+        let spans: Option<Vec<u8>> = statement.query_row([key], |row| row.get(0)).optional()?;
+        spans
+            .map(|spans| decode_json(&spans, "the origin index"))
+            .transpose()
+    }
+
+    pub fn write_import(&self, key: &str, thread: &str, spans: &[TracedSpan]) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO imports VALUES (?, ?, ?)";
+        self.connection
+            .execute(sql, params![key, thread, encode_json(&spans)])?;
+        Ok(())
+    }
+}
+
+fn hash_text(text: &str) -> [u8; 32] {
+    BlobId::compute(text.as_bytes()).0
+}

@@ -1,0 +1,285 @@
+//! Traces text to the edit that first wrote it, through moves, git commands and earlier threads.
+//!
+//! The recorder stores an origin in each splice that restores or moves text. Imported text has no
+//! splice, so it is traced on demand, to the threads that preceded the import in this repository.
+
+mod index;
+mod matching;
+mod search;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_client::{Document, ErrorKind};
+use cdg_core::Unit;
+use cdg_delta::{CharacterId, FileId, Operation, Origin, RunHeader};
+use cdg_graph::DeltaId;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
+pub(crate) use matching::Lines;
+pub(crate) use search::{LineStatus, RECENT_EDIT_MS, Search};
+
+use crate::error::Result;
+use crate::layout::Layout;
+use crate::other_threads::OtherThreads;
+use crate::record::IMPORT_AUTHOR;
+use crate::worktree::Worktree;
+
+/// Bounds the recursion through imports that have not been traced before.
+const MAX_IMPORT_DEPTH: usize = 128;
+
+/// Consecutive characters of one delta. The offset and the length count Unicode scalar values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TracedSpan {
+    pub offset: u64,
+    pub length: u64,
+    /// Where the characters were first written. It always names its thread.
+    pub origin: Origin,
+}
+
+impl TracedSpan {
+    pub fn get_thread(&self) -> &Arc<str> {
+        self.origin
+            .thread
+            .as_ref()
+            .expect("a traced origin names its thread")
+    }
+
+    pub(crate) fn is_from_git(&self) -> bool {
+        *self.origin.author == *IMPORT_AUTHOR
+    }
+
+    fn try_extend(&mut self, next: &Self) -> bool {
+        let mut expected = self.origin.clone();
+        expected.character.offset += self.length as u32;
+        let is_consecutive = next.offset == self.offset + self.length && next.origin == expected;
+        if is_consecutive {
+            self.length += next.length;
+        }
+        is_consecutive
+    }
+}
+
+/// Lists the parts of the ascending `spans` in `range`, as if that started at `new_start`.
+pub(crate) fn slice_spans(
+    spans: &[TracedSpan],
+    range: Range<u64>,
+    new_start: u64,
+) -> impl Iterator<Item = TracedSpan> {
+    let first_index = spans.partition_point(|span| span.offset + span.length <= range.start);
+    spans[first_index..].iter().map_while(move |span| {
+        let (start, end) = (
+            span.offset.max(range.start),
+            (span.offset + span.length).min(range.end),
+        );
+        let mut origin = span.origin.clone();
+        origin.character.offset += (start - span.offset) as u32;
+        (start < end).then(|| TracedSpan {
+            offset: new_start + start - range.start,
+            length: end - start,
+            origin,
+        })
+    })
+}
+
+/// What a search for origins keeps open between two files.
+pub(crate) struct OriginSources {
+    index: OriginIndex,
+    threads: OtherThreads,
+    thread: Arc<str>,
+}
+
+pub(crate) struct OriginFinder<'a> {
+    pub index: &'a OriginIndex,
+    /// The name and the document of the directory's thread.
+    pub thread: Arc<str>,
+    pub document: &'a mut Document,
+    other_threads: &'a mut OtherThreads,
+    import_depth: usize,
+}
+
+impl OriginSources {
+    pub fn open(layout: &Layout) -> Result<Self> {
+        Ok(Self {
+            index: OriginIndex::open(&layout.get_repository_directory().join("origins.sqlite"))?,
+            threads: OtherThreads::new(layout),
+            thread: layout.get_thread().into(),
+        })
+    }
+
+    pub fn create_finder<'a>(&'a mut self, document: &'a mut Document) -> OriginFinder<'a> {
+        OriginFinder {
+            index: &self.index,
+            thread: self.thread.clone(),
+            document,
+            other_threads: &mut self.threads,
+            import_depth: 0,
+        }
+    }
+}
+
+impl Worktree {
+    /// Traces a range of a file, in Unicode scalar values. Without `length`, it runs to the end.
+    pub fn trace_text(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let mut sources = OriginSources::open(self.get_layout())?;
+        let thread = sources.thread.clone();
+        sources
+            .create_finder(self.get_document())
+            .trace_text(&thread, version, path, offset, length)
+    }
+}
+
+impl OriginFinder<'_> {
+    fn open_document(&mut self, thread: &str) -> Result<Option<&mut Document>> {
+        if *self.thread == *thread {
+            return Ok(Some(self.document));
+        }
+        Ok(self
+            .other_threads
+            .open_replica(thread)?
+            .map(|replica| replica.get_document()))
+    }
+
+    /// Returns `None` if the version's store has been removed, or replaced by an older one.
+    fn read_text(&mut self, file: &FileVersion) -> Result<Option<String>> {
+        let document = self.open_document(&file.thread)?;
+        match document.map(|document| document.read_file(&file.version, &file.path)) {
+            Some(Err(error))
+                if matches!(
+                    error.get_kind(),
+                    ErrorKind::NotFound | ErrorKind::InvalidArgument
+                ) =>
+            {
+                Ok(None)
+            }
+            result => Ok(result.transpose()?),
+        }
+    }
+
+    pub fn trace_text(
+        &mut self,
+        thread: &Arc<str>,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let Some(document) = self.open_document(thread)? else {
+            return Ok(Vec::new());
+        };
+        let blame = document.blame_file(version, path, offset, length, Unit::Scalar)?;
+        let messages = FxHashMap::from_iter(blame.iter().map(|span| (span.delta, span.message)));
+        let file = document
+            .find_file(version, path)?
+            .expect("blame has found the file")
+            .file;
+        let (mut spans, mut import) = (Vec::new(), None);
+        let mut last_header: Option<RunHeader> = None;
+        for span in document.list_characters(version, path, offset, length)? {
+            let delta = span.character.delta;
+            let header = match last_header
+                .take()
+                .filter(|header| (header.id..=header.get_last_id()).contains(&delta))
+            {
+                Some(header) => header,
+                None => document.get_run_structure(delta)?,
+            };
+            let stored = header
+                .attribution
+                .as_ref()
+                .and_then(|attribution| attribution.origin.clone());
+            let mut origin = stored.unwrap_or_else(|| Origin {
+                thread: None,
+                file,
+                character: CharacterId { delta, offset: 0 },
+                message: messages[&delta],
+                author: header.author.clone(),
+                certainty: header.certainty,
+            });
+            origin.character.offset = origin
+                .character
+                .offset
+                .saturating_add(span.character.offset);
+            origin.thread.get_or_insert_with(|| thread.clone());
+            if matches!(header.operation, Operation::Import { .. }) {
+                import = Some(span.character);
+            }
+            spans.push(TracedSpan {
+                offset: span.offset,
+                length: span.length,
+                origin,
+            });
+            last_header = Some(header);
+        }
+        let Some(import) = import else {
+            return Ok(spans);
+        };
+        let earlier = self.trace_import(thread, file, import)?;
+        let mut traced = Vec::new();
+        for span in spans {
+            let (start, own) = (
+                u64::from(span.origin.character.offset),
+                std::slice::from_ref(&span),
+            );
+            let mut offset = span.offset;
+            if (span.origin.character.delta, span.origin.file) == (import.delta, file) {
+                for part in slice_spans(&earlier, start..start + span.length, span.offset) {
+                    traced.extend(slice_spans(own, offset..part.offset, offset));
+                    offset = part.offset + part.length;
+                    traced.push(part);
+                }
+            }
+            traced.extend(slice_spans(own, offset..span.offset + span.length, offset));
+        }
+        Ok(traced)
+    }
+
+    /// Lists the spans that earlier threads wrote in the imported text that has `character`.
+    fn trace_import(
+        &mut self,
+        thread: &str,
+        file: FileId,
+        character: CharacterId,
+    ) -> Result<Vec<TracedSpan>> {
+        let (key, version) = (format!("{}/{file}", character.delta), [character.delta]);
+        if let Some(spans) = self.index.read_import(&key)? {
+            return Ok(spans);
+        }
+        let (index, has_depth) = (self.index, self.import_depth < MAX_IMPORT_DEPTH);
+        let end = index.find_first_version(thread)?.unwrap_or(VersionId::MAX);
+        if has_depth
+            && let Some(document) = self.open_document(thread)?
+            && let Some(Some(position)) = document
+                .locate_characters(&version, file, &[character], Unit::Scalar)?
+                .pop()
+            && !index.list_path_versions(&position.path, end)?.is_empty()
+        {
+            let text = document.read_file(&version, &position.path)?;
+            let new = &Lines::new(&text);
+            self.import_depth += 1;
+            let result = self.find_origins(Search {
+                path: &position.path,
+                old: &Lines::new(""),
+                new,
+                statuses: vec![LineStatus::CheckedOut; new.lines.len()],
+                time_ms: u64::MAX,
+                end,
+            });
+            self.import_depth -= 1;
+            let mut spans = result?;
+            spans.retain(|span| !span.is_from_git());
+            // Without the cached result, the next query only takes longer.
+            index.write_import(&key, thread, &spans).ok();
+            return Ok(spans);
+        }
+        Ok(Vec::new())
+    }
+}

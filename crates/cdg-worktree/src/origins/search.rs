@@ -1,0 +1,317 @@
+//! Finds the earlier lines that the lines of a new text restore or move.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+
+use cdg_delta::Certainty;
+use rustc_hash::FxHashSet;
+
+use super::index::{FileVersion, LineEvent, VersionId};
+use super::matching::{LineRun, Lines, align_lines, find_moved_lines, measure_line};
+use super::{OriginFinder, TracedSpan, slice_spans};
+use crate::error::Result;
+
+/// The letters and digits from which equal text is taken for moved text, not for a coincidence.
+const MIN_MOVED_SIZE: usize = 20;
+/// The same for text that no recent edit of this thread deleted.
+const MIN_DISTANT_SIZE: usize = 120;
+pub const RECENT_EDIT_MS: u64 = 3600 * 1000;
+/// Bound the work for one file.
+const MAX_SOURCE_COUNT: usize = 32;
+const MAX_QUERIED_LINE_COUNT: usize = 8192;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum LineStatus {
+    /// It needs no origin, or has one.
+    Settled,
+    /// Git wrote it.
+    CheckedOut,
+    /// It changed, and no call states its text.
+    Changed,
+    /// A call states its text, or an earlier edit wrote it. Only a move explains it better.
+    Explained,
+}
+
+pub struct Search<'a> {
+    pub path: &'a str,
+    pub old: &'a Lines<'a>,
+    pub new: &'a Lines<'a>,
+    /// One for each line of `new`.
+    pub statuses: Vec<LineStatus>,
+    pub time_ms: u64,
+    /// Only earlier versions are sources.
+    pub end: VersionId,
+}
+
+pub struct Source {
+    pub version: FileVersion,
+    /// The lines of the new text that equal one of its indexed lines.
+    pub seeds: Vec<usize>,
+    /// Those of `seeds` that no later version of the file has indexed.
+    latest_seeds: FxHashSet<usize>,
+    /// Those of `seeds` that no other version has indexed for the same event.
+    unique_seeds: FxHashSet<usize>,
+}
+
+impl OriginFinder<'_> {
+    /// Lists the versions before `end` that have indexed any of the lines at `indexes`, which are in `path`.
+    pub fn list_sources(
+        &self,
+        path: &str,
+        lines: &Lines<'_>,
+        indexes: impl Iterator<Item = usize>,
+        end: VersionId,
+    ) -> Result<BTreeMap<VersionId, Source>> {
+        let mut sources = BTreeMap::new();
+        for (hash, index) in lines.sample_hashes(indexes, MAX_QUERIED_LINE_COUNT) {
+            let mut is_latest = true;
+            let mut events = Vec::new();
+            for id in self.index.list_line_versions(hash, end)? {
+                let source = self.add_source(&mut sources, id)?;
+                source.seeds.push(index);
+                if source.version.path == path && std::mem::take(&mut is_latest) {
+                    source.latest_seeds.insert(index);
+                }
+                events.push((id, source.version.event));
+            }
+            for (id, event) in &events {
+                if events.iter().filter(|other| other.1 == *event).count() == 1 {
+                    self.add_source(&mut sources, *id)?
+                        .unique_seeds
+                        .insert(index);
+                }
+            }
+        }
+        Ok(sources)
+    }
+
+    fn add_source<'a>(
+        &self,
+        sources: &'a mut BTreeMap<VersionId, Source>,
+        id: VersionId,
+    ) -> Result<&'a mut Source> {
+        Ok(match sources.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Source {
+                version: self.index.read_version(id)?,
+                seeds: Vec::new(),
+                latest_seeds: FxHashSet::default(),
+                unique_seeds: FxHashSet::default(),
+            }),
+        })
+    }
+
+    /// Returns ascending spans of `search.new`.
+    pub fn find_origins(&mut self, mut search: Search<'_>) -> Result<Vec<TracedSpan>> {
+        let open_lines = (0..search.statuses.len()).filter(|index| search.is_open(*index));
+        let mut sources = self.list_sources(search.path, search.new, open_lines, search.end)?;
+        let equal_id = self
+            .index
+            .find_equal_version(search.path, search.new.text, search.end)?;
+        let mut preferred_ids = Vec::from_iter(equal_id);
+        if search.statuses.contains(&LineStatus::CheckedOut) {
+            preferred_ids.extend(self.index.list_path_versions(search.path, search.end)?);
+        }
+        for id in &preferred_ids {
+            self.add_source(&mut sources, *id)?;
+        }
+        let mut sources = Vec::from_iter(sources);
+        sources.sort_by_key(|(id, source)| {
+            (
+                Some(*id) != equal_id,
+                source.version.path != search.path,
+                Reverse(*id),
+            )
+        });
+
+        let (mut spans, mut source_count) = (Vec::new(), 0);
+        for (id, source) in sources {
+            let has_open_lines = match preferred_ids.contains(&id) {
+                true => search
+                    .statuses
+                    .iter()
+                    .any(|status| *status != LineStatus::Settled),
+                false => search.may_match(&source, &self.thread),
+            };
+            if has_open_lines
+                && source_count < MAX_SOURCE_COUNT
+                && let Some(text) = self.read_text(&source.version)?
+            {
+                source_count += 1;
+                let lines = Lines::new(&text);
+                let runs = search.match_source(&source, &lines, &self.thread);
+                if !runs.is_empty() {
+                    let FileVersion {
+                        thread,
+                        version,
+                        path,
+                        ..
+                    } = &source.version;
+                    let traced = self.trace_text(thread, version, path, 0, None)?;
+                    spans.extend(search.copy_spans(&lines, &traced, &runs));
+                }
+            }
+        }
+        spans.sort_unstable_by_key(|span| span.offset);
+        Ok(spans)
+    }
+}
+
+impl Search<'_> {
+    fn is_open(&self, index: usize) -> bool {
+        self.statuses[index] != LineStatus::Settled
+    }
+
+    fn measure_lines(&self, indexes: impl Iterator<Item = usize>) -> usize {
+        indexes
+            .map(|index| measure_line(self.new.lines[index]))
+            .sum()
+    }
+
+    /// Returns the size from which the line at `index`, with its neighbors, is a move from `source`.
+    fn get_min_moved_size(&self, source: &FileVersion, index: usize, thread: &str) -> usize {
+        let is_recent =
+            *source.thread == *thread && self.time_ms <= source.time_ms + RECENT_EDIT_MS;
+        match (source.event, self.statuses[index]) {
+            (LineEvent::Deleted, LineStatus::Changed | LineStatus::Explained) if is_recent => {
+                MIN_MOVED_SIZE
+            }
+            (LineEvent::Deleted, _)
+            | (LineEvent::Shelved, LineStatus::Changed | LineStatus::CheckedOut) => {
+                MIN_DISTANT_SIZE
+            }
+            // A copy is new text.
+            _ => usize::MAX,
+        }
+    }
+
+    /// Spares reading most sources that cannot match.
+    fn may_match(&self, source: &Source, thread: &str) -> bool {
+        let mut seeds = source
+            .seeds
+            .iter()
+            .copied()
+            .filter(|index| self.is_open(*index));
+        let size = self.measure_lines(seeds.clone());
+        seeds.any(|index| {
+            (source.version.path == self.path && self.statuses[index] != LineStatus::Explained)
+                || size >= self.get_min_moved_size(&source.version, index, thread)
+        })
+    }
+
+    /// Settles and returns the lines that `source`, whose text is `lines`, explains.
+    fn match_source(
+        &mut self,
+        source: &Source,
+        lines: &Lines<'_>,
+        thread: &str,
+    ) -> Vec<(LineRun, Certainty)> {
+        let mut runs = Vec::new();
+        if source.version.path == self.path {
+            for run in self.find_restored_lines(source, lines) {
+                self.statuses[run.get_targets()].fill(LineStatus::Settled);
+                runs.push(run);
+            }
+        }
+        for (run, size) in find_moved_lines(lines, &source.version.lines, self.new, |index| {
+            self.is_open(index)
+        }) {
+            if size >= self.get_min_moved_size(&source.version, run.target, thread) {
+                self.statuses[run.get_targets()].fill(LineStatus::Settled);
+                runs.push(run);
+            }
+        }
+        let is_only_match = |run: &LineRun| {
+            lines.text == self.new.text
+                || source.version.event == LineEvent::Shelved
+                || source.unique_seeds.len() == source.seeds.len()
+                || run
+                    .get_targets()
+                    .any(|index| source.unique_seeds.contains(&index))
+        };
+        let get_certainty = |run| {
+            if is_only_match(run) {
+                Certainty::Exact
+            } else {
+                Certainty::Inferred
+            }
+        };
+        runs.iter().map(|run| (*run, get_certainty(run))).collect()
+    }
+
+    /// Lists the lines of an earlier version of this file that are back between the same neighbors.
+    fn find_restored_lines(&self, source: &Source, lines: &Lines<'_>) -> Vec<LineRun> {
+        let list_blocks = |text: &Lines<'_>| {
+            Vec::from_iter(self.old.diff_to(text).into_iter().map(|block| block.new))
+        };
+        let (absent_blocks, changed_blocks) = (list_blocks(lines), list_blocks(self.new));
+        let is_block = |blocks: &[Range<usize>], range: Range<usize>| {
+            blocks
+                .binary_search_by_key(&(range.start, range.end), |block| (block.start, block.end))
+                .is_ok()
+        };
+        let event = source.version.event;
+        let is_equal = lines.text == self.new.text;
+        // Without an old text, the first source takes its place in an ordinary diff.
+        let is_base = self.old.text.is_empty() && !self.statuses.contains(&LineStatus::Settled);
+        let mut runs = align_lines(lines, &absent_blocks, self.new, |index| self.is_open(index));
+        runs.retain(|run| {
+            // Short text that an edit deleted, and that git does not write, has been typed again.
+            let is_restored = run.get_targets().any(|index| match self.statuses[index] {
+                LineStatus::CheckedOut => true,
+                LineStatus::Changed if event == LineEvent::Shelved && is_equal => true,
+                LineStatus::Changed => {
+                    event != LineEvent::Deleted && source.latest_seeds.contains(&index)
+                }
+                LineStatus::Explained | LineStatus::Settled => false,
+            });
+            is_restored
+                && (is_base || is_block(&absent_blocks, run.get_sources())
+                    || is_block(&changed_blocks, run.get_targets())
+                    || self.measure_lines(run.get_targets()) >= MIN_MOVED_SIZE)
+        });
+        runs
+    }
+
+    /// Moves the parts of `traced`, the spans of `source`, that are in `runs` to their new offsets.
+    fn copy_spans(
+        &self,
+        source: &Lines<'_>,
+        traced: &[TracedSpan],
+        runs: &[(LineRun, Certainty)],
+    ) -> Vec<TracedSpan> {
+        let count_scalars = |text: &str| text.chars().count() as u64;
+        let list_offsets = |lines: &Lines<'_>| {
+            let lengths = lines.lines.iter().map(|line| count_scalars(line));
+            Vec::from_iter(lengths.scan(0, |offset, length| {
+                Some(std::mem::replace(offset, *offset + length))
+            }))
+        };
+        let (source_offsets, target_offsets) = (list_offsets(source), list_offsets(self.new));
+        let mut spans = Vec::new();
+        for (run, certainty) in runs {
+            for (source_index, target_index) in run.get_sources().zip(run.get_targets()) {
+                let is_equal = source.lines[source_index] == self.new.lines[target_index];
+                let locate_content = |line: &str, offset: u64| {
+                    let (rest, content) = if is_equal {
+                        (line, line)
+                    } else {
+                        (line.trim_start(), line.trim())
+                    };
+                    let start = offset + count_scalars(&line[..line.len() - rest.len()]);
+                    start..start + count_scalars(content)
+                };
+                let from = locate_content(source.lines[source_index], source_offsets[source_index]);
+                let to = locate_content(self.new.lines[target_index], target_offsets[target_index]);
+                spans.extend(slice_spans(traced, from, to.start).map(|mut span| {
+                    span.origin.certainty = span.origin.certainty.max(*certainty);
+                    span
+                }));
+            }
+        }
+        spans.dedup_by(|next, span| span.try_extend(next));
+        spans
+    }
+}

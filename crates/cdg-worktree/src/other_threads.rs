@@ -1,0 +1,46 @@
+//! Reads the repository's other threads, in which text and running turns can originate.
+
+use std::collections::VecDeque;
+
+use cdg_client::{Replica, Store};
+
+use crate::error::Result;
+use crate::layout::Layout;
+
+const MAX_OPEN_COUNT: usize = 16;
+
+pub struct OtherThreads {
+    layout: Layout,
+    /// Oldest first.
+    replicas: VecDeque<Replica>,
+}
+
+impl OtherThreads {
+    pub fn new(layout: &Layout) -> Self {
+        Self {
+            layout: layout.clone(),
+            replicas: VecDeque::new(),
+        }
+    }
+
+    /// Returns `None` if the repository has no store for `thread`.
+    pub fn open_replica(&mut self, thread: &str) -> Result<Option<&mut Replica>> {
+        let mut replicas = self.replicas.iter();
+        if let Some(index) = replicas.position(|replica| replica.get_store().get_thread() == thread)
+        {
+            return Ok(self.replicas.get_mut(index));
+        }
+        let Some(directory) = self.layout.find_store_directory(thread) else {
+            return Ok(None);
+        };
+        if self.replicas.len() == MAX_OPEN_COUNT {
+            self.replicas.pop_front();
+        }
+        let author = cdg_client::get_default_author();
+        self.replicas.push_back(Replica::from_store(
+            Store::open_existing(&directory)?,
+            &author,
+        )?);
+        Ok(self.replicas.back_mut())
+    }
+}

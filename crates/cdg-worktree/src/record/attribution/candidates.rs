@@ -1,0 +1,112 @@
+//! Lists the tool calls that may have made the changes of one spool entry.
+
+use cdg_delta::Certainty;
+use cdg_graph::DeltaId;
+
+use crate::capture::spool::{CallInput, SpoolEntry};
+use crate::error::Result;
+use crate::hooks::Agent;
+use crate::hooks::event::{EventKind, ToolEffect};
+use crate::record::sessions::{CallPhase, OpenCall};
+use crate::record::{Cause, Recorder};
+
+/// After this time, a call without a closing hook more probably belongs to a killed agent.
+const MAX_RUNNING_TIME_MS: u64 = 15 * 60 * 1000;
+
+/// What the hooks say about whether a call ran when the change was made.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Execution {
+    /// A closing hook shows that it ran.
+    Confirmed,
+    /// It is running, or waiting for the user's permission.
+    Open,
+    /// It has no closing hook: it was denied, interrupted or left running.
+    Doubtful,
+    /// An edit call that had ended. The agent's other hooks may have been running.
+    Finished,
+}
+
+pub struct Candidate {
+    pub message: DeltaId,
+    pub agent: Agent,
+    pub execution: Execution,
+    pub is_shell: bool,
+    pub paths: Vec<String>,
+    pub input: CallInput,
+}
+
+impl Candidate {
+    pub fn create_cause(&self, certainty: Certainty) -> Cause {
+        Cause::new(self.message, certainty, self.agent.get_name())
+    }
+}
+
+/// Returns the execution and the paths of `open` at `time_ms`, by looking ahead in the spool.
+fn follow_call<'a>(
+    open: &'a OpenCall,
+    time_ms: u64,
+    later: &'a [SpoolEntry],
+) -> (Execution, &'a [String]) {
+    let execution = match open.phase {
+        CallPhase::Running | CallPhase::Detached => {
+            match open.find_end(later).map(|event| &event.kind) {
+                Some(EventKind::ToolEnd(call)) => return (Execution::Confirmed, &call.paths),
+                None if open.phase == CallPhase::Running
+                    && time_ms < open.start_time_ms + MAX_RUNNING_TIME_MS =>
+                {
+                    Execution::Open
+                }
+                _ => Execution::Doubtful,
+            }
+        }
+        CallPhase::Unscanned {
+            has_completed: false,
+            ..
+        } => Execution::Doubtful,
+        CallPhase::Background | CallPhase::Unscanned { .. } => Execution::Confirmed,
+        CallPhase::Finishing { .. } => Execution::Finished,
+    };
+    (execution, &open.call.paths)
+}
+
+impl Recorder<'_> {
+    /// Returns whether an edit call that names one of `paths` has no closing hook yet.
+    pub(in crate::record) fn has_open_edit(
+        &self,
+        paths: &[String],
+        entry: &SpoolEntry,
+        later: &[SpoolEntry],
+    ) -> bool {
+        self.state.sessions.open_calls.iter().any(|open| {
+            open.call.effect == ToolEffect::WritesNamedPaths
+                && open.call.paths.iter().any(|path| paths.contains(path))
+                && follow_call(open, entry.time_ms, later).0 == Execution::Open
+        })
+    }
+
+    pub(super) fn list_candidates(
+        &mut self,
+        entry: &SpoolEntry,
+        later: &[SpoolEntry],
+    ) -> Result<Vec<Candidate>> {
+        let mut candidates = Vec::new();
+        for open in self.state.sessions.open_calls.clone() {
+            if open.call.effect == ToolEffect::SpawnsSubagent || open.is_expired(entry.time_ms) {
+                continue;
+            }
+            let (execution, paths) = follow_call(&open, entry.time_ms, later);
+            if open.find_end(later).is_none() {
+                self.publish_input(&open, entry.time_ms)?;
+            }
+            candidates.push(Candidate {
+                message: open.message,
+                agent: open.conversation.agent,
+                execution,
+                is_shell: open.call.effect == ToolEffect::WritesAnyPath,
+                paths: paths.to_vec(),
+                input: self.capture.get_database().read_call_input(open.nonce)?,
+            });
+        }
+        Ok(candidates)
+    }
+}

@@ -1,0 +1,279 @@
+//! Decides which tool call, if any, caused each changed line. A wrong link is worse than none.
+//!
+//! | Evidence | Certainty |
+//! | --- | --- |
+//! | One edit call states the text, and its closing hook has arrived | Exact |
+//! | The same without a closing hook | Inferred |
+//! | One shell call names more of the path and the text than any other, or is the only candidate | Inferred |
+//! | Anything else. The author is the directory's user only if there is no candidate. | Unknown |
+
+mod candidates;
+mod statement;
+
+use std::cell::LazyCell;
+
+use cdg_delta::Certainty;
+use rustc_hash::FxHashSet;
+
+use super::files::{FileUpdate, Hunk};
+use super::{Cause, Recorder};
+use crate::capture::spool::SpoolEntry;
+use crate::diff::{
+    Replacement, diff_text, is_word_character, list_line_ranges, list_words, mentions_name,
+};
+use crate::digest::compute_digest;
+use crate::disk::split_path;
+use crate::error::Result;
+use crate::hooks::event::EventKind;
+use candidates::{Candidate, Execution};
+use statement::{IndexedText, Statement};
+
+/// The author of a change that an agent's process or a person may have made.
+const UNKNOWN_AUTHOR: &str = "unknown";
+/// Changes with no known cause share one `system` message for each interval of this length.
+const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
+
+pub struct Attribution {
+    candidates: Vec<Candidate>,
+    /// The cause of a change without candidates.
+    unexplained: Cause,
+    /// The cause of a change whose candidates do not decide it.
+    ambiguous: Cause,
+}
+
+/// What one candidate says about one file.
+struct Evidence<'a> {
+    candidate: &'a Candidate,
+    names_path: bool,
+    /// The words of its input, if it can write text that it does not state.
+    words: Option<&'a FxHashSet<&'a str>>,
+    statement: Option<Statement>,
+}
+
+/// The evidence for the changes to one file.
+struct FileEvidence<'a> {
+    attribution: &'a Attribution,
+    calls: Vec<Evidence<'a>>,
+    old: &'a str,
+    new: &'a str,
+}
+
+impl Recorder<'_> {
+    /// Returns an attribution without candidates.
+    pub(super) fn create_attribution(&self, time_ms: u64) -> Attribution {
+        let (user, directory) = (self.author, self.capture.get_layout().get_id());
+        let create_cause = |author: &str, reason: &str| {
+            let text = format!("Changed on disk in the working directory of {user}, {reason}.");
+            let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
+            let external_id = format!("disk:{directory}:{interval}:{}", compute_digest(&text));
+            Cause::create_unknown(author, &text, &external_id)
+        };
+        Attribution {
+            candidates: Vec::new(),
+            unexplained: create_cause(user, "by no recorded tool call"),
+            ambiguous: create_cause(UNKNOWN_AUTHOR, "possibly by a tool call"),
+        }
+    }
+
+    /// `precedes_hook` says that the hook after `entry` found its changes.
+    pub(super) fn prepare_attribution(
+        &mut self,
+        entry: &SpoolEntry,
+        precedes_hook: bool,
+        later: &[SpoolEntry],
+    ) -> Result<Attribution> {
+        if let (true, Some(next)) = (precedes_hook, later.first())
+            && let Some(event) = next.get_event()
+            && let EventKind::ToolEnd(call) = &event.kind
+        {
+            self.record_unopened_call(next, event, call)?;
+        }
+        Ok(Attribution {
+            candidates: self.list_candidates(entry, later)?,
+            ..self.create_attribution(entry.time_ms)
+        })
+    }
+}
+
+impl Attribution {
+    /// Sets the hunks of `updates`, and the cause of each update and hunk.
+    pub fn assign_causes(&self, updates: &mut [FileUpdate]) {
+        let inputs = self.candidates.iter().map(|candidate| {
+            LazyCell::new(|| FxHashSet::from_iter(list_input_words(&candidate.input.text)))
+        });
+        let inputs = Vec::from_iter(inputs);
+        for update in updates {
+            let (old, new) = update.get_texts();
+            let texts = LazyCell::new(|| (IndexedText::new(old), IndexedText::new(new)));
+            let calls = self
+                .candidates
+                .iter()
+                .zip(&inputs)
+                .filter_map(|(candidate, words)| {
+                    let has_path =
+                        |path: &String| update.list_paths().any(|changed| changed == path);
+                    let edits = Vec::from_iter(
+                        candidate
+                            .input
+                            .edits
+                            .iter()
+                            .filter(|edit| has_path(&edit.path)),
+                    );
+                    let is_named = candidate.paths.iter().any(has_path);
+                    let is_mentioned = || {
+                        update
+                            .list_paths()
+                            .any(|path| mentions_name(&candidate.input.text, split_path(path).1))
+                    };
+                    let is_opaque = edits.is_empty() && candidate.execution != Execution::Finished;
+                    (is_named || candidate.is_shell).then(|| Evidence {
+                        candidate,
+                        names_path: is_named || is_mentioned(),
+                        words: is_opaque.then(|| &**words),
+                        statement: edits
+                            .first()
+                            .and_then(|_| Statement::locate(&edits, &texts.0, &texts.1)),
+                    })
+                });
+            let evidence = FileEvidence {
+                attribution: self,
+                calls: calls.collect(),
+                old,
+                new,
+            };
+            let hunks = Vec::from_iter(
+                diff_text(old, new)
+                    .iter()
+                    .flat_map(|change| evidence.split_change(change)),
+            );
+            // A creation, removal, rename or change of mode has the cause of the first text change.
+            let first_hunk = hunks.first().cloned();
+            let hunk = first_hunk.unwrap_or_else(|| {
+                evidence.create_hunk(Replacement {
+                    old: 0..0,
+                    new: 0..0,
+                })
+            });
+            (update.cause, update.hunks) = (hunk.cause, Some(hunks));
+        }
+    }
+}
+
+impl FileEvidence<'_> {
+    /// Splits `change` between the lines that have different causes.
+    fn split_change(&self, change: &Replacement) -> Vec<Hunk> {
+        let (start, text) = (change.new.start, &self.new[change.new.clone()]);
+        // A line without words, such as a closing brace, stays with the line before it.
+        let lines =
+            list_line_ranges(text).filter(|line| text[line.clone()].contains(is_word_character));
+        let ends = lines
+            .skip(1)
+            .map(|line| start + line.start)
+            .chain([change.new.end]);
+        let mut hunks: Vec<Hunk> = Vec::new();
+        for end in ends {
+            let hunk = self.create_hunk(match hunks.last() {
+                None => Replacement {
+                    old: change.old.clone(),
+                    new: start..end,
+                },
+                Some(last) => Replacement {
+                    old: change.old.end..change.old.end,
+                    new: last.change.new.end..end,
+                },
+            });
+            match hunks.last_mut() {
+                Some(last) if last.cause == hunk.cause => {
+                    last.change.new.end = end;
+                    last.is_stated &= hunk.is_stated;
+                }
+                _ => hunks.push(hunk),
+            }
+        }
+        hunks
+    }
+
+    fn create_hunk(&self, change: Replacement) -> Hunk {
+        let (deleted, inserted) = (&self.old[change.old.clone()], &self.new[change.new.clone()]);
+        let text = [inserted, deleted]
+            .into_iter()
+            .find(|text| text.contains(is_word_character));
+        let names_text = |call: &Evidence<'_>| {
+            let pair = call.words.zip(text);
+            pair.is_some_and(|(words, text)| list_words(text).all(|word| words.contains(word)))
+        };
+        let states_text = |call: &Evidence<'_>| {
+            call.statement.as_ref().is_some_and(|statement| {
+                let may_have_written = match call.candidate.execution {
+                    Execution::Confirmed => true,
+                    Execution::Open => statement.is_applicable,
+Execution::Finished | Execution::Doubtful => false,
+                };
+                may_have_written && statement.covers_change(&change, self.old, self.new)
+            })
+        };
+        let is_reformatted = || list_words(inserted).eq(list_words(deleted));
+        let calls = Vec::from_iter(self.calls.iter().filter(|call| {
+            call.candidate.execution != Execution::Finished || is_reformatted()
+        }));
+        let is_confirmed = |call: &Evidence<'_>| call.candidate.execution == Execution::Confirmed;
+        // `None` rules a call out: an edit call that has run has written only what it states.
+        let compute_rank = |call: &Evidence<'_>| match call.words {
+            None if states_text(call) && is_confirmed(call) => Some((3, true)),
+            // A denied edit is often repeated as a shell command, which then ranks higher.
+            None if states_text(call) => Some((2, false)),
+            None => None,
+            Some(_) => {
+                let count = u8::from(call.names_path) + u8::from(names_text(call));
+                Some((count, count == 2 && is_confirmed(call)))
+            }
+        };
+        let ranks = Vec::from_iter(calls.iter().map(|call| compute_rank(call)));
+        let best_rank = ranks.iter().max().copied().flatten();
+        let mut best = calls
+            .iter()
+            .zip(&ranks)
+            .filter(|(_, rank)| rank.is_some() && **rank == best_rank);
+        let winner = best
+            .next()
+            .filter(|_| best.next().is_none())
+            .map(|(call, _)| *call);
+        let is_stated = winner.is_some_and(|call| states_text(call) || names_text(call));
+        let has_open_edit = || {
+            calls
+                .iter()
+                .any(|call| call.words.is_none() && call.candidate.execution == Execution::Open)
+        };
+        let cause = match winner.map(|call| (call, call.candidate.execution)) {
+            Some((call, Execution::Confirmed)) if call.words.is_none() => {
+                call.candidate.create_cause(Certainty::Exact)
+            }
+            Some((call, execution))
+                if is_stated
+                    || execution == Execution::Confirmed
+                    || (execution == Execution::Open && !has_open_edit()) =>
+            {
+                call.candidate.create_cause(Certainty::Inferred)
+            }
+            _ if calls.is_empty() => self.attribution.unexplained.clone(),
+            _ => self
+                .attribution
+                .ambiguous
+                .with_candidates(calls.iter().map(|call| call.candidate.message)),
+        };
+        Hunk {
+            cause: Some(cause),
+            is_stated,
+            ..Hunk::from(change)
+        }
+    }
+}
+
+/// Lists the words of a command, also as they are after an escape sequence such as `\n`.
+fn list_input_words(input: &str) -> impl Iterator<Item = &str> {
+    let escaped = input
+        .split('\\')
+        .skip(1)
+        .filter_map(|rest| list_words(rest.get(1..)?).next());
+    list_words(input).chain(escaped)
+}

@@ -1,0 +1,144 @@
+//! Locates the text that an edit call states in the old and the new content of a file.
+//!
+//! Lines are compared without their whitespace, because agents convert line endings, strip trailing
+//! spaces and match patches loosely.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+
+use crate::diff::{Replacement, hash_line, list_line_ranges, list_word_ranges};
+use crate::hooks::event::StatedEdit;
+
+pub struct IndexedText<'a> {
+    text: &'a str,
+    /// The range and hash of each line that is not blank.
+    lines: Vec<(Range<usize>, u64)>,
+    hashes: FxHashSet<u64>,
+}
+
+struct StatedLine<'a> {
+    hash: u64,
+    /// Set for the first and the last line of a replacement, which may be part of a longer line.
+    fragment: Option<&'a str>,
+}
+
+/// The byte ranges that a call states, in ascending order.
+pub struct Statement {
+    /// `None` if the call replaces the whole file.
+    old_ranges: Option<Vec<Range<usize>>>,
+    new_ranges: Vec<Range<usize>>,
+    /// Whether the old content has the text that the call replaces.
+    pub is_applicable: bool,
+}
+
+impl<'a> IndexedText<'a> {
+    pub fn new(text: &'a str) -> Self {
+        let ranges = list_line_ranges(text).filter(|range| !text[range.clone()].trim().is_empty());
+        let lines = Vec::from_iter(ranges.map(|range| (range.clone(), hash_line(&text[range]))));
+        let hashes = lines.iter().map(|(_, hash)| *hash).collect();
+        Self {
+            text,
+            lines,
+            hashes,
+        }
+    }
+
+    fn contains_line(&self, line: &StatedLine<'_>) -> bool {
+        self.hashes.contains(&line.hash)
+            || line.fragment.is_some_and(|text| self.text.contains(text))
+    }
+
+    fn contains_half(&self, lines: &[&StatedLine<'_>]) -> bool {
+        2 * lines.iter().filter(|line| self.contains_line(line)).count() >= lines.len()
+    }
+
+    fn locate_lines(&self, stated: &[StatedLine<'_>]) -> Vec<Range<usize>> {
+        let hashes: FxHashSet<u64> = stated.iter().map(|line| line.hash).collect();
+        let lines = self.lines.iter().filter(|(_, hash)| hashes.contains(hash));
+        let mut ranges = Vec::from_iter(lines.map(|(range, _)| range.clone()));
+        for fragment in stated.iter().filter_map(|line| line.fragment) {
+            let offsets = self.text.match_indices(fragment);
+            ranges.extend(offsets.map(|(offset, _)| offset..offset + fragment.len()));
+        }
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, range| {
+            let overlaps = next.start <= range.end;
+            if overlaps {
+                range.end = range.end.max(next.end);
+            }
+            overlaps
+        });
+        ranges
+    }
+}
+
+fn list_stated_lines(text: &str, is_whole_file: bool) -> impl Iterator<Item = StatedLine<'_>> {
+    list_line_ranges(text).filter_map(move |range| {
+        let line = &text[range.clone()];
+        let is_fragment = !is_whole_file && (range.start == 0 || !line.ends_with('\n'));
+        (!line.trim().is_empty()).then(|| StatedLine {
+            hash: hash_line(line),
+            fragment: is_fragment.then(|| line.trim()),
+        })
+    })
+}
+
+impl Statement {
+    /// Returns `None` unless the change from `old` to `new` includes `edits`.
+    pub fn locate(
+        edits: &[&StatedEdit],
+        old: &IndexedText<'_>,
+        new: &IndexedText<'_>,
+    ) -> Option<Self> {
+        let is_whole_file = edits.iter().any(|edit| edit.old_text.is_none());
+        let (mut old_lines, mut new_lines) = (Vec::new(), Vec::new());
+        for StatedEdit {
+            old_text, new_text, ..
+        } in edits
+        {
+            old_lines.extend(list_stated_lines(
+                old_text.as_deref().unwrap_or_default(),
+                false,
+            ));
+            new_lines.extend(list_stated_lines(new_text, is_whole_file));
+        }
+        let added_lines = Vec::from_iter(new_lines.iter().filter(|line| !old.contains_line(line)));
+        // A formatter or a later call may have replaced some of the lines before the scan.
+        let is_included = match (added_lines.is_empty(), is_whole_file) {
+            (false, _) => new.contains_half(&added_lines),
+            (true, false) => new_lines.iter().all(|line| new.contains_line(line)),
+            (true, true) => new_lines
+                .iter()
+                .map(|line| line.hash)
+                .eq(new.lines.iter().map(|line| line.1)),
+        };
+        is_included.then(|| Self {
+            old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines)),
+            new_ranges: new.locate_lines(&new_lines),
+            is_applicable: old.contains_half(&Vec::from_iter(&old_lines)),
+        })
+    }
+
+    /// Returns whether the call states what `change` inserts or, if that is nothing, what it deletes.
+    pub fn covers_change(&self, change: &Replacement, old: &str, new: &str) -> bool {
+        if !new[change.new.clone()].trim().is_empty() {
+            return covers_range(&self.new_ranges, new, &change.new);
+        }
+        let ranges = self.old_ranges.as_ref();
+        ranges.is_none_or(|ranges| covers_range(ranges, old, &change.old))
+    }
+}
+
+/// A diff may shift the punctuation at the ends of a change, so only words need to be in `ranges`.
+fn covers_range(ranges: &[Range<usize>], text: &str, range: &Range<usize>) -> bool {
+    let overlaps = |start: usize, end: usize| {
+        let index = ranges.partition_point(|stated| stated.end <= start);
+        ranges.get(index).is_some_and(|stated| stated.start < end)
+    };
+    let part = &text[range.clone()];
+    part.trim().is_empty()
+        || (overlaps(range.start.saturating_sub(1), range.end + 1)
+            && list_word_ranges(part)
+                .all(|word| overlaps(range.start + word.start, range.start + word.end)))
+}

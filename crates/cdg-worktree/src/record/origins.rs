@@ -1,0 +1,406 @@
+//! Gives restored and moved text its origin before it is written, and indexes what was written.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cdg_delta::split_at_scalar;
+use cdg_graph::Frontier;
+use rustc_hash::FxHashSet;
+
+use super::Recorder;
+use super::files::{FileUpdate, Hunk};
+use crate::clock::get_time_ms;
+use crate::diff::{Replacement, hash_line};
+use crate::error::Result;
+use crate::origins::{
+    FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, RECENT_EDIT_MS, Search,
+    TracedSpan, VersionId, slice_spans,
+};
+
+/// Changes to files that are recorded together.
+pub(super) struct ChangeGroup<'a> {
+    /// The version before the changes.
+    pub base: &'a Frontier,
+    pub time_ms: u64,
+    pub is_from_git: bool,
+}
+
+impl Recorder<'_> {
+    /// Origins never stop an edit from being recorded, so a failure of `run` is a warning.
+    fn use_origin_finder(
+        &mut self,
+        run: impl FnOnce(&mut OriginFinder<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let sources = self.origin_sources.take();
+        let sources = sources.map_or_else(|| OriginSources::open(self.capture.get_layout()), Ok);
+        let result = sources.and_then(|sources| {
+            run(&mut self
+                .origin_sources
+                .insert(sources)
+                .create_finder(self.replica.get_document()))
+        });
+        result.or_else(|error| {
+            let message = format!(
+                "moved or restored text may have lost its origin: {}",
+                error.format_chain()
+            );
+            self.capture.get_database().add_warning(&message, 1)
+        })
+    }
+
+    /// Sets the origins of the hunks of `updates`. Adds an update for each file with text that was
+    /// pasted before `updates` cut it.
+    pub(super) fn assign_origins(
+        &mut self,
+        group: &ChangeGroup<'_>,
+        updates: &mut Vec<FileUpdate>,
+    ) -> Result<()> {
+        self.use_origin_finder(|finder| {
+            let pasted_lines = group.index_removed_lines(finder, updates)?;
+            for path in pasted_lines.keys() {
+                if updates
+                    .iter()
+                    .flat_map(FileUpdate::list_paths)
+                    .all(|other| other != path)
+                {
+                    let mut update = FileUpdate::read(finder.document, group.base, path, None)?;
+                    (update.new, update.cause) = (update.old.clone(), updates[0].cause.clone());
+                    updates.extend(update.old.is_some().then_some(update));
+                }
+            }
+            for update in updates.iter_mut() {
+                let pasted = update.list_paths().find_map(|path| pasted_lines.get(path));
+                update.hunks = Some(group.find_hunks(finder, update, pasted)?);
+            }
+            updates.retain(|update| update.old != update.new || !update.get_hunks().is_empty());
+            Ok(())
+        })
+    }
+
+    /// Indexes `updates`, which have resulted in `version`.
+    pub(super) fn index_updates(
+        &mut self,
+        group: &ChangeGroup<'_>,
+        version: &Frontier,
+        updates: &[FileUpdate],
+    ) -> Result<()> {
+        self.use_origin_finder(|finder| {
+            let mut files = Vec::new();
+            for update in updates {
+                let (old, new) = update.get_texts();
+                let Some((path, _)) = update.new.as_ref().filter(|_| !new.is_empty()) else {
+                    continue;
+                };
+                if !group.is_from_git {
+                    let lines = Lines::new(new);
+                    let blocks = Lines::new(old)
+                        .diff_to(&lines)
+                        .into_iter()
+                        .map(|block| block.new);
+                    files.push((path.as_str(), blocks.collect(), lines));
+                } else if !finder
+                    .index
+                    .list_path_versions(path, VersionId::MAX)?
+                    .is_empty()
+                {
+                    files.push((path, Vec::new(), Lines::new(new)));
+                }
+            }
+            add_versions(finder, version, group.time_ms, LineEvent::Inserted, &files)
+        })
+    }
+
+    /// Indexes the edited files as the disk shows them, with the edits of other replicas.
+    pub(super) fn index_edited_files(&mut self) -> Result<()> {
+        let version = self.state.base.clone();
+        self.use_origin_finder(|finder| {
+            for entry in finder.document.list_files(&version)? {
+                if entry.blob.is_none() && entry.imported_blob.is_none() {
+                    let text = finder.document.read_file(&version, &entry.path)?;
+                    let file = (&*entry.path, Vec::new(), Lines::new(&text));
+                    add_versions(finder, &version, get_time_ms(), LineEvent::Shelved, &[file])?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// A path, the indexes of the lines to index, and the file's text.
+type IndexedFile<'a> = (&'a str, Vec<Range<usize>>, Lines<'a>);
+
+fn add_versions(
+    finder: &OriginFinder<'_>,
+    version: &Frontier,
+    time_ms: u64,
+    event: LineEvent,
+    files: &[IndexedFile<'_>],
+) -> Result<()> {
+    finder
+        .index
+        .add_versions(files.iter().map(|(path, indexes, lines)| {
+            let file = FileVersion {
+                thread: finder.thread.clone(),
+                version: version.clone(),
+                path: (*path).to_owned(),
+                time_ms,
+                event,
+                lines: indexes.clone(),
+            };
+            (file, lines)
+        }))
+}
+
+impl ChangeGroup<'_> {
+    /// Returns, by path, the hashes of the removed lines that a recent edit has inserted there.
+    fn index_removed_lines(
+        &self,
+        finder: &mut OriginFinder<'_>,
+        updates: &[FileUpdate],
+    ) -> Result<BTreeMap<String, FxHashSet<u64>>> {
+        let (mut files, mut pasted_lines) = (Vec::new(), BTreeMap::<_, FxHashSet<_>>::new());
+        for update in updates {
+            let (old, new) = update.get_texts();
+            let Some((path, _)) = update.old.as_ref().filter(|_| !old.is_empty()) else {
+                continue;
+            };
+            // Git's changes to a file that no thread has edited need no origin.
+            if self.is_from_git
+                && finder
+                    .index
+                    .list_path_versions(path, VersionId::MAX)?
+                    .is_empty()
+                && finder
+                    .document
+                    .find_file(self.base, path)?
+                    .is_some_and(|entry| entry.imported_blob.is_some())
+            {
+                continue;
+            }
+            let lines = Lines::new(old);
+            let removed = Vec::from_iter(
+                lines
+                    .diff_to(&Lines::new(new))
+                    .into_iter()
+                    .map(|block| block.old),
+            );
+            let indexes = removed
+                .iter()
+                .flat_map(Range::clone)
+                .filter(|_| !self.is_from_git);
+            for source in finder
+                .list_sources(path, &lines, indexes, VersionId::MAX)?
+                .into_values()
+            {
+                let FileVersion {
+                    thread,
+                    path,
+                    time_ms,
+                    event,
+                    ..
+                } = source.version;
+                if event == LineEvent::Inserted
+                    && thread == finder.thread
+                    && self.time_ms <= time_ms + RECENT_EDIT_MS
+                {
+                    let hashes = source
+                        .seeds
+                        .iter()
+                        .map(|index| hash_line(lines.lines[*index]));
+                    pasted_lines.entry(path).or_default().extend(hashes);
+                }
+            }
+            files.push((path.as_str(), removed, lines));
+        }
+        let event = if self.is_from_git {
+            LineEvent::Shelved
+        } else {
+            LineEvent::Deleted
+        };
+        add_versions(finder, self.base, self.time_ms, event, &files)?;
+        Ok(pasted_lines)
+    }
+
+    fn find_hunks(
+        &self,
+        finder: &mut OriginFinder<'_>,
+        update: &FileUpdate,
+        pasted: Option<&FxHashSet<u64>>,
+    ) -> Result<Vec<Hunk>> {
+        let hunks = update.get_hunks().into_owned();
+        let (old, new) = update.get_texts();
+        let Some((path, _)) = update.new.as_ref().filter(|_| !new.is_empty()) else {
+            return Ok(hunks);
+        };
+        let (old, new) = (&Lines::new(old), &Lines::new(new));
+        let is_pasted = |line: &str| {
+            pasted.is_some_and(|hashes| {
+                hashes.contains(&hash_line(line)) || !line.contains(char::is_alphanumeric)
+            })
+        };
+        let mut statuses = Vec::from_iter(new.lines.iter().map(|line| match is_pasted(line) {
+            true => LineStatus::Explained,
+            false => LineStatus::Settled,
+        }));
+        let mut is_changed = vec![false; new.lines.len()];
+        for index in old.diff_to(new).into_iter().flat_map(|block| block.new) {
+            let position =
+                hunks.partition_point(|hunk| hunk.change.new.end <= new.ranges[index].start);
+            is_changed[index] = true;
+            statuses[index] = match hunks.get(position).or(hunks.last()) {
+                _ if self.is_from_git => LineStatus::CheckedOut,
+                Some(hunk) if hunk.is_stated => LineStatus::Explained,
+                _ => LineStatus::Changed,
+            };
+        }
+        let (time_ms, end) = (self.time_ms, VersionId::MAX);
+        let spans = finder.find_origins(Search {
+            path,
+            old,
+            new,
+            statuses,
+            time_ms,
+            end,
+        })?;
+        let thread = finder.thread.clone();
+        let old_spans = match &update.old {
+            _ if spans.is_empty() => return Ok(hunks),
+            Some((old_path, _)) if !old.text.is_empty() => {
+                finder.trace_text(&thread, self.base, old_path, 0, None)?
+            }
+            _ => Vec::new(),
+        };
+        let graph = finder.document.get_graph();
+        let is_local = |span: &TracedSpan| span.origin.thread.as_ref() == Some(&thread);
+        // A diff keeps equal tokens of unrelated lines. An unchanged line takes only an older origin:
+        // deleting a copy does not make the original its move.
+        let should_replace = |kept: &TracedSpan, span: &TracedSpan, offset: usize| {
+            let is_older = || {
+                is_local(kept)
+                    && !kept.is_from_git()
+                    && (!is_local(span)
+                        || graph
+                            .is_ancestor(span.origin.character.delta, kept.origin.character.delta))
+            };
+            kept.origin.message != span.origin.message
+                && !(kept.is_from_git() && span.is_from_git())
+                && (is_changed[new.ranges.partition_point(|line| line.end <= offset)] || is_older())
+        };
+        let mut hunks = apply_spans(
+            &hunks,
+            old.text,
+            &old_spans,
+            new.text,
+            &spans,
+            should_replace,
+        );
+        for hunk in &mut hunks {
+            hunk.origin
+                .take_if(|origin| self.is_from_git && *origin.author == *super::IMPORT_AUTHOR);
+            hunk.origin
+                .iter_mut()
+                .for_each(|origin| drop(origin.thread.take_if(|name| *name == thread)));
+        }
+        Ok(hunks)
+    }
+}
+
+/// A position in a text, in bytes and in Unicode scalar values. It only advances.
+#[derive(Clone, Copy)]
+struct TextCursor<'a> {
+    text: &'a str,
+    byte: usize,
+    scalar: u64,
+}
+
+impl<'a> TextCursor<'a> {
+    fn new(text: &'a str) -> Self {
+        Self {
+            text,
+            byte: 0,
+            scalar: 0,
+        }
+    }
+
+    fn seek_byte(&mut self, byte: usize) -> u64 {
+        self.scalar += self.text[self.byte..byte].chars().count() as u64;
+        self.byte = byte;
+        self.scalar
+    }
+
+    /// Returns the byte range of `span`.
+    fn seek_span(&mut self, span: &TracedSpan) -> Range<usize> {
+        let [start, end] = [span.offset, span.offset + span.length].map(|scalar| {
+            let parts = split_at_scalar(&self.text[self.byte..], (scalar - self.scalar) as usize);
+            self.byte += parts.expect("the span is inside the text").0.len();
+            self.scalar = scalar;
+            self.byte
+        });
+        start..end
+    }
+}
+
+/// Splits `hunks` where `spans` give their text an origin. Text that `hunks` keep is written again
+/// if `should_replace` accepts its span in `old_spans`, its span in `spans` and its byte offset.
+fn apply_spans(
+    hunks: &[Hunk],
+    old: &str,
+    old_spans: &[TracedSpan],
+    new: &str,
+    spans: &[TracedSpan],
+    should_replace: impl Fn(&TracedSpan, &TracedSpan, usize) -> bool,
+) -> Vec<Hunk> {
+    let (mut old_cursor, mut new_cursor) = (TextCursor::new(old), TextCursor::new(new));
+    let last = Hunk::from(Replacement {
+        old: old.len()..old.len(),
+        new: new.len()..new.len(),
+    });
+    let mut result = Vec::new();
+    for hunk in hunks.iter().chain([&last]) {
+        let mut add_hunk = |old: Range<usize>, new: Range<usize>, origin| {
+            if !old.is_empty() || !new.is_empty() {
+                result.push(Hunk {
+                    change: Replacement { old, new },
+                    origin,
+                    ..hunk.clone()
+                });
+            }
+        };
+        let (old_start, new_start, mut cursor) = (old_cursor, new_cursor, new_cursor);
+        let kept_range = old_start.scalar..old_cursor.seek_byte(hunk.change.old.start);
+        for kept in slice_spans(old_spans, kept_range, new_start.scalar) {
+            for span in slice_spans(spans, kept.offset..kept.offset + kept.length, kept.offset) {
+                let range = cursor.seek_span(&span);
+                if should_replace(&kept, &span, range.start) {
+                    let start = old_start.byte + range.start - new_start.byte;
+                    add_hunk(start..start + range.len(), range, Some(span.origin));
+                }
+            }
+        }
+        let Replacement {
+            old: mut deleted,
+            new: mut inserted,
+        } = hunk.change.clone();
+        let end = deleted.end;
+        let range = new_cursor.seek_byte(inserted.start)..new_cursor.seek_byte(inserted.end);
+        for span in slice_spans(spans, range.clone(), range.start) {
+            let range = cursor.seek_span(&span);
+            if inserted.start < range.start {
+                add_hunk(
+                    std::mem::replace(&mut deleted, end..end),
+                    inserted.start..range.start,
+                    None,
+                );
+            }
+            inserted.start = range.end;
+            add_hunk(
+                std::mem::replace(&mut deleted, end..end),
+                range,
+                Some(span.origin),
+            );
+        }
+        add_hunk(deleted, inserted, None);
+        old_cursor.seek_byte(end);
+    }
+    result
+}

@@ -1,0 +1,288 @@
+//! The life cycle of a tool call, and the decision whether its message may hold its input.
+
+use cdg_core::Redaction;
+use cdg_delta::TextRange;
+
+use super::SessionWriter;
+use super::messages::{open_transcript, split_chunk};
+use super::state::{CallPhase, InputStatus, OpenCall, push_recent};
+use crate::capture::spool::SpoolEntry;
+use crate::capture::unrecorded_writes::WriteFilter;
+use crate::error::Result;
+use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
+
+impl OpenCall {
+    /// Returns the first event in `later` that closes this call or ends its turn.
+    pub fn find_end<'a>(&self, later: &'a [SpoolEntry]) -> Option<&'a HookEvent> {
+        let mut events = later.iter().filter_map(SpoolEntry::get_event);
+        events.find(|event| match &event.kind {
+            EventKind::ToolEnd(call) => self.matches_call(event, &call.id),
+            _ => event.ends_turn(&self.conversation, self.turn.as_deref()),
+        })
+    }
+
+    fn is_task_ended_by(&self, event: &HookEvent) -> bool {
+        let task = self.call.background_task.as_deref().unwrap_or_default();
+        match (&event.kind, &event.running_tasks) {
+            (EventKind::Notification(notification), _) => {
+                let names_task = notification.task.as_deref() == Some(task)
+                    || notification.call.as_ref() == Some(&self.call.id);
+                notification.has_ended && names_task
+            }
+            (EventKind::Stop, Some(tasks)) if event.conversation.subagent.is_none() => !tasks
+                .iter()
+                .any(|running| task.is_empty() || running == task),
+            (kind, _) => matches!(kind, EventKind::SessionEnd),
+        }
+    }
+}
+
+/// Splits the text of a call into the tool's name and its input or, if the call writes
+/// `unrecorded_path`, a note.
+fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String) {
+    let (name, input) = text.split_at(text.find('\n').unwrap_or(text.len()));
+    let format_note = |path| format!("\nInput omitted: {path} is ignored or outside the thread.");
+    (
+        name.to_owned(),
+        unrecorded_path.map_or_else(|| input.to_owned(), format_note),
+    )
+}
+
+impl SessionWriter<'_, '_> {
+    /// `event` is the opening hook or, if that is missing, the closing hook.
+    pub fn start_call(
+        &mut self,
+        entry: &SpoolEntry,
+        event: &HookEvent,
+        call: &ToolCall,
+        text: &str,
+        later: &[SpoolEntry],
+    ) -> Result<()> {
+        if self
+            .sessions
+            .open_calls
+            .iter()
+            .any(|open| open.matches_call(event, &call.id))
+        {
+            return Ok(());
+        }
+        let mut events = [event]
+            .into_iter()
+            .chain(later.iter().filter_map(SpoolEntry::get_event));
+        let closing = events.find_map(|other| match &other.kind {
+            EventKind::ToolEnd(end)
+                if end.id == call.id && other.conversation == event.conversation =>
+            {
+                Some((other, end))
+            }
+            _ => None,
+        });
+        let unrecorded_path = call.unrecorded_path.as_deref();
+        let unrecorded_path = unrecorded_path.or_else(|| closing?.1.unrecorded_path.as_deref());
+        let recorded_message = self.find_call_message(event, &call.id)?;
+        let is_final = call.effect != ToolEffect::WritesAnyPath
+            || unrecorded_path.is_some()
+            || recorded_message.is_some()
+            || closing
+                .is_some_and(|(event, end)| !event.is_unscanned && end.background_task.is_none());
+        let (name, input) = split_call_text(text, unrecorded_path);
+        let message = match recorded_message {
+            Some(message) => message,
+            None if is_final => self.write_call(event, call, &(name + &input), entry.time_ms)?,
+            None => self.write_call(event, call, &name, entry.time_ms)?,
+        };
+        let open_call = OpenCall {
+            conversation: event.conversation.clone(),
+            turn: event.turn.clone(),
+            call: ToolCall {
+                edits: Vec::new(),
+                ..call.clone()
+            },
+            message,
+            start_time_ms: entry.time_ms,
+            nonce: event.get_scope().map(|_| entry.nonce),
+            phase: CallPhase::Running,
+            input: if is_final {
+                InputStatus::Final
+            } else {
+                InputStatus::Pending
+            },
+        };
+        self.note_delegation(event, call, message)?;
+        if call.effect != ToolEffect::ReadsOnly {
+            push_recent(&mut self.sessions.open_calls, open_call);
+        }
+        Ok(())
+    }
+
+    pub fn end_call(
+        &mut self,
+        entry: &SpoolEntry,
+        event: &HookEvent,
+        call: &ToolCall,
+        text: &str,
+    ) -> Result<()> {
+        self.start_call(entry, event, call, text, &[])?;
+        self.update_calls(|writer, open| {
+            if call
+                .outer_call
+                .as_ref()
+                .is_some_and(|id| open.matches_call(event, id))
+            {
+                writer.write_final_input(open, call.unrecorded_path.as_deref())?;
+                return Ok(false);
+            }
+            if !open.matches_call(event, &call.id) {
+                return Ok(true);
+            }
+            writer.note_delegation(event, call, open.message)?;
+            open.call = ToolCall {
+                edits: Vec::new(),
+                ..call.clone()
+            };
+            let may_write = event.is_unscanned || call.effect == ToolEffect::WritesAnyPath;
+            open.nonce = may_write.then_some(entry.nonce);
+            open.phase = match call.effect {
+                ToolEffect::ReadsOnly | ToolEffect::SpawnsSubagent => return Ok(false),
+                _ if call.background_task.is_some() => CallPhase::Background,
+                _ if event.is_unscanned => CallPhase::Unscanned {
+                    has_completed: true,
+                    scan_time_ms: None,
+                },
+                ToolEffect::WritesNamedPaths => CallPhase::Finishing {
+                    end_time_ms: entry.time_ms,
+                },
+                ToolEffect::WritesAnyPath => {
+                    writer.write_final_input(open, call.unrecorded_path.as_deref())?;
+                    return Ok(false);
+                }
+            };
+            if call.unrecorded_path.is_some() {
+                writer.write_final_input(open, call.unrecorded_path.as_deref())?;
+            } else if !event.is_unscanned {
+                writer.write_provisional_input(open)?;
+            }
+            Ok(true)
+        })
+    }
+
+    /// Closes the calls that `event` shows to be over, although it is not their closing hook.
+    pub fn close_calls(&mut self, event: &HookEvent, time_ms: u64) -> Result<()> {
+        let transcript = open_transcript(self.capture.get_database(), event)?;
+        self.update_calls(|_, open| {
+            let ends_turn = event.ends_turn(&open.conversation, open.turn.as_deref());
+            let is_over = match open.phase {
+                CallPhase::Unscanned { .. } => return Ok(!event.is_fully_scanned()),
+                CallPhase::Finishing { .. } => {
+                    return Ok(!ends_turn && open.conversation != event.conversation);
+                }
+                CallPhase::Background => {
+                    open.conversation.has_same_session(&event.conversation)
+                        && open.is_task_ended_by(event)
+                }
+                CallPhase::Running | CallPhase::Detached => ends_turn,
+            };
+            if !is_over {
+                return Ok(!open.is_expired(time_ms));
+            }
+            if let Some(transcript) = &transcript
+                && open.call.effect == ToolEffect::WritesAnyPath
+                && !matches!(event.kind, EventKind::SessionEnd)
+                && transcript.is_running(&open.call.id)?
+            {
+                open.phase = CallPhase::Detached;
+                return Ok(true);
+            }
+            open.phase = CallPhase::Unscanned {
+                has_completed: open.phase == CallPhase::Background,
+                scan_time_ms: None,
+            };
+            Ok(event.is_unscanned)
+        })
+    }
+
+    /// Calls `update` with each open call, and closes those for which it returns `false`.
+    pub fn update_calls(
+        &mut self,
+        update: impl Fn(&mut Self, &mut OpenCall) -> Result<bool>,
+    ) -> Result<()> {
+        for mut open in std::mem::take(&mut self.sessions.open_calls) {
+            if update(self, &mut open)? {
+                self.sessions.open_calls.push_back(open);
+            } else {
+                self.close_input(&mut open)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn close_input(&mut self, open: &mut OpenCall) -> Result<()> {
+        let find_write = |filter| {
+            self.capture
+                .find_unrecorded_write(open.start_time_ms, &self.read_input(open)?, filter)
+        };
+        match open.input {
+            InputStatus::Pending => {
+                let path = find_write(WriteFilter::Any)?;
+                self.write_final_input(open, path.as_deref())?;
+            }
+            InputStatus::Provisional(range)
+                if find_write(WriteFilter::RelatedToInput)?.is_some() =>
+            {
+                self.transaction.redact(Redaction {
+                    ranges: vec![range],
+                    ..Redaction::default()
+                })?;
+            }
+            InputStatus::Provisional(_) | InputStatus::Final => {}
+        }
+        Ok(())
+    }
+
+    fn write_final_input(
+        &mut self,
+        open: &mut OpenCall,
+        unrecorded_path: Option<&str>,
+    ) -> Result<()> {
+        if open.input == InputStatus::Pending {
+            let (_, input) = split_call_text(&self.read_input(open)?, unrecorded_path);
+            self.transaction
+                .set_author(open.conversation.agent.get_name());
+            self.extend_message(open.message, &input)?;
+            open.input = InputStatus::Final;
+        }
+        Ok(())
+    }
+
+    /// Writes the input of a call that has not ended, unless it mentions or has written an ignored file.
+    pub fn write_provisional_input(&mut self, open: &mut OpenCall) -> Result<()> {
+        if open.input != InputStatus::Pending {
+            return Ok(());
+        }
+        let (_, input) = split_call_text(&self.read_input(open)?, None);
+        let is_one_delta = !input.is_empty() && split_chunk(&input).1.is_empty();
+        if is_one_delta
+            && !self.capture.mentions_unrecorded_path(&input)?
+            && self
+                .capture
+                .find_unrecorded_write(open.start_time_ms, &input, WriteFilter::Any)?
+                .is_none()
+        {
+            self.write_final_input(open, None)?;
+            open.input = InputStatus::Provisional(TextRange {
+                delta: self.transaction.get_version()[0],
+                offset: 0,
+                length: input.chars().count() as u32,
+            });
+        }
+        Ok(())
+    }
+
+    fn read_input(&self, open: &OpenCall) -> Result<String> {
+        Ok(self
+            .capture
+            .get_database()
+            .read_call_input(open.nonce)?
+            .text)
+    }
+}

@@ -1,0 +1,354 @@
+//! Writes prompts, replies and calls, and finds the parent of each.
+
+use cdg_delta::{Certainty, Role, limits};
+use cdg_graph::DeltaId;
+
+use super::SessionWriter;
+use super::state::{Ancestors, PendingLink, Prompt, Sessions, push_recent};
+use crate::capture::database::Database;
+use crate::digest::compute_digest;
+use crate::error::Result;
+use crate::hooks::Agent;
+use crate::hooks::event::{EventKind, HookEvent, Notification, ToolCall, ToolEffect};
+use crate::hooks::transcript::{Transcript, list_spawning_calls};
+
+/// A longer message is saved as several chunks.
+const MAX_MESSAGE_CHUNK_BYTES: usize = limits::MAX_RUN_BYTES / 4;
+const NOTIFICATION_TEXT: &str = "A notification started this turn. Its text is not recorded.";
+
+pub fn split_chunk(text: &str) -> (&str, &str) {
+    text.split_at(text.floor_char_boundary(MAX_MESSAGE_CHUNK_BYTES))
+}
+
+/// An unreadable transcript costs only the assistant's text, so it is a warning.
+pub fn open_transcript<'a>(
+    database: &'a Database,
+    event: &HookEvent,
+) -> Result<Option<Transcript<'a>>> {
+    Transcript::open(database, event).or_else(|error| {
+        database.add_warning(&error.format_chain(), 1)?;
+        Ok(None)
+    })
+}
+
+fn format_task_key(event: &HookEvent, id: &str) -> String {
+    compute_digest(&event.conversation.format_external_id(Role::Tool, id))
+}
+
+impl Ancestors {
+    pub fn is_complete(&self) -> bool {
+        !self.needs_spawning_call && self.missing_call.is_none()
+    }
+}
+
+impl PendingLink {
+    pub fn has_new_evidence(&self, database: &Database, sessions: &Sessions) -> Result<bool> {
+        if let Some(call_id) = &self.ancestors.missing_call
+            && let Some(transcript) = open_transcript(database, &self.event)?
+            && transcript.find_context(call_id)?.is_some()
+        {
+            return Ok(true);
+        }
+        let mut subagents = sessions.subagents.iter();
+        Ok(self.ancestors.needs_spawning_call
+            && (subagents.any(|(subagent, _)| *subagent == self.event.conversation)
+                || !list_spawning_calls(database, &self.event)?.is_empty()))
+    }
+}
+
+impl SessionWriter<'_, '_> {
+    /// Without a turn ID, equal prompts stay distinct by the `nonce` of their spool entries.
+    pub fn write_prompt(&mut self, event: &HookEvent, nonce: i64, text: &str) -> Result<()> {
+        let turn = event.turn.clone().unwrap_or_else(|| nonce.to_string());
+        let id = format!("{turn}:{}", compute_digest(text));
+        let parent = self.find_spawning_message(event)?;
+        let message = self.append_message(event, Role::User, text, parent, Some(&id))?;
+        self.start_turn(event, message);
+        Ok(())
+    }
+
+    /// A turn that a task's notification starts continues the turn that started the task.
+    pub fn continue_turn(&mut self, event: &HookEvent, notification: &Notification) -> Result<()> {
+        if self.find_turn_start(event)?.is_some() {
+            return Ok(());
+        }
+        let key = notification
+            .task
+            .as_ref()
+            .map(|task| format_task_key(event, task));
+        let mut tasks = self.sessions.tasks.iter();
+        let message = match tasks.rfind(|(other, _)| Some(other) == key.as_ref()) {
+            Some((_, prompt)) => *prompt,
+            None => self.append_message(
+                event,
+                Role::System,
+                NOTIFICATION_TEXT,
+                None,
+                event.turn.as_deref(),
+            )?,
+        };
+        self.start_turn(event, message);
+        Ok(())
+    }
+
+    fn start_turn(&mut self, event: &HookEvent, message: DeltaId) {
+        self.sessions.add_prompt(Prompt {
+            conversation: event.conversation.clone(),
+            turn: event.turn.clone(),
+            message,
+        });
+    }
+
+    pub fn write_final_reply(&mut self, event: &HookEvent, text: &str) -> Result<()> {
+        if !text.is_empty() {
+            let parent = self.find_ancestors(event)?.root;
+            let id = parent.map(|parent| format!("{parent}:{}", compute_digest(text)));
+            self.append_message(event, Role::Assistant, text, parent, id.as_deref())?;
+        }
+        Ok(())
+    }
+
+    /// Notes the subagent or the background task that `call`, recorded as `message`, has started.
+    pub fn note_delegation(
+        &mut self,
+        event: &HookEvent,
+        call: &ToolCall,
+        message: DeltaId,
+    ) -> Result<()> {
+        if call.spawned_subagent.is_some() {
+            let mut subagent = event.conversation.clone();
+            subagent.subagent.clone_from(&call.spawned_subagent);
+            self.sessions.add_subagent(subagent, message);
+        }
+        if let Some(task) = call
+            .spawned_subagent
+            .as_ref()
+            .or(call.background_task.as_ref())
+            && let Some(prompt) = self.find_turn_start(event)?
+        {
+            let task = (format_task_key(event, task), prompt);
+            self.sessions.tasks.retain(|(key, _)| *key != task.0);
+            push_recent(&mut self.sessions.tasks, task);
+        }
+        Ok(())
+    }
+
+    /// Writes a call under the ancestors that are known. The others are added when they become known.
+    pub fn write_call(
+        &mut self,
+        event: &HookEvent,
+        call: &ToolCall,
+        text: &str,
+        time_ms: u64,
+    ) -> Result<DeltaId> {
+        let mut ancestors = self.find_ancestors(event)?;
+        let transcript_id = call.outer_call.as_ref().unwrap_or(&call.id);
+        ancestors.missing_call = event.transcript.as_ref().map(|_| transcript_id.clone());
+        let reply = self.write_transcript_messages(event, &mut ancestors)?;
+        let parent = reply.or(ancestors.root);
+        let message = self.append_message(event, Role::Tool, text, parent, Some(&call.id))?;
+        if !ancestors.is_complete() {
+            let link = PendingLink {
+                event: event.copy_context(),
+                time_ms,
+                message: reply.unwrap_or(message),
+                ancestors,
+            };
+            push_recent(&mut self.sessions.pending_links, link);
+        }
+        Ok(message)
+    }
+
+    pub fn complete_link(&mut self, link: &mut PendingLink) -> Result<()> {
+        let PendingLink {
+            event,
+            message,
+            ancestors,
+            ..
+        } = link;
+        let old_root = ancestors.root;
+        if ancestors.needs_spawning_call
+            && let Some(spawning_message) = self.find_spawning_message(event)?
+        {
+            (ancestors.root, ancestors.needs_spawning_call) = (Some(spawning_message), false);
+        }
+        let reply = self.write_transcript_messages(event, ancestors)?;
+        if let Some(parent) = reply.or(ancestors.root.filter(|root| Some(*root) != old_root)) {
+            self.transaction
+                .set_author(event.conversation.agent.get_name());
+            self.transaction
+                .set_message_parent(*message, parent, Certainty::Exact)?;
+        }
+        *message = reply.unwrap_or(*message);
+        Ok(())
+    }
+
+    /// Records what only the transcript knows about a call, and returns the assistant text before it.
+    fn write_transcript_messages(
+        &mut self,
+        event: &HookEvent,
+        ancestors: &mut Ancestors,
+    ) -> Result<Option<DeltaId>> {
+        if let Some(call_id) = &ancestors.missing_call
+            && let Some(transcript) = open_transcript(self.capture.get_database(), event)?
+            && let Some(context) = transcript.find_context(call_id)?
+        {
+            ancestors.missing_call = None;
+            if ancestors.root.is_none()
+                && let Some(prompt) = transcript.read_text(context.prompt.as_slice())
+            {
+                ancestors.root = Some(self.append_message(
+                    event,
+                    Role::User,
+                    &prompt.text,
+                    None,
+                    Some(&prompt.id),
+                )?);
+            }
+            if let Some(reply) = transcript.read_text(&context.reply) {
+                let subagent = event.conversation.subagent.as_deref().unwrap_or_default();
+                let id = format!("{subagent}:{}", reply.id);
+                return self
+                    .append_message(
+                        event,
+                        Role::Assistant,
+                        &reply.text,
+                        ancestors.root,
+                        Some(&id),
+                    )
+                    .map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_ancestors(&mut self, event: &HookEvent) -> Result<Ancestors> {
+        let mut root = self.find_turn_start(event)?;
+        let needs_spawning_call = root.is_none() && event.conversation.subagent.is_some();
+        if needs_spawning_call {
+            let prompts = self.sessions.prompts.iter().filter(|prompt| {
+                prompt.conversation.has_same_session(&event.conversation)
+                    && prompt.conversation.subagent.is_none()
+            });
+            let prompt = prompts.max_by_key(|prompt| prompt.turn == event.turn);
+            root = self.localize_message(prompt.map(|prompt| prompt.message))?;
+        }
+        Ok(Ancestors {
+            root,
+            needs_spawning_call,
+            missing_call: None,
+        })
+    }
+
+    /// Returns the prompt of the event's turn or, in a subagent, the call that started it.
+    fn find_turn_start(&mut self, event: &HookEvent) -> Result<Option<DeltaId>> {
+        let prompt = self.sessions.prompts.iter().rfind(|prompt| {
+            prompt.conversation == event.conversation
+                && (prompt.turn == event.turn || prompt.turn.is_none() || event.turn.is_none())
+        });
+        match prompt {
+            Some(prompt) => self.localize_message(Some(prompt.message)),
+            None => self.find_spawning_message(event),
+        }
+    }
+
+    pub fn find_spawning_message(&mut self, event: &HookEvent) -> Result<Option<DeltaId>> {
+        let conversation = &event.conversation;
+        if conversation.subagent.is_none() {
+            return Ok(None);
+        }
+        let mut subagents = self.sessions.subagents.iter();
+        let known = subagents.rfind(|(subagent, _)| subagent == conversation);
+        let mut message = self.localize_message(known.map(|(_, message)| *message))?;
+        // Codex's hooks do not say which subagent a call resumes. Its transcript may be ahead of
+        // the spool, so the last call that has a message is the current one.
+        if message.is_none() || conversation.agent == Agent::Codex {
+            for call_id in list_spawning_calls(self.capture.get_database(), event)? {
+                message = self.find_call_message(event, &call_id)?.or(message);
+            }
+        }
+        let message = message.or_else(|| self.find_only_spawning_call(event));
+        if let Some(message) = message {
+            self.sessions.add_subagent(conversation.clone(), message);
+        }
+        Ok(message)
+    }
+
+    /// Returns the session's open spawning call that has no subagent yet, if there is exactly one.
+    fn find_only_spawning_call(&self, event: &HookEvent) -> Option<DeltaId> {
+        // A Codex subagent can start after its call has ended, during the next one. Claude Code's
+        // internal subagents, which no call starts, raise only the stop event.
+        if event.conversation.agent == Agent::Codex || matches!(event.kind, EventKind::Stop) {
+            return None;
+        }
+        let mut calls = self.sessions.open_calls.iter().filter(|open| {
+            open.call.effect == ToolEffect::SpawnsSubagent
+                && open.conversation.has_same_session(&event.conversation)
+                && self
+                    .sessions
+                    .subagents
+                    .iter()
+                    .all(|(_, message)| *message != open.message)
+        });
+        let first = calls.next()?;
+        calls.next().is_none().then_some(first.message)
+    }
+
+    pub fn find_call_message(
+        &mut self,
+        event: &HookEvent,
+        call_id: &str,
+    ) -> Result<Option<DeltaId>> {
+        let external_id = event.conversation.format_external_id(Role::Tool, call_id);
+        Ok(self.transaction.find_external_message(&external_id)?)
+    }
+
+    /// `id` identifies the message among those of its role and session.
+    fn append_message(
+        &mut self,
+        event: &HookEvent,
+        role: Role,
+        text: &str,
+        parent: Option<DeltaId>,
+        id: Option<&str>,
+    ) -> Result<DeltaId> {
+        let conversation = &event.conversation;
+        let is_from_user = role == Role::User && conversation.subagent.is_none();
+        self.transaction.set_author(if is_from_user {
+            self.user
+        } else {
+            conversation.agent.get_name()
+        });
+        let external_id = id.map(|id| conversation.format_external_id(role, id));
+        self.append_chunks(role, text, parent, external_id.as_deref())
+    }
+
+    pub fn append_chunks(
+        &mut self,
+        role: Role,
+        text: &str,
+        parent: Option<DeltaId>,
+        external_id: Option<&str>,
+    ) -> Result<DeltaId> {
+        if let Some(external_id) = external_id
+            && let Some(message) = self.transaction.find_external_message(external_id)?
+        {
+            return Ok(message);
+        }
+        let (chunk, rest) = split_chunk(text);
+        let message = self
+            .transaction
+            .append_message(role, chunk, parent, external_id)?;
+        self.extend_message(message, rest)?;
+        Ok(message)
+    }
+
+    pub fn extend_message(&mut self, message: DeltaId, mut text: &str) -> Result<()> {
+        while !text.is_empty() {
+            let (chunk, rest) = split_chunk(text);
+            self.transaction.extend_message(message, chunk)?;
+            text = rest;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! Turns hook events into linked messages:
+//!
+//! ```text
+//! prompt <- assistant text <- tool call
+//!    ^                           ^  (if it starts a subagent)
+//!    +-- final reply             +-- assistant text <- tool call
+//! ```
+
+mod calls;
+mod messages;
+mod state;
+mod threads;
+
+use cdg_client::Transaction;
+
+pub use state::{CallPhase, OpenCall, Sessions};
+
+use super::Recorder;
+use crate::capture::Capture;
+use crate::capture::spool::SpoolEntry;
+use crate::clock::get_time_ms;
+use crate::error::Result;
+use crate::hooks::event::{EventKind, HookEvent, ToolCall};
+use state::InputStatus;
+
+/// How long a call waits for its transcript or for the call that started its subagent.
+const LINK_EXPIRY_MS: u64 = 3600 * 1000;
+
+/// Writes messages and updates [`Sessions`] in one transaction.
+struct SessionWriter<'a, 'document> {
+    transaction: &'a mut Transaction<'document>,
+    sessions: &'a mut Sessions,
+    capture: &'a Capture,
+    user: &'a str,
+}
+
+impl Recorder<'_> {
+    /// `later` holds the spool entries after `entry`.
+    pub(super) fn record_event(
+        &mut self,
+        entry: &SpoolEntry,
+        event: &HookEvent,
+        later: &[SpoolEntry],
+    ) -> Result<()> {
+        let text = self.capture.get_database().read_text(entry.sequence)?;
+        let previous_nonce = self.state.recorded_nonce.replace(entry.nonce);
+        let result = self.write_sessions(entry.time_ms, |writer| {
+            writer.close_calls(event, entry.time_ms)?;
+            match &event.kind {
+                EventKind::Prompt => writer.write_prompt(event, entry.nonce, &text),
+                EventKind::Notification(notification) => writer.continue_turn(event, notification),
+                EventKind::ToolStart(call) => writer.start_call(entry, event, call, &text, later),
+                EventKind::ToolEnd(call) => writer.end_call(entry, event, call, &text),
+                EventKind::SubagentStart => writer.find_spawning_message(event).map(drop),
+                EventKind::Stop => writer.write_final_reply(event, &text),
+                EventKind::SessionEnd => Ok(()),
+            }
+        });
+        result.inspect_err(|_| self.state.recorded_nonce = previous_nonce)
+    }
+
+    /// Records the message of a call whose opening hook is missing, ahead of its closing hook.
+    pub(super) fn record_unopened_call(
+        &mut self,
+        entry: &SpoolEntry,
+        event: &HookEvent,
+        call: &ToolCall,
+    ) -> Result<()> {
+        let mut open_calls = self.state.sessions.open_calls.iter();
+        if open_calls.any(|open| open.matches_call(event, &call.id)) {
+            return Ok(());
+        }
+        let text = self.capture.get_database().read_text(entry.sequence)?;
+        self.write_sessions(entry.time_ms, |writer| {
+            writer.start_call(entry, event, call, &text, &[])
+        })
+    }
+
+    /// Adds the input of `open_call` to its message, if that seems safe, because it may be a cause.
+    pub(super) fn publish_input(&mut self, open_call: &OpenCall, time_ms: u64) -> Result<()> {
+        if open_call.input != InputStatus::Pending {
+            return Ok(());
+        }
+        self.write_sessions(time_ms, |writer| {
+            writer.update_calls(|writer, open| {
+                if open.message == open_call.message {
+                    writer.write_provisional_input(open)?;
+                }
+                Ok(true)
+            })
+        })
+    }
+
+    /// Uses the evidence that arrives without a hook: transcripts, scans and the passing of time.
+    /// Call it when the spool is empty.
+    pub(super) fn settle_sessions(&mut self) -> Result<()> {
+        let (sessions, time_ms) = (&self.state.sessions, get_time_ms());
+        let is_unscanned = |open: &OpenCall| {
+            matches!(
+                open.phase,
+                CallPhase::Unscanned {
+                    scan_time_ms: None,
+                    ..
+                }
+            )
+        };
+        let is_link_expired = |start_ms: u64| time_ms > start_ms + LINK_EXPIRY_MS;
+        let mut open_calls = sessions.open_calls.iter();
+        let mut has_work = open_calls.any(|open| is_unscanned(open) || open.is_expired(time_ms));
+        for link in &sessions.pending_links {
+            has_work = has_work
+                || is_link_expired(link.time_ms)
+                || link.has_new_evidence(self.capture.get_database(), sessions)?;
+        }
+        if !has_work {
+            return Ok(());
+        }
+        self.write_sessions(time_ms, |writer| {
+            for mut link in std::mem::take(&mut writer.sessions.pending_links) {
+                writer.complete_link(&mut link)?;
+                if !link.ancestors.is_complete() && !is_link_expired(link.time_ms) {
+                    writer.sessions.pending_links.push_back(link);
+                }
+            }
+            writer.update_calls(|writer, open| {
+                if let CallPhase::Unscanned {
+                    scan_time_ms: scan_time_ms @ None,
+                    ..
+                } = &mut open.phase
+                {
+                    *scan_time_ms = Some(time_ms);
+                    writer.write_provisional_input(open)?;
+                }
+                Ok(!open.is_expired(time_ms))
+            })
+        })?;
+        Ok(self.replica.get_store().flush()?)
+    }
+
+    fn write_sessions(
+        &mut self,
+        time_ms: u64,
+        write: impl Fn(&mut SessionWriter<'_, '_>) -> Result<()>,
+    ) -> Result<()> {
+        let (capture, user) = (self.capture, self.author);
+        self.write_at_base(time_ms, |transaction, state| {
+            write(&mut SessionWriter {
+                transaction,
+                sessions: &mut state.sessions,
+                capture,
+                user,
+            })
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! What the recorder remembers about the agents' sessions between two hooks.
+
+use std::collections::VecDeque;
+
+use cdg_delta::TextRange;
+use cdg_graph::DeltaId;
+use serde::{Deserialize, Serialize};
+
+use crate::hooks::event::{Conversation, HookEvent, ToolCall, ToolEffect};
+
+/// Each list drops its oldest item beyond this length.
+const MAX_RECENT_COUNT: usize = 128;
+/// Hooks of an earlier turn can arrive after the next prompt.
+const MAX_PROMPTS_PER_CONVERSATION: usize = 4;
+/// The hooks of a killed agent never end its calls.
+const CALL_EXPIRY_MS: u64 = 24 * 3600 * 1000;
+/// How long after the first scan an unscanned call's files may still be found.
+const SCAN_DELAY_MS: u64 = 10_000;
+/// How long the agent's other hooks, such as a formatter, may run after an edit call.
+const AGENT_HOOK_TIMEOUT_MS: u64 = 600_000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Sessions {
+    pub open_calls: VecDeque<OpenCall>,
+    pub prompts: VecDeque<Prompt>,
+    /// Each subagent and the message that gave it its latest task.
+    pub subagents: VecDeque<(Conversation, DeltaId)>,
+    /// The key of each background task, and the prompt of the turn that started it.
+    pub tasks: VecDeque<(String, DeltaId)>,
+    pub pending_links: VecDeque<PendingLink>,
+    /// The thread of each message above that is not in this thread.
+    pub foreign_messages: Vec<(DeltaId, String)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prompt {
+    pub conversation: Conversation,
+    pub turn: Option<String>,
+    pub message: DeltaId,
+}
+
+/// A call that can still be the cause of a change.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OpenCall {
+    pub conversation: Conversation,
+    pub turn: Option<String>,
+    /// Its `edits` are only in the spool.
+    pub call: ToolCall,
+    pub message: DeltaId,
+    pub start_time_ms: u64,
+    /// The spool entry that holds the call's input. It is retained while the call is open.
+    pub nonce: Option<i64>,
+    #[serde(default)]
+    pub phase: CallPhase,
+    #[serde(default)]
+    pub input: InputStatus,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallPhase {
+    /// Between the opening hook, which precedes the permission prompt, and the closing hook.
+    #[default]
+    Running,
+    /// The command continues after its closing hook.
+    Background,
+    /// The command has outlived its turn, and no hook will report its end.
+    Detached,
+    /// The call is over, but its changes may be in no spool entry yet.
+    Unscanned {
+        has_completed: bool,
+        scan_time_ms: Option<u64>,
+    },
+    /// An edit call is over, and the agent's other hooks may still be changing its files.
+    Finishing { end_time_ms: u64 },
+}
+
+/// Whether a call's message holds its input, which is withheld if the call writes an ignored file.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InputStatus {
+    /// The message holds only the tool's name.
+    Pending,
+    /// The call was needed as a cause before it ended. This range may have to be redacted.
+    Provisional(TextRange),
+    #[default]
+    Final,
+}
+
+/// A call whose ancestors are not all known yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingLink {
+    /// Names the conversation, the turn and the transcript.
+    pub event: HookEvent,
+    pub time_ms: u64,
+    /// The call or, once that is known, the assistant text before it.
+    pub message: DeltaId,
+    pub ancestors: Ancestors,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ancestors {
+    /// The prompt, or the call that started the subagent.
+    pub root: Option<DeltaId>,
+    /// `root` stands in for the call that started the subagent.
+    pub needs_spawning_call: bool,
+    /// The ID of the call, until the transcript holds it.
+    pub missing_call: Option<String>,
+}
+
+impl OpenCall {
+    pub fn matches_call(&self, event: &HookEvent, call_id: &str) -> bool {
+        self.call.id == call_id && self.conversation.has_same_session(&event.conversation)
+    }
+
+    pub fn is_expired(&self, time_ms: u64) -> bool {
+        let deadline_ms = match self.phase {
+            CallPhase::Unscanned { scan_time_ms, .. } => {
+                scan_time_ms.map_or(u64::MAX, |time_ms| time_ms + SCAN_DELAY_MS)
+            }
+            CallPhase::Finishing { end_time_ms } => end_time_ms + AGENT_HOOK_TIMEOUT_MS,
+            _ => self.start_time_ms + CALL_EXPIRY_MS,
+        };
+        time_ms > deadline_ms
+    }
+}
+
+impl Sessions {
+    pub fn add_prompt(&mut self, prompt: Prompt) {
+        let is_same = |other: &Prompt| other.conversation == prompt.conversation;
+        if self.prompts.iter().filter(|other| is_same(other)).count()
+            >= MAX_PROMPTS_PER_CONVERSATION
+            && let Some(index) = self.prompts.iter().position(is_same)
+        {
+            self.prompts.remove(index);
+        }
+        push_recent(&mut self.prompts, prompt);
+    }
+
+    pub fn add_subagent(&mut self, subagent: Conversation, message: DeltaId) {
+        self.subagents.retain(|(other, _)| *other != subagent);
+        push_recent(&mut self.subagents, (subagent, message));
+    }
+
+    /// Returns what links the messages of another directory with the same store to their prompts.
+    pub fn fork(&self) -> Self {
+        let mut sessions = self.clone();
+        sessions.pending_links.clear();
+        sessions
+            .open_calls
+            .retain(|open| open.call.effect == ToolEffect::SpawnsSubagent);
+        sessions
+    }
+
+    pub fn list_retained_nonces(&self) -> Vec<i64> {
+        self.open_calls
+            .iter()
+            .filter_map(|open| open.nonce)
+            .collect()
+    }
+}
+
+pub fn push_recent<T>(items: &mut VecDeque<T>, item: T) {
+    if items.len() >= MAX_RECENT_COUNT {
+        items.pop_front();
+    }
+    items.push_back(item);
+}

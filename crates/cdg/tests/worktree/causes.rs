@@ -1,0 +1,244 @@
+//! The evidence that decides a change's cause, and whether a call's input is recorded.
+
+use serde_json::{Value, json};
+
+use crate::fixture::{Agent, Checkout};
+use crate::hooks::{create_claude_reply, write_transcript};
+
+impl Checkout {
+    pub fn append_text(&self, path: &str, text: &str) {
+        self.write_file(path, self.read_file(path) + text);
+    }
+
+    /// Expects that the text of the character's cause contains `marker`.
+    #[track_caller]
+    fn assert_cause(&self, location: &str, certainty: &str, marker: &str) -> Value {
+        let blame = self.get_blame(location);
+        assert!(
+            blame["messages"][0]["text"]
+                .as_str()
+                .unwrap()
+                .contains(marker),
+            "{blame}"
+        );
+        assert_eq!(blame["certainty"], certainty, "{blame}");
+        blame
+    }
+
+    #[track_caller]
+    fn assert_ambiguous(&self, location: &str, candidate_count: usize) {
+        let blame = self.assert_cause(location, "unknown", "possibly by a tool call");
+        assert_eq!(blame["author"], "unknown");
+        assert_eq!(
+            blame["candidates"].as_array().unwrap().len(),
+            candidate_count
+        );
+    }
+
+    fn has_message_with(&self, text: &str) -> bool {
+        self.run_json("log --all").to_string().contains(text)
+    }
+}
+
+fn start_background_command(agent: &Agent<'_>, command: &str) {
+    let call = agent.with_shell("background", command);
+    call.with_field("tool_response", json!({ "backgroundTaskId": "b1" }))
+        .run_call(|| {});
+}
+
+const END_NOTIFICATION: &str = "<task-notification>\n<task-id>b1</task-id>\n<status>completed</status>\n\
+    <summary>Done</summary>\n<result>command output</result>\n</task-notification>";
+
+#[test]
+fn each_line_of_one_save_links_to_the_call_that_states_it() {
+    let checkout = Checkout::create_thread();
+    let start_session = |id: &str| checkout.start_agent("claude").with_field("session_id", id);
+    let calls = [
+        start_session("s1").with_shell("t1", "ls"),
+        start_session("s2").with_edit("t1", "tax.py", "/ 100\n", "/ 100\nfirst = {\n}\n"),
+        start_session("s3").with_edit("t1", "tax.py", "/ 100\n", "/ 100\nsecond = {\n}\n"),
+        start_session("s4").with_edit("t1", "tax.py", "RATE = 7\n", ""),
+    ];
+    calls.iter().for_each(|call| call.send_event("PreToolUse"));
+    checkout.append_text("tax.py", "first = {\r\n}\r\nsecond = {\n}\nunstated\n");
+    checkout.replace_text("tax.py", "RATE = 7\n", "");
+    calls.iter().for_each(|call| call.send_event("PostToolUse"));
+    for (line, marker) in [(4, "first"), (5, "first"), (6, "second"), (7, "second")] {
+        checkout.assert_cause(&format!("tax.py:{line}:1"), "exact", marker);
+    }
+    checkout.assert_cause("tax.py:8:1", "inferred", "ls");
+    assert!(
+        checkout
+            .run_cdg("blame tax.py")
+            .contains("claude (inferred cause) 8)")
+    );
+    let trace = checkout.run_cdg("export agent-trace");
+    assert_eq!(
+        trace.matches(r#""certainty":"inferred""#).count(),
+        1,
+        "{trace}"
+    );
+}
+
+#[test]
+fn of_several_shell_calls_only_one_that_names_the_change_is_its_cause() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.with_shell("t1", "generate named.txt").run_call(|| {
+        agent
+            .with_shell("t2", r"printf '\nquoted' > $OUTPUT")
+            .run_call(|| {
+                checkout.write_file("named.txt", "one\n");
+                checkout.write_file("output.txt", "quoted\n");
+                checkout.write_file("unnamed.txt", "two\n");
+            });
+    });
+    checkout.assert_cause("named.txt:1:1", "inferred", "generate");
+    checkout.assert_cause("output.txt:1:1", "inferred", "printf");
+    checkout.assert_ambiguous("unnamed.txt:1:1", 2);
+}
+
+#[test]
+fn a_call_without_a_closing_hook_causes_only_the_text_that_it_holds() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("codex");
+    agent
+        .with_shell("t1", "echo stated >> tax.py")
+        .send_event("PreToolUse");
+    checkout.append_text("tax.py", "stated\nother\n");
+    agent.send_event("Stop");
+    checkout.append_text("tax.py", "typed\n");
+    checkout.assert_cause("tax.py:5:1", "inferred", "echo stated");
+    checkout.assert_ambiguous("tax.py:6:1", 1);
+    assert_eq!(checkout.get_blame("tax.py:7:1")["author"], "joelle");
+}
+
+#[test]
+fn formatting_right_after_an_edit_call_is_not_credited_to_the_user() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "7", "f(a,b)");
+    checkout.replace_text("tax.py", "a,b", "a, b");
+    checkout.append_text("tax.py", "typed\n");
+    checkout.assert_ambiguous("tax.py:1:12", 1);
+    checkout.assert_cause("tax.py:1:13", "exact", "f(a,b)");
+    assert_eq!(checkout.get_blame("tax.py:5:1")["author"], "joelle");
+}
+
+#[test]
+fn a_background_command_is_a_candidate_until_its_notification() {
+    let checkout = Checkout::create_thread();
+    let start_turn = |id: &str| checkout.start_agent("claude").with_field("prompt_id", id);
+    start_turn("p1").submit_prompt("Generate");
+    start_background_command(&start_turn("p1"), "make tables");
+    start_turn("p1")
+        .with_field("background_tasks", json!([{ "id": "b1" }]))
+        .send_event("Stop");
+    start_turn("p2").submit_prompt("Unrelated");
+    checkout.append_text("tax.py", "generated\n");
+    checkout.assert_cause("tax.py:5:1", "inferred", "make tables");
+
+    start_turn("p3").submit_prompt(END_NOTIFICATION);
+    checkout.append_text("tax.py", "typed\n");
+    start_turn("p3").run_edit("t1", "tax.py", "7", "9");
+    assert_eq!(checkout.get_blame("tax.py:6:1")["author"], "joelle");
+    assert_eq!(
+        checkout.list_causes("tax.py:1:8"),
+        ["tool: Edit", "user: Generate"]
+    );
+    assert!(!checkout.has_message_with("command output"));
+}
+
+#[test]
+fn a_late_transcript_and_a_late_result_give_a_call_its_ancestors() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Fix the tax");
+    agent
+        .with_call("other", "Task", json!({}))
+        .send_event("PreToolUse");
+    let spawn = agent.with_call("spawn", "Agent", json!({}));
+    spawn.send_event("PreToolUse");
+    agent
+        .with_field("agent_id", "a1")
+        .run_edit("t1", "tax.py", "7", "9");
+    assert_eq!(
+        checkout.list_causes("tax.py:1:8"),
+        ["tool: Edit", "user: Fix the tax"]
+    );
+
+    let reply = create_claude_reply("Changing it.", "t1");
+    write_transcript(&checkout, "session/subagents/agent-a1.jsonl", &reply);
+    let mut expected = vec!["tool: Edit", "assistant: Changing it.", "user: Fix the tax"];
+    assert_eq!(checkout.list_causes("tax.py:1:8"), expected);
+    spawn
+        .with_field("tool_response", json!({ "agentId": "a1" }))
+        .send_event("PostToolUse");
+    expected.insert(2, "tool: Agent");
+    assert_eq!(checkout.list_causes("tax.py:1:8"), expected);
+}
+
+#[test]
+fn only_a_running_turn_takes_its_prompt_to_the_next_thread() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent
+        .with_field("session_id", "idle")
+        .submit_prompt("Earlier task");
+    agent.submit_prompt("Raise the rate");
+    agent.with_shell("t1", "start-task").run_call(|| {
+        checkout.run_cdg("init --thread shop/second");
+        checkout.run_cdg("init --thread shop/third");
+        checkout.append_text("tax.py", "footer\n");
+    });
+    agent.run_edit("t2", "tax.py", "7", "9");
+    assert_eq!(
+        checkout.list_causes("tax.py:1:8"),
+        ["tool: Edit", "user: Raise the rate"]
+    );
+    let blame = checkout.assert_cause("tax.py:5:1", "inferred", "start-task");
+    assert_eq!(
+        blame["messages"][1],
+        checkout.get_blame("tax.py:1:8")["messages"][1]
+    );
+    assert!(!checkout.has_message_with("Earlier task"));
+}
+
+#[test]
+fn any_shell_call_that_writes_an_ignored_or_filtered_file_is_withheld() {
+    for has_watcher in [false, true] {
+        let checkout = Checkout::create_repository();
+        checkout.write_file(".gitignore", "*.local\n/keys/\n");
+        checkout.write_file(".gitattributes", "vault filter=cipher\n");
+        checkout.write_file("vault", "");
+        checkout.write_file("keys/a/b/old", "");
+        checkout.write_file("source/old.local", "");
+        checkout.run_git("config filter.cipher.clean base64");
+        checkout.commit_all();
+        checkout.init_thread();
+        let _watcher = has_watcher.then(|| checkout.start_watcher());
+        let agent = checkout.start_agent("claude");
+        agent.run_shell("visible", "echo visible >> tax.py");
+        for target in [".e''nv", "sour*/ol*", "new.loc''al", "ke*/*/*/*", "vau*"] {
+            agent.run_shell(target, &format!("echo swordfish | dd of=$(echo {target})"));
+        }
+        assert!(checkout.has_message_with("echo visible"));
+        assert!(
+            !checkout.has_message_with("swordfish"),
+            "{}",
+            checkout.run_cdg("log")
+        );
+    }
+}
+
+#[test]
+fn a_background_command_that_later_writes_an_ignored_file_is_erased() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    start_background_command(&agent, "configure swordfish");
+    assert!(checkout.has_message_with("configure swordfish"));
+    checkout.write_file(".env", "KEY=swordfish\n");
+    agent.submit_prompt(END_NOTIFICATION);
+    assert!(!checkout.has_message_with("swordfish"));
+}

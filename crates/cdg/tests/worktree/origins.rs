@@ -1,0 +1,169 @@
+//! Text keeps its prompt when git, a move or the next thread writes it again.
+
+use serde_json::json;
+
+use crate::fixture::{Checkout, THREAD};
+
+const FUNCTION: &str = "def round_to_cents(amount):\n    return int(amount * 100) / 100  # 端数\n";
+
+/// An agent changes a token and appends a short line and [`FUNCTION`]. The user then appends a line.
+fn create_edited_checkout() -> Checkout {
+    let checkout = Checkout::create_repository();
+    checkout.run_git("switch -qc upstream");
+    checkout.replace_text("tax.py", "add_tax", "upstream");
+    checkout.commit_all();
+    checkout.run_git("switch -qc task main");
+    checkout.init_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Write it");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent.run_edit(
+        "t2",
+        "tax.py",
+        "/ 100\n",
+        &format!("/ 100\nN = 3\n{FUNCTION}"),
+    );
+    agent.submit_prompt("Rearrange it");
+    checkout.append_text("tax.py", "typed\n");
+    checkout.run_cdg("status");
+    checkout
+}
+
+#[track_caller]
+fn assert_origin(checkout: &Checkout, location: &str) {
+    assert_eq!(
+        checkout.list_causes(location),
+        ["tool: Edit", "user: Write it"],
+        "{location}"
+    );
+    let blame = checkout.get_blame(location);
+    assert_eq!(
+        [&blame["thread"], &blame["author"], &blame["certainty"]],
+        [THREAD, "claude", "exact"]
+    );
+}
+
+/// `NEXT` in `commands` starts another thread. The agent runs the others, and then the user does.
+fn check_commands(commands: &[&str]) {
+    for is_agent in [true, false] {
+        let checkout = create_edited_checkout();
+        for (index, command) in commands.iter().enumerate() {
+            match *command {
+                "NEXT" => drop(checkout.run_cdg(&format!("init --thread shop/{index}"))),
+                _ if is_agent => checkout
+                    .start_agent("claude")
+                    .run_shell(&index.to_string(), &format!("git {command}")),
+                _ => drop(checkout.run_git(command)),
+            }
+        }
+        for location in ["tax.py:1:8", "tax.py:1", "tax.py:5:5", "tax.py:7:40"] {
+            assert_origin(&checkout, location);
+        }
+        for (location, author) in [("1:1", "git"), ("3:5", "git"), ("8:1", "joelle")] {
+            assert_eq!(
+                checkout.get_blame(&format!("tax.py:{location}"))["author"],
+                author,
+                "{location}"
+            );
+        }
+        assert_eq!(checkout.run_json("status")["warnings"], json!([]));
+    }
+}
+
+#[test]
+fn text_survives_a_stash() {
+    check_commands(&["NEXT", "stash", "stash pop"]);
+    check_commands(&["stash", "merge upstream", "NEXT", "stash pop"]);
+}
+
+#[test]
+fn text_survives_a_switch_an_amend_and_a_restore() {
+    check_commands(&[
+        "commit -am a",
+        "switch upstream",
+        "switch task",
+        "commit --amend -m b",
+    ]);
+    check_commands(&["commit -am a", "restore --source=upstream .", "restore ."]);
+}
+
+#[test]
+fn text_survives_a_rebase_and_a_squash() {
+    check_commands(&["commit -am a", "rebase upstream"]);
+    check_commands(&["commit -am a", "switch upstream", "merge --squash task"]);
+    check_commands(&[
+        "commit -am a",
+        "switch upstream",
+        "NEXT",
+        "cherry-pick task",
+    ]);
+}
+
+#[test]
+fn committed_text_survives_the_next_threads() {
+    check_commands(&["commit -am a", "NEXT", "NEXT"]);
+    check_commands(&["commit -am a", "NEXT", "rebase upstream", "NEXT"]);
+    check_commands(&[
+        "commit -am a",
+        "switch upstream",
+        "cherry-pick task",
+        "NEXT",
+    ]);
+}
+
+#[test]
+fn cut_and_paste_keep_the_origin_in_either_order() {
+    for is_cut_first in [true, false] {
+        let checkout = create_edited_checkout();
+        let agent = checkout.start_agent("claude");
+        let cut_function = || agent.run_edit("cut", "tax.py", FUNCTION, "");
+        is_cut_first.then(cut_function);
+        let content = format!("class Money:\n    {}", FUNCTION.replace("\n ", "\n     "));
+        agent
+            .with_call(
+                "paste",
+                "Write",
+                json!({ "file_path": "money.py", "content": content }),
+            )
+            .run_call(|| checkout.write_file("money.py", &content));
+        if !is_cut_first {
+            assert_eq!(
+                checkout.list_causes("money.py:2:5"),
+                ["tool: Write", "user: Rearrange it"]
+            );
+            cut_function();
+        }
+        assert_origin(&checkout, "money.py:2:5");
+        assert_origin(&checkout, "money.py:3:44");
+        assert_eq!(
+            checkout.list_causes("money.py:1:1"),
+            ["tool: Write", "user: Rearrange it"]
+        );
+        assert_eq!(
+            checkout.get_blame("money.py:2:5")["moved_by"]["messages"][1]["text"],
+            "Rearrange it"
+        );
+        assert_eq!(checkout.run_cdg("show HEAD:money.py"), content);
+    }
+}
+
+#[test]
+fn a_move_within_a_file_keeps_the_origin_of_both_sides() {
+    let checkout = create_edited_checkout();
+    checkout.write_file(
+        "tax.py",
+        FUNCTION.to_owned() + &checkout.read_file("tax.py").replace(FUNCTION, ""),
+    );
+    assert_origin(&checkout, "tax.py:1:1");
+    assert_origin(&checkout, "tax.py:3:8");
+    assert_eq!(checkout.get_blame("tax.py:5:1")["author"], "git");
+}
+
+#[test]
+fn short_text_that_is_typed_again_has_no_origin() {
+    let checkout = create_edited_checkout();
+    for (old, new) in [("N = 3", "N = 4"), ("N = 4", "N = 3")] {
+        checkout.replace_text("tax.py", old, new);
+        assert_eq!(checkout.get_blame("tax.py:5:5")["author"], "joelle");
+    }
+}
