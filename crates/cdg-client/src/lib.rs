@@ -33,11 +33,11 @@ mod verify;
 
 pub use cdg_core::ErrorKind;
 pub use error::Error;
-pub use maintenance::{SnapshotWorker, StateHashReporter};
-pub use replica::{Replica, WriteRequest, get_default_author};
+pub use maintenance::{Maintenance, StateHashReporter};
+pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
-    ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, PendingTranscript,
-    RequestKey, Store, StoreError, Upload, register_vfs, reserve_checksum_bytes,
+    ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey, Store,
+    StoreError, Upload, register_vfs, reserve_checksum_bytes,
 };
 pub use verify::{VerifyReport, verify_store};
 

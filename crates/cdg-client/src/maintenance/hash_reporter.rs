@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use cdg_core::Options;
 
-use super::{AUTHOR, lower_thread_priority};
+use super::worker::{AUTHOR, lower_thread_priority};
 use crate::sync::{StateHashReport, SyncDriver};
 use crate::{Error, Replica, Store};
 
@@ -89,7 +89,7 @@ fn hash_main_branch(store: Store) -> Result<WorkerOutput, Error> {
     };
     let mut replica = Replica::with_options(store, AUTHOR, options)?;
     let head = replica.get_head()?;
-    let (_, report) = replica.compute_state_hash(&head)?;
+    let report = replica.compute_hash_report(&head)?;
     Ok(WorkerOutput {
         report,
         duration: start_time.elapsed(),

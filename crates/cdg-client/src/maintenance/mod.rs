@@ -1,19 +1,203 @@
-//! Work that a long-running process does on other threads, each with a replica of its own.
+//! Decides when a long-running process prepares merges, saves snapshots and checks for divergence.
+//!
+//! Files that requests have merged anyway are only encoded, between requests. All other work runs on
+//! one worker thread. See journal/snapshot-scheduling.md and journal/divergence-detection.md.
 
 mod hash_reporter;
-mod snapshot_worker;
+mod worker;
 
 pub use hash_reporter::StateHashReporter;
-pub use snapshot_worker::SnapshotWorker;
 
-/// The author of replicas that never write.
-const AUTHOR: &str = "maintenance";
+use std::time::{Duration, Instant};
 
-fn lower_thread_priority() {
-    // Only on Linux does this leave the process's other threads unchanged.
-    #[cfg(target_os = "linux")]
-    // SAFETY: `nice` takes no pointer.
-    unsafe {
-        libc::nice(10)
-    };
+use crate::sync::SyncDriver;
+use crate::{Counts, Error, Replica};
+use worker::{Job, Worker};
+
+/// The time between two checks for work, and after which a process without requests is idle.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a download in progress is checked for new runs.
+const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often the worker is polled while a caller waits for it.
+const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Fewer downloaded deltas between two calls are live edits, not a download.
+const MIN_DOWNLOAD_DELTA_COUNT: u64 = 10_000;
+/// The longest time for which the snapshots after a download wait for the process to be idle.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// While requests arrive, saving a snapshot is followed by a pause this many times as long.
+const SNAPSHOT_BACKOFF_FACTOR: u32 = 10;
+/// The delay after a failure, such as a full disk.
+const RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A store is quiescent when it has not changed for this long.
+const QUIESCENCE_INTERVAL: Duration = Duration::from_secs(2);
+/// A hash is followed by a pause this many times as long, so hashing takes at most 1% of a core.
+const HASH_BACKOFF_FACTOR: u32 = 100;
+
+/// The background work of one replica. Its owner calls [`Self::run_due_work`] between requests.
+pub struct Maintenance {
+    worker: Option<Worker>,
+    next_check_time: Instant,
+    /// The store's counts at the last check, and when they last changed.
+    counts: Counts,
+    change_time: Instant,
+    /// The process's count of downloaded deltas at the last call, and when it last rose by much.
+    downloaded_count: u64,
+    download_time: Option<Instant>,
+    has_merges_to_prepare: bool,
+    /// `downloaded_count` when the last pass over all files started.
+    covered_download_count: u64,
+    /// The deadline of a requested pass that has not started yet.
+    requested_deadline: Option<Instant>,
+    hashed_delta_count: u64,
+    next_hash_time: Instant,
+}
+
+impl Default for Maintenance {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self {
+            worker: None,
+            next_check_time: now + CHECK_INTERVAL,
+            counts: Counts::default(),
+            change_time: now,
+            downloaded_count: 0,
+            download_time: None,
+            has_merges_to_prepare: false,
+            covered_download_count: 0,
+            requested_deadline: None,
+            hashed_delta_count: 0,
+            next_hash_time: now,
+        }
+    }
+}
+
+impl Maintenance {
+    /// Does one short step, and returns the time until the next call. `idle_time` is the time for
+    /// which no request has been in progress.
+    pub fn run_due_work(
+        &mut self,
+        replica: &mut Replica,
+        driver: Option<&SyncDriver>,
+        idle_time: Duration,
+    ) -> Duration {
+        if let Err(error) = self.run_step(replica, driver, idle_time >= CHECK_INTERVAL) {
+            tracing::warn!(%error, "background work on the store failed");
+            (self.next_check_time, self.has_merges_to_prepare) =
+                (Instant::now() + RETRY_DELAY, false);
+        }
+        if self.has_merges_to_prepare {
+            Duration::ZERO
+        } else if self.is_request_pending() {
+            WORKER_POLL_INTERVAL
+        } else if self.has_downloaded_within(CHECK_INTERVAL) {
+            DOWNLOAD_POLL_INTERVAL
+        } else {
+            (self.next_check_time).saturating_duration_since(Instant::now())
+        }
+    }
+
+    /// Requests the snapshots of all files, on several cores and until `deadline`. If another process
+    /// is building them, it waits for that one.
+    pub fn request_snapshots(&mut self, deadline: Instant) {
+        self.requested_deadline = self.requested_deadline.max(Some(deadline));
+    }
+
+    /// Returns whether the work of [`Self::request_snapshots`] has yet to end.
+    pub fn is_request_pending(&self) -> bool {
+        let is_requested = |worker: &Worker| matches!(worker.job, Job::RequestedSnapshots(_));
+        self.requested_deadline
+            .is_some_and(|deadline| Instant::now() < deadline)
+            || self.worker.as_ref().is_some_and(is_requested)
+    }
+
+    /// Leaves the snapshots that let the next process start quickly.
+    pub fn finish(self, replica: &mut Replica) -> Result<(), Error> {
+        let worker = self.worker.filter(|worker| worker.job != Job::Hash);
+        worker.map(Worker::join).transpose()?;
+        replica.save_snapshots()
+    }
+
+    fn has_downloaded_within(&self, duration: Duration) -> bool {
+        (self.download_time).is_some_and(|time| time.elapsed() < duration)
+    }
+
+    fn run_step(
+        &mut self,
+        replica: &mut Replica,
+        driver: Option<&SyncDriver>,
+        is_idle: bool,
+    ) -> Result<(), Error> {
+        let now = Instant::now();
+        let downloaded_count = driver.map_or(0, |driver| driver.get_status().downloaded_count);
+        let previous_count = std::mem::replace(&mut self.downloaded_count, downloaded_count);
+        if downloaded_count >= previous_count + MIN_DOWNLOAD_DELTA_COUNT {
+            (self.download_time, self.has_merges_to_prepare) = (Some(now), true);
+        }
+        if let Some(worker) = self.worker.take_if(|worker| worker.is_finished()) {
+            let duration = worker.start_time.elapsed();
+            if let Some((report, driver)) = worker.join()?.zip(driver) {
+                driver.report_state_hash(report);
+                self.next_hash_time =
+                    now + duration.saturating_sub(CHECK_INTERVAL) * HASH_BACKOFF_FACTOR;
+            }
+        }
+        if let Some(deadline) = self.requested_deadline.take_if(|_| self.worker.is_none()) {
+            self.has_merges_to_prepare = false;
+            self.start_snapshot_pass(replica, Job::RequestedSnapshots(deadline))?;
+        } else if self.has_merges_to_prepare {
+            self.has_merges_to_prepare = replica.prepare_merges()?;
+        } else if now >= self.next_check_time && !self.has_downloaded_within(CHECK_INTERVAL) {
+            self.next_check_time = now + CHECK_INTERVAL;
+            if self.worker.is_none() && !replica.get_store().is_read_only() {
+                self.start_due_job(replica, driver.is_some(), is_idle)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_due_job(
+        &mut self,
+        replica: &mut Replica,
+        has_driver: bool,
+        is_idle: bool,
+    ) -> Result<(), Error> {
+        let (now, counts) = (Instant::now(), replica.get_store().get_counts()?);
+        let previous_counts = std::mem::replace(&mut self.counts, counts);
+        if counts != previous_counts {
+            self.change_time = now;
+        }
+        let is_growing =
+            counts.delta_count >= previous_counts.delta_count + MIN_DOWNLOAD_DELTA_COUNT;
+        let is_overdue = self.downloaded_count
+            >= self.covered_download_count + MIN_DOWNLOAD_DELTA_COUNT
+            && self
+                .download_time
+                .is_some_and(|time| now >= time + IDLE_TIMEOUT);
+        if !is_overdue && replica.save_next_snapshot()? {
+            let backoff_factor = if is_idle { 0 } else { SNAPSHOT_BACKOFF_FACTOR };
+            self.next_check_time =
+                Instant::now() + (now.elapsed() * backoff_factor).min(IDLE_TIMEOUT);
+        } else if is_overdue || is_idle && !is_growing && replica.are_snapshots_stale()? {
+            self.start_snapshot_pass(replica, Job::Snapshots)?;
+        } else if has_driver
+            && counts.unacknowledged_count == 0
+            && counts.delta_count != self.hashed_delta_count
+            && now
+                >= self
+                    .next_hash_time
+                    .max(self.change_time + QUIESCENCE_INTERVAL)
+        {
+            self.hashed_delta_count = counts.delta_count;
+            self.worker = Some(Worker::start(replica, Job::Hash));
+        }
+        Ok(())
+    }
+
+    fn start_snapshot_pass(&mut self, replica: &mut Replica, job: Job) -> Result<(), Error> {
+        (self.covered_download_count, self.download_time) = (self.downloaded_count, None);
+        // The worker then repeats none of the indexing and merging of this replica.
+        replica.save_loaded_snapshots()?;
+        self.worker = Some(Worker::start(replica, job));
+        Ok(())
+    }
 }

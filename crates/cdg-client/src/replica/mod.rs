@@ -6,32 +6,31 @@
 
 mod races;
 mod requests;
+mod snapshots;
+mod transcripts;
 mod writes;
 
 use std::collections::VecDeque;
 use std::path::Path;
 
-use bytes::Bytes;
 use cdg_core::{MAIN_BRANCH, Options, StateHash, Writer};
 use cdg_delta::SeriesTable;
 use cdg_graph::{ActorId, Frontier};
 
 pub use requests::WriteRequest;
+pub use transcripts::TranscriptFetcher;
 
 use crate::checkpoint::Checkpointer;
 use crate::sync::StateHashReport;
 use crate::{Document, Error, Store, StoreError};
 
-/// The snapshot file that holds the store's delta count at the last pass over all files.
-const SNAPSHOT_PROGRESS: &str = "progress";
-/// Replaying this many deltas takes a few milliseconds.
-const MAX_UNCOVERED_DELTA_COUNT: u64 = 16_384;
 /// A branch whose writer was dropped continues with a new actor.
 const MAX_IDLE_WRITER_COUNT: usize = 256;
 
 /// Reads and edits one thread. Any number of replicas, in any processes, can share a store.
 pub struct Replica {
     document: Document,
+    options: Options,
     writer: Writer,
     /// The writers of other branches, most recently used first.
     idle_writers: VecDeque<Writer>,
@@ -73,11 +72,16 @@ impl Replica {
             .unwrap_or_else(|| Document::new(store, options));
         Self {
             document,
+            options,
             writer: Writer::new(ActorId(rand::random()), author, MAIN_BRANCH),
             idle_writers: VecDeque::new(),
             checkpointer,
             is_flush_deferred: false,
         }
+    }
+
+    pub fn get_options(&self) -> Options {
+        self.options
     }
 
     pub fn get_store(&self) -> &Store {
@@ -171,68 +175,38 @@ impl Replica {
         self.writer.rotate_actor()
     }
 
-    /// Returns the state hash of `version`, and the report by which the host compares it with those
-    /// of other replicas. There is no report if the cluster erased a blob that no known redaction
-    /// names, because replicas that downloaded it earlier still show its content.
+    /// Returns the report by which the host compares the files of `version` with those of other
+    /// replicas. There is none if the cluster erased a blob that no known redaction names, because
+    /// replicas that downloaded it earlier still show its content.
+    pub fn compute_hash_report(
+        &mut self,
+        version: &Frontier,
+    ) -> Result<Option<StateHashReport>, Error> {
+        let file_hash = self.document.compute_file_hash(version)?;
+        self.build_hash_report(version, file_hash)
+    }
+
+    /// Returns the state hash of `version`, and what [`Self::compute_hash_report`] returns.
     pub fn compute_state_hash(
         &mut self,
         version: &Frontier,
     ) -> Result<(StateHash, Option<StateHashReport>), Error> {
-        let hash = self.document.compute_state_hash(version)?;
+        let (file_hash, hash) = self.document.compute_file_and_state_hashes(version)?;
+        Ok((hash, self.build_hash_report(version, file_hash)?))
+    }
+
+    fn build_hash_report(
+        &self,
+        version: &Frontier,
+        file_hash: StateHash,
+    ) -> Result<Option<StateHashReport>, Error> {
         let report = StateHashReport {
             key: self.document.compute_state_key(version),
-            hash: std::array::from_fn(|index| hash.0[index]),
+            hash: std::array::from_fn(|index| file_hash.0[index]),
         };
-        let is_comparable =
-            self.get_store().count_redacted_blobs()? == self.document.get_redacted_blob_count();
-        Ok((hash, is_comparable.then_some(report)))
-    }
-
-    /// Merges each file with much history beyond its snapshot, and persists a new one, so that the
-    /// next process opens any version quickly. Call it after bulk writes or a large download.
-    pub fn save_snapshots(&mut self) -> Result<(), Error> {
-        self.save_snapshots_while(|| true)
-    }
-
-    /// As [`Replica::save_snapshots`], but merges no further file once `should_continue` is false.
-    pub fn save_snapshots_while(
-        &mut self,
-        should_continue: impl Fn() -> bool,
-    ) -> Result<(), Error> {
-        let is_stale = self.are_snapshots_stale()?;
-        self.checkpointer.save_if_due(&self.document)?;
-        if !is_stale {
-            self.document.save_snapshots()?;
-            return Ok(());
-        }
-        if !self.document.update_snapshots(should_continue)? {
-            return Ok(());
-        }
-        let delta_count = self.document.get_graph().get_delta_count().to_le_bytes();
-        let blocks = [Bytes::copy_from_slice(&delta_count)];
-        Ok(self.get_store().write_snapshot(
-            SNAPSHOT_PROGRESS,
-            &blocks,
-            self.document.get_redaction_count(),
-        )?)
-    }
-
-    /// Does one short step of [`Replica::save_snapshots`], which merges nothing: it saves the index
-    /// and one file that is in memory, if they are due. Returns whether it saved a file.
-    pub fn save_next_snapshot(&mut self) -> Result<bool, Error> {
-        self.checkpointer.save_if_due(&self.document)?;
-        Ok(self.document.save_costliest_snapshots(1)? > 0)
-    }
-
-    /// Returns whether the store has gained many deltas since any process last ran
-    /// [`Replica::save_snapshots`] over all files.
-    pub fn are_snapshots_stale(&mut self) -> Result<bool, Error> {
-        let blocks = self
-            .get_store()
-            .read_snapshot(SNAPSHOT_PROGRESS)
-            .unwrap_or_default();
-        let covered_count = blocks.concat().try_into().map_or(0, u64::from_le_bytes);
-        let delta_count = self.read()?.get_graph().get_delta_count();
-        Ok(delta_count.abs_diff(covered_count) > MAX_UNCOVERED_DELTA_COUNT)
+        let store = self.get_store();
+        let is_comparable = !store.has_foreign_blob_redactions()?
+            && store.get_redaction_count()? == self.document.get_redaction_count();
+        Ok(is_comparable.then_some(report))
     }
 }

@@ -56,12 +56,17 @@ impl Store {
         Ok(ranges.into_iter().collect())
     }
 
-    pub(crate) fn count_redacted_blobs(&self) -> Result<usize> {
-        let mut blobs = BTreeSet::<BlobId>::new();
-        for store in self.list_blob_stores() {
-            blobs.extend(&store.lock_state()?.redactions.erased_blobs);
-        }
-        Ok(blobs.len())
+    /// Returns whether a blob or a range of one is redacted that no delta of this thread names.
+    pub(crate) fn has_foreign_blob_redactions(&self) -> Result<bool> {
+        let own = self.lock_state()?.redactions.clone();
+        self.holds_for_any_blob_store(|store| {
+            let all = store.lock_state()?.redactions.list_blob_targets();
+            Ok(all.blobs.iter().any(|blob| !own.named_blobs.contains(blob))
+                || all
+                    .blob_ranges
+                    .iter()
+                    .any(|range| !own.named_blob_ranges.contains(range)))
+        })
     }
 
     /// Returns the blob's content, or `None` when it is absent or erased.

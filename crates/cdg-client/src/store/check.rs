@@ -52,14 +52,14 @@ impl Store {
             true => chunk.decode_file_runs(),
             false => chunk.decode_runs(),
         };
-        let outline = (runs.and_then(|_| ChunkOutline::new(chunk)))
+        let outline = (runs.and_then(|_| ChunkOutline::decode(chunk)))
             .map_err(|error| report_corrupt_chunk(entry, error))?;
         let get_length = |actor| lengths.get(&actor).copied().unwrap_or(0);
         let new_ranges = (outline.ranges.iter())
             .filter_map(|range| range.intersect(get_length(range.actor), u32::MAX));
-        let mut dependencies = outline.dependencies.values();
+        let mut dependencies = outline.summary.dependencies.iter();
         if !new_ranges.eq(entry.ranges.iter().copied())
-            || dependencies.any(|(id, _)| id.sequence >= get_length(id.actor))
+            || dependencies.any(|id| id.sequence >= get_length(id.actor))
         {
             return Err(report_corrupt_chunk(entry, "differs from its log record"));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cdg_delta::Chunk;
 use cdg_delta::limits::{TARGET_CHUNK_BYTES, TARGET_TRANSCRIPT_BYTES};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
+use cdg_protocol::client::PendingTranscript;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -40,13 +40,6 @@ pub(super) enum Transcript {
         decoded_bytes: u32,
     },
     Separate(Payload),
-}
-
-/// A stored chunk whose transcript has not arrived.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PendingTranscript {
-    pub ranges: Vec<DeltaRange>,
-    pub decoded_bytes: u64,
 }
 
 pub struct NewChunks {
@@ -209,9 +202,8 @@ impl Store {
         })
     }
 
-    /// Returns, in order and up to about `max_bytes`, the chunks with a delta that is neither
-    /// acknowledged nor within the prefix of its actor that `get_sent_length` gives. A chunk counts
-    /// with at least an eighth of its decoded size.
+    /// Returns, in order and up to about `max_bytes` when decoded, the chunks with a delta that is neither
+    /// acknowledged nor within the prefix of its actor that `get_sent_length` gives.
     pub fn read_unsent_chunks(
         &self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
@@ -226,7 +218,7 @@ impl Store {
             let (mut chunks, mut byte_count) = (Vec::new(), 0);
             for entry in entries {
                 let chunk = entry.read_redacted_chunk(&self.shared.files, &redactions, true)?;
-                byte_count += chunk.as_bytes().len().max(chunk.get_decoded_bytes() / 8);
+                byte_count += chunk.get_decoded_bytes();
                 chunks.push(chunk);
                 if byte_count >= max_bytes {
                     break;
@@ -241,7 +233,7 @@ impl Store {
         let state = self.lock_state()?;
         let describe = |entry: &Arc<ChunkEntry>| PendingTranscript {
             ranges: entry.ranges.iter().map(|&range| range.into()).collect(),
-            decoded_bytes: entry.get_pending_bytes(),
+            decoded_bytes: entry.get_pending_bytes() as usize,
         };
         let entries = state.chunks.iter().filter(|entry| entry.is_pending());
         Ok(entries.map(describe).collect())

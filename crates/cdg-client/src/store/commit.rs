@@ -56,7 +56,7 @@ pub(crate) struct PreparedBatch<'a> {
     store: &'a Store,
     /// Its chunks have moved to `outlines`.
     batch: Batch,
-    outlines: Vec<ChunkOutline>,
+    pub(super) outlines: Vec<ChunkOutline>,
     payloads: Option<Payloads<'a>>,
 }
 
@@ -89,7 +89,7 @@ impl Store {
         }
         batch.blobs.sort_unstable_by_key(|(id, _)| id.0);
         batch.blobs.dedup_by_key(|(id, _)| *id);
-        let outlines: Result<_, _> = batch.chunks.drain(..).map(ChunkOutline::new).collect();
+        let outlines: Result<_, _> = batch.chunks.drain(..).map(ChunkOutline::decode).collect();
         let outlines = outlines.map_err(StoreError::InvalidChunk)?;
         if let (Some(blob_store), false) = (&self.shared.blob_store, batch.blobs.is_empty()) {
             let redactions = self.lock_state()?.redactions.clone();

@@ -35,10 +35,10 @@ impl Store {
                 return Ok(());
             }
             if let Some(blob_store) = &self.shared.blob_store {
-                let ranges = redactions.blob_ranges.values().flatten();
+                let targets = redactions.list_blob_targets();
                 blob_store.commit(Batch {
-                    erased_blobs: redactions.erased_blobs.iter().copied().collect(),
-                    erased_blob_ranges: ranges.copied().collect(),
+                    erased_blobs: targets.blobs,
+                    erased_blob_ranges: targets.blob_ranges,
                     ..Batch::default()
                 })?;
                 blob_store.finish_erasure()?;

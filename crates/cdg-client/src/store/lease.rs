@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, SystemTime};
 
 use super::Store;
@@ -34,6 +35,19 @@ impl Lease {
     /// Extends the lease by 1.5 s. Returns false if another process has taken it.
     pub fn renew(&self) -> bool {
         is_linked_at(&self.file, &self.path) && self.file.set_modified(SystemTime::now()).is_ok()
+    }
+
+    /// Runs `operation` while another thread renews the lease.
+    pub fn renew_during<T>(&self, operation: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            let (_sender, receiver) = channel::<()>();
+            scope.spawn(move || {
+                while receiver.recv_timeout(LEASE_TIMEOUT / 4) == Err(RecvTimeoutError::Timeout) {
+                    self.renew();
+                }
+            });
+            operation()
+        })
     }
 
     fn try_acquire(path: &Path) -> io::Result<Option<Self>> {

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 
 use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found, is_read_only_error};
 use super::error::{IoContext, Result, StoreError};
-use super::record::{FILE_HEADER_BYTES, Salt};
+use super::record::{CommitId, FILE_HEADER_BYTES, Record, Salt};
 use super::state::{Edit, State, decode_edits, encode_edits};
 
 /// A multiple of every file system's block size and of every page size in common use.
@@ -32,11 +32,10 @@ pub(super) struct LogFile {
     /// The number of the last commit that stored deltas or transcripts.
     pub last_chunk_number: u64,
     salt: Salt,
-    /// It is 0 until the base is read.
     base_number: u64,
     base_end_offset: u64,
-    /// The encoded commits after the base.
-    commits: Vec<Bytes>,
+    /// The commits from the base on, with their encodings.
+    commits: Vec<(CommitId, Bytes)>,
     last_commit_end_offset: u64,
     /// The end of the last valid record.
     scan_offset: u64,
@@ -64,7 +63,11 @@ pub(super) fn create_log_file(
 ) -> Result<()> {
     let salt = Salt(disk.generate_id());
     let mut bytes = salt.encode_file_header();
-    salt.write_record(&mut bytes, 0, base_number, &[encode_edits(base)]);
+    let previous = CommitId {
+        number: base_number - 1,
+        chain_hash: 0,
+    };
+    salt.write_record(&mut bytes, 0, previous, &[encode_edits(base)]);
     let path = get_log_path(directory, generation);
     let temporary_path = path.with_extension(format!("log.{:016x}", salt.0));
     let is_created = || find_last_generation(disk, directory).map(|last| last >= Some(generation));
@@ -160,7 +163,7 @@ impl LogFile {
     }
 
     pub fn get_last_number(&self) -> u64 {
-        self.base_number + self.commits.len() as u64
+        self.base_number + self.commits.len() as u64 - 1
     }
 
     /// Returns how often the commits after the base have filled `min_interval_bytes`. A large base
@@ -182,9 +185,7 @@ impl LogFile {
         (self.file.read_at(&mut bytes, self.scan_offset)).add_context("read", &self.path)?;
         let mut bytes = Bytes::from(bytes);
         while let Some(record) = self.salt.find_record(&bytes, self.scan_offset) {
-            for (commit, number) in record.commits.into_iter().zip(record.first_number..) {
-                self.read_commit(number, commit, record.end_offset)?;
-            }
+            self.read_record(&record)?;
             bytes.advance((record.end_offset - self.scan_offset) as usize);
             self.scan_offset = record.end_offset;
         }
@@ -192,30 +193,51 @@ impl LogFile {
         Ok(())
     }
 
-    /// A commit after a gap is ignored, and applied when a copy of it follows one of the gap.
-    fn read_commit(&mut self, number: u64, commit: Bytes, end_offset: u64) -> Result<()> {
-        if self.base_number == 0 {
-            self.apply_edits(number, decode_edits(&commit)?, end_offset)?;
-            (self.base_number, self.base_end_offset) = (number, end_offset);
-        } else if number == self.get_last_number() + 1 {
-            self.apply_edits(number, decode_edits(&commit)?, end_offset)?;
-            self.commits.push(commit);
-        } else if let Some(index) = number.checked_sub(self.base_number + 1)
-            && (self.commits.get(index as usize)).is_some_and(|known| *known != commit)
-        {
-            return Err(StoreError::Poisoned);
+    fn find_commit_id(&self, number: u64) -> Option<CommitId> {
+        Some(
+            self.commits
+                .get(number.checked_sub(self.base_number)? as usize)?
+                .0,
+        )
+    }
+
+    /// A record whose previous commit was lost is ignored. Its commits return if a copy of both follows.
+    fn read_record(&mut self, record: &Record) -> Result<()> {
+        let mut id = record.previous;
+        if self.commits.is_empty() {
+            (self.base_number, self.base_end_offset) = (id.number + 1, record.end_offset);
+        } else if self.find_commit_id(id.number) != Some(id) {
+            return Ok(());
+        }
+        for commit in &record.commits {
+            id = id.compute_next(commit);
+            match self.find_commit_id(id.number) {
+                None => self.apply_commit(
+                    (id, commit.clone()),
+                    decode_edits(commit)?,
+                    record.end_offset,
+                )?,
+                Some(known_id) if known_id == id => {}
+                Some(_) => return Err(StoreError::Poisoned),
+            }
         }
         Ok(())
     }
 
-    fn apply_edits(&mut self, number: u64, edits: Vec<Edit>, end_offset: u64) -> Result<()> {
+    fn apply_commit(
+        &mut self,
+        commit: (CommitId, Bytes),
+        edits: Vec<Edit>,
+        end_offset: u64,
+    ) -> Result<()> {
         self.last_commit_end_offset = end_offset;
         for edit in edits {
             if matches!(edit, Edit::AddChunk(_) | Edit::ReplaceChunks(_)) {
-                self.last_chunk_number = number;
+                self.last_chunk_number = commit.0.number;
             }
             self.state.apply_edit(edit)?;
         }
+        self.commits.push(commit);
         Ok(())
     }
 
@@ -249,18 +271,19 @@ impl LogFile {
         padding_bytes: u64,
         edits: Option<Vec<Edit>>,
     ) -> Result<bool> {
-        let mut commits = self.commits[(previous_number - self.base_number) as usize..].to_vec();
+        let known = &self.commits[(previous_number - self.base_number) as usize..];
+        let (previous, last) = (known[0].0, known[known.len() - 1].0);
+        let mut commits = Vec::from_iter(known[1..].iter().map(|(_, commit)| commit.clone()));
         commits.extend(edits.as_deref().map(encode_edits));
         let mut bytes = vec![0; padding_bytes as usize];
-        (self.salt).write_record(&mut bytes, self.length, previous_number + 1, &commits);
+        (self.salt).write_record(&mut bytes, self.length, previous, &commits);
         let end_offset = (self.file.append(&bytes)).add_context("append to", &self.path)?;
         if end_offset != self.length + bytes.len() as u64 {
             return Ok(false);
         }
         (self.length, self.scan_offset) = (end_offset, end_offset);
-        if let Some(edits) = edits {
-            self.apply_edits(self.get_last_number() + 1, edits, end_offset)?;
-            self.commits.extend(commits.pop());
+        if let Some((edits, commit)) = edits.zip(commits.pop()) {
+            self.apply_commit((last.compute_next(&commit), commit), edits, end_offset)?;
         }
         Ok(true)
     }

@@ -52,7 +52,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 pub use actors::{ActorState, Counts};
-pub use chunks::{NewChunks, PendingTranscript};
+pub use chunks::NewChunks;
 pub use commit::{Batch, Commit};
 pub use error::StoreError;
 pub use format1::{register_vfs, reserve_checksum_bytes};

@@ -82,9 +82,12 @@ impl ChunkPlan {
     ) -> Result<Vec<ChunkRanges>> {
         let mut lengths = FxHashMap::<ActorId, u32>::default();
         let find_ranges = |outline: &ChunkOutline| {
-            for (actor, &(dependency, run)) in &outline.dependencies {
-                let length = lengths.get(actor).copied();
-                if dependency.sequence >= length.unwrap_or(state.actors.get_state(*actor).length) {
+            for &dependency in &outline.summary.dependencies {
+                let length = lengths.get(&dependency.actor).copied();
+                if dependency.sequence
+                    >= length.unwrap_or(state.actors.get_state(dependency.actor).length)
+                {
+                    let run = outline.summary.get_first_id();
                     return Err(StoreError::MissingDependency { run, dependency });
                 }
             }
@@ -119,9 +122,12 @@ impl ChunkPlan {
             let index = new_ranges.binary_search_by_key(&actor, |range| range.actor);
             index.ok().map(|index| new_ranges[index].start)
         };
-        for (actor, targets) in &outline.redactions {
-            if find_new_start(*actor) == Some(0) {
-                (self.redaction_edits).push(Edit::Redact(Some(*actor), targets.clone()));
+        for Run { header, .. } in &outline.summary.redactions {
+            if find_new_start(header.id.actor) == Some(0) {
+                (self.redaction_edits).push(Edit::Redact(
+                    Some(header.id.actor),
+                    (&header.operation).into(),
+                ));
             }
         }
         let (mut chunk, mut duplicate_ranges) = (outline.chunk.clone(), Box::default());

@@ -61,6 +61,12 @@ impl From<&RunHeader> for SequenceRange {
     }
 }
 
+impl From<DeltaRange> for SequenceRange {
+    fn from(DeltaRange { actor, start, end }: DeltaRange) -> Self {
+        Self { actor, start, end }
+    }
+}
+
 impl From<SequenceRange> for DeltaRange {
     fn from(SequenceRange { actor, start, end }: SequenceRange) -> Self {
         Self { actor, start, end }

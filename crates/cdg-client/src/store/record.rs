@@ -3,7 +3,7 @@
 //! ```text
 //! file   = "cdgl" version:u32 salt:u64 (record | garbage)*
 //! record = tag:u64 length:u32 crc32:u32 body 0x00
-//! body   = varint(number of the first commit) bytes(commit)*
+//! body   = varint(number of the previous commit) varint(its chain hash) bytes(commit)*
 //! ```
 //!
 //! Fixed-width integers are little-endian. The tag is a hash of the salt and of the offset at which
@@ -26,8 +26,29 @@ const RECORD_HEADER_BYTES: usize = 16;
 #[derive(Clone, Copy)]
 pub(super) struct Salt(pub u64);
 
+/// A commit's number, and a hash of the file's commits up to it. After a write error, processes can
+/// have different commits with one number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct CommitId {
+    pub number: u64,
+    pub chain_hash: u64,
+}
+
+impl CommitId {
+    pub fn compute_next(self, commit: &[u8]) -> Self {
+        let hash = blake3::Hasher::new()
+            .update(&self.chain_hash.to_le_bytes())
+            .update(commit)
+            .finalize();
+        Self {
+            number: self.number + 1,
+            chain_hash: u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]),
+        }
+    }
+}
+
 pub(super) struct Record {
-    pub first_number: u64,
+    pub previous: CommitId,
     pub commits: Vec<Bytes>,
     pub end_offset: u64,
 }
@@ -58,13 +79,14 @@ impl Salt {
         self,
         output: &mut Vec<u8>,
         output_offset: u64,
-        first_number: u64,
+        previous: CommitId,
         commits: &[Bytes],
     ) {
         output.extend(self.compute_tag(output_offset + output.len() as u64));
         output.extend([0; 8]);
         let body_start = output.len();
-        write_varint(output, first_number);
+        write_varint(output, previous.number);
+        write_varint(output, previous.chain_hash);
         for commit in commits {
             write_bytes(output, commit);
         }
@@ -93,12 +115,16 @@ fn decode_record(bytes: &Bytes, offset: u64) -> Result<Record, DecodeError> {
         return Err(DecodeError::Checksum);
     }
     let mut reader = Reader::new(body);
-    let (first_number, mut commits) = (reader.read_varint()?, Vec::new());
+    let previous = CommitId {
+        number: reader.read_varint()?,
+        chain_hash: reader.read_varint()?,
+    };
+    let mut commits = Vec::new();
     while !reader.is_empty() {
         commits.push(bytes.slice_ref(reader.read_bytes()?));
     }
     Ok(Record {
-        first_number,
+        previous,
         commits,
         end_offset: offset + (RECORD_HEADER_BYTES + body.len() + 1) as u64,
     })

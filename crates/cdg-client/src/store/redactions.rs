@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Run, TextRange, redact_blob};
+use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Operation, Run, TextRange, redact_blob};
 use cdg_graph::{ActorId, DeltaId};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,24 @@ pub(super) struct RedactionTargets {
     pub ranges: Vec<TextRange>,
     pub blobs: Vec<BlobId>,
     pub blob_ranges: Vec<BlobRange>,
+}
+
+impl From<&Operation> for RedactionTargets {
+    fn from(operation: &Operation) -> Self {
+        let Operation::Redact {
+            ranges,
+            blobs,
+            blob_ranges,
+        } = operation
+        else {
+            return Self::default();
+        };
+        Self {
+            ranges: ranges.to_vec(),
+            blobs: blobs.to_vec(),
+            blob_ranges: blob_ranges.to_vec(),
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -59,6 +77,9 @@ pub(super) struct Redactions {
     pub unapplied_ranges: TextRanges,
     pub erased_blobs: BTreeSet<BlobId>,
     pub blob_ranges: BTreeMap<BlobId, Vec<BlobRange>>,
+    /// Those of the two above that the redaction deltas name.
+    pub named_blobs: BTreeSet<BlobId>,
+    pub named_blob_ranges: BTreeSet<BlobRange>,
     /// Whether a stored blob may still show redacted content.
     pub has_unapplied_blobs: bool,
     /// The redaction count, including that of the shared blob store, at the last complete erasure.
@@ -73,6 +94,10 @@ impl Redactions {
     pub fn add_redaction(&mut self, actor: Option<ActorId>, targets: RedactionTargets) {
         self.actors.extend(actor);
         self.foreign_count += usize::from(actor.is_none());
+        if actor.is_some() {
+            self.named_blobs.extend(&targets.blobs);
+            self.named_blob_ranges.extend(&targets.blob_ranges);
+        }
         self.ranges.0.extend(&targets.ranges);
         self.unapplied_ranges.0.extend(targets.ranges);
         self.has_unapplied_blobs |= !targets.blobs.is_empty() || !targets.blob_ranges.is_empty();
@@ -84,6 +109,14 @@ impl Redactions {
 
     pub fn mark_rewritten(&mut self) {
         (self.unapplied_ranges, self.has_unapplied_blobs) = Default::default();
+    }
+
+    pub fn list_blob_targets(&self) -> RedactionTargets {
+        RedactionTargets {
+            ranges: Vec::new(),
+            blobs: self.erased_blobs.iter().copied().collect(),
+            blob_ranges: self.blob_ranges.values().flatten().copied().collect(),
+        }
     }
 
     /// Returns those of `blobs` and `ranges` that no stored redaction names, if there are any.

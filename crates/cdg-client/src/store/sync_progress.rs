@@ -10,7 +10,9 @@ use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::client::{self, Payload, PendingTranscript, Progress, ReplicaStore, SyncState};
 use cdg_protocol::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
 
-use super::ranges::SequenceRange;
+use super::chunks::report_corrupt_chunk;
+use super::commit::PreparedBatch;
+use super::outline::ChunkOutline;
 use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
 pub(super) const STATE_KEY: &str = "sync/state";
@@ -31,10 +33,10 @@ impl Store {
     /// of new deltas. Starts again when another process changes the state in between.
     fn commit_with_state(
         &self,
-        batch: Batch,
+        mut batch: PreparedBatch,
         update: impl Fn(&mut SyncState) -> Result<()>,
     ) -> Result<u64> {
-        let mut batch = self.prepare_batch(batch)?;
+        self.wait_for_write_lease();
         loop {
             let stored = self.get_metadata(STATE_KEY)?;
             let mut state = decode_state(stored.as_deref())?;
@@ -93,8 +95,8 @@ impl ReplicaStore for Store {
     }
 
     fn list_uploaders(&mut self, range: DeltaRange) -> Result<Vec<(DeltaRange, UploaderRecord)>> {
-        let (state, DeltaRange { actor, start, end }) = (self.lock_state()?, range);
-        let spans = state.users.list_spans(SequenceRange { actor, start, end });
+        let state = self.lock_state()?;
+        let spans = state.users.list_spans(range.into());
         let records = spans.map(|(range, users)| {
             let (user, restored_by) = (users.uploader.clone(), users.restorer.clone());
             (range.into(), UploaderRecord { user, restored_by })
@@ -103,13 +105,7 @@ impl ReplicaStore for Store {
     }
 
     fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>> {
-        let chunks = Store::list_pending_transcripts(self)?.into_iter();
-        Ok(chunks
-            .map(|chunk| PendingTranscript {
-                ranges: chunk.ranges.into(),
-                decoded_bytes: chunk.decoded_bytes as usize,
-            })
-            .collect())
+        Ok(Store::list_pending_transcripts(self)?)
     }
 
     fn acquire_download_lease(&mut self) -> bool {
@@ -139,9 +135,6 @@ impl ReplicaStore for Store {
             restorer: record.restored_by.clone(),
         });
         let mut batch = Batch {
-            chunks: downloads
-                .map(|download| download.payload.to_chunk())
-                .collect(),
             transcripts: progress.transcripts.clone(),
             uploads: uploads.collect(),
             ..Batch::default()
@@ -151,6 +144,10 @@ impl ReplicaStore for Store {
                 .acknowledged
                 .extend(length.checked_sub(1).map(|last| DeltaId::new(actor, last)));
         }
+        let mut batch = self.prepare_batch(batch)?;
+        batch.outlines = Vec::from_iter(downloads.map(|download| {
+            ChunkOutline::new(download.payload.to_chunk(), download.summary.clone())
+        }));
         self.commit_with_state(batch, |state| {
             state
                 .merge(&progress.state)
@@ -164,7 +161,7 @@ impl ReplicaStore for Store {
             should_reset_acknowledgements: true,
             ..Batch::default()
         };
-        self.commit_with_state(batch, |state| {
+        self.commit_with_state(self.prepare_batch(batch)?, |state| {
             state.reset(cluster);
             Ok(())
         })?;
@@ -172,19 +169,16 @@ impl ReplicaStore for Store {
     }
 
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
-        let first_ids = Vec::from_iter(
-            self.lock_state()?
-                .chunks
-                .iter()
-                .map(|entry| entry.get_first_id()),
-        );
-        let mut headers = Vec::new();
-        for id in first_ids {
-            let summary = RunSummary::from_chunk(&self.find_chunk(id, false)?)?;
-            headers.extend(summary.blob_headers);
-            headers.extend(summary.redactions.into_iter().map(|run| run.header));
-        }
-        Ok(headers)
+        Ok(self.shared.log.retry_read(|| {
+            let (entries, mut headers) = (self.lock_state()?.chunks.clone(), Vec::new());
+            for entry in entries {
+                let summary = RunSummary::from_chunk(&entry.read_chunk(&self.shared.files, false)?)
+                    .map_err(|error| report_corrupt_chunk(&entry, error))?;
+                headers.extend(summary.blob_headers);
+                headers.extend(summary.redactions.into_iter().map(|run| run.header));
+            }
+            Ok(headers)
+        })?)
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool> {

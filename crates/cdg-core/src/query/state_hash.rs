@@ -52,7 +52,7 @@ impl serde::Serialize for StateHash {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct RecordHasher {
     hasher: blake3::Hasher,
     buffer: Vec<u8>,
@@ -209,13 +209,22 @@ impl<S: Source> Document<S> {
 
     /// Hashes the paths, contents, provenance, comments and messages of `version`.
     pub fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
+        Ok(self.compute_file_and_state_hashes(version)?.1)
+    }
+
+    /// Returns the results of [`Self::compute_file_hash`] and [`Self::compute_state_hash`].
+    pub fn compute_file_and_state_hashes(
+        &mut self,
+        version: &[DeltaId],
+    ) -> Result<(StateHash, StateHash)> {
         let (clock, mut sum, mut buffer) = (self.get_clock(version)?, 0u128, Vec::new());
         self.visit_message_runs(Some(clock), |index, run, sequences| {
             sum = sum.wrapping_add(hash_transcript_deltas(index, run, sequences, &mut buffer));
         })?;
         let mut hasher = self.hash_files(version)?;
+        let file_hash = StateHash(hasher.clone().finish());
         hasher.write_integer(b'M').write_bytes(sum.to_le_bytes());
-        Ok(StateHash(hasher.finish()))
+        Ok((file_hash, StateHash(hasher.finish())))
     }
 
     /// As [`Self::compute_state_hash`], without the messages. It reads no transcript.

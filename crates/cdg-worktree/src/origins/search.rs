@@ -268,7 +268,8 @@ impl Search<'_> {
                 LineStatus::Explained | LineStatus::Settled => false,
             });
             is_restored
-                && (is_base || is_block(&absent_blocks, run.get_sources())
+                && (is_base
+                    || is_block(&absent_blocks, run.get_sources())
                     || is_block(&changed_blocks, run.get_targets())
                     || self.measure_lines(run.get_targets()) >= MIN_MOVED_SIZE)
         });

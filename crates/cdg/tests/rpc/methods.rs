@@ -9,7 +9,7 @@ fn a_new_store_is_empty_and_disconnected() {
     let (_directory, mut replica) = create_replica(None);
     let expected = json!({"branch": "main", "version": [], "delta_count": 0,
         "unacknowledged_count": 0, "connected": false, "sync_error": null,
-        "hash_mismatch_count": 0});
+        "hash_mismatch_count": 0, "pending_transcript_bytes": 0});
     assert_eq!(replica.get_status(), expected);
     assert_eq!(
         replica.request("list_files", json!({})),
@@ -188,7 +188,7 @@ fn a_subagent_forks_the_same_store_and_is_merged_once() {
     let merge = parent.request("merge_branch", json!({"branch": "fork"}));
     assert_eq!(
         select_fields(&merge["conflicts"], &["kind", "path", "offset", "length"]),
-        json!([["overlap", PATH, 2, 2]])
+        json!([["overlap", PATH, 0, 4]])
     );
     assert_eq!(
         parent.request("list_conflicts", json!({}))["conflicts"],
@@ -213,14 +213,21 @@ fn a_subagent_forks_the_same_store_and_is_merged_once() {
 #[test]
 fn a_merge_lists_at_most_100_conflicts() {
     let (_directory, mut replica) = create_replica(None);
-    let version = replica.create_file(&"n=1\n".repeat(150));
-    let splices: Value = (0..150).map(|line| json!([4 * line + 2, 1, "2"])).collect();
-    replica.request("edit_file", json!({"path": PATH, "splices": splices}));
+    let version = replica.create_file(&String::from_iter(
+        (100..250).map(|index| format!("n=1\n{index}\n")),
+    ));
+    let build_edit = |digit: &str| {
+        let splices: Value = (0..150)
+            .map(|index| json!([8 * index + 2, 1, digit]))
+            .collect();
+        json!({"path": PATH, "splices": splices})
+    };
+    replica.request("edit_file", build_edit("2"));
     replica.request(
         "create_branch",
         json!({"branch": "fork", "version": version}),
     );
-    replica.request("edit_file", json!({"path": PATH, "splices": splices}));
+    replica.request("edit_file", build_edit("3"));
     let count_conflicts = |result: Value| result["conflicts"].as_array().unwrap().len();
     assert_eq!(
         count_conflicts(replica.request("merge_branch", json!({"branch": "main"}))),

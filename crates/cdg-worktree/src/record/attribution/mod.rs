@@ -207,15 +207,16 @@ impl FileEvidence<'_> {
                 let may_have_written = match call.candidate.execution {
                     Execution::Confirmed => true,
                     Execution::Open => statement.is_applicable,
-Execution::Finished | Execution::Doubtful => false,
+                    Execution::Finished | Execution::Doubtful => false,
                 };
                 may_have_written && statement.covers_change(&change, self.old, self.new)
             })
         };
         let is_reformatted = || list_words(inserted).eq(list_words(deleted));
-        let calls = Vec::from_iter(self.calls.iter().filter(|call| {
-            call.candidate.execution != Execution::Finished || is_reformatted()
-        }));
+        let calls =
+            Vec::from_iter(self.calls.iter().filter(|call| {
+                call.candidate.execution != Execution::Finished || is_reformatted()
+            }));
         let is_confirmed = |call: &Evidence<'_>| call.candidate.execution == Execution::Confirmed;
         // `None` rules a call out: an edit call that has run has written only what it states.
         let compute_rank = |call: &Evidence<'_>| match call.words {

@@ -107,8 +107,11 @@ impl SessionWriter<'_, '_> {
         {
             let external_id = external_id.clone().filter(|_| original.message == message);
             // An original and its copy in a third thread must get the same copy here.
-            let parent = copy.map(|parent: DeltaId| parent.to_string()).unwrap_or_default();
-            let external_id = external_id.unwrap_or_else(|| format!("copy:{parent}:{}", compute_digest(&original.text)));
+            let parent = copy
+                .map(|parent: DeltaId| parent.to_string())
+                .unwrap_or_default();
+            let external_id = external_id
+                .unwrap_or_else(|| format!("copy:{parent}:{}", compute_digest(&original.text)));
             self.transaction.set_author(&original.author);
             copy = Some(self.append_chunks(
                 original.role,

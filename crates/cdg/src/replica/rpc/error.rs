@@ -1,6 +1,7 @@
 //! The JSON-RPC error object, and its construction from the library's errors.
 
 use cdg_client::{ErrorKind, StoreError};
+use cdg_graph::DeltaId;
 use cdg_protocol::client::SyncError;
 
 pub const PARSE_ERROR: i32 = -32700;
@@ -14,8 +15,11 @@ pub type Result<T> = std::result::Result<T, RpcError>;
 #[derive(Debug, serde::Serialize)]
 pub struct RpcError {
     code: i32,
-    message: String,
+    pub message: String,
     data: ErrorData,
+    /// A delta whose transcript would let the request succeed.
+    #[serde(skip)]
+    pub missing_transcript: Option<DeltaId>,
 }
 
 #[derive(Debug, serde::Serialize)]
@@ -42,6 +46,7 @@ impl RpcError {
             code,
             message,
             data: ErrorData { kind },
+            missing_transcript: None,
         }
     }
 
@@ -56,13 +61,22 @@ impl RpcError {
 
 impl From<cdg_client::Error> for RpcError {
     fn from(error: cdg_client::Error) -> Self {
-        Self::new(error.get_kind(), error)
+        match error {
+            cdg_client::Error::Document(error) => error.into(),
+            error => Self::new(error.get_kind(), error),
+        }
     }
 }
 
 impl From<cdg_core::Error> for RpcError {
     fn from(error: cdg_core::Error) -> Self {
-        Self::new(error.get_kind(), error)
+        Self {
+            missing_transcript: match error {
+                cdg_core::Error::MissingTranscript(delta) => Some(delta),
+                _ => None,
+            },
+            ..Self::new(error.get_kind(), error)
+        }
     }
 }
 

@@ -59,7 +59,10 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
             &["path", "splices", "cause", "version"],
         ),
         "stat_file" => (Read(reads::stat_file), &["path", "version"]),
-        "read_file" => (Read(reads::read_file), &["path", "version"]),
+        "read_file" => (
+            Read(reads::read_file),
+            &["path", "version", "conflict_markers"],
+        ),
         "read_files" => (Read(reads::read_files), &["version"]),
         "list_files" => (Read(reads::list_files), &["version"]),
         "blame_file" => (
@@ -86,7 +89,10 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
         "switch_branch" => (Handler::Session(Session::switch_branch), &["branch"]),
         "merge_branch" => (Write(writes::merge_branch), &["into", "cause"]),
         "list_branches" => (Read(reads::list_branches), &[]),
-        "list_conflicts" => (Read(reads::list_conflicts), &["path", "limit", "version"]),
+        "list_conflicts" => (
+            Read(reads::list_conflicts),
+            &["path", "skip", "limit", "details", "version"],
+        ),
         "resolve_conflicts" => (
             Write(writes::resolve_conflicts),
             &["path", "cause", "version"],
@@ -95,9 +101,9 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
             Handler::Session(Session::get_state_hash),
             &["branch", "version", "timeout_ms"],
         ),
-        "sync" => (Sync, &["timeout_ms", "wait_for_snapshots"]),
+        "sync" => (Sync, &["until", "timeout_ms", "wait_for_snapshots"]),
         "rotate_actor" => (Read(reads::rotate_actor), &[]),
-        "connect" => (Handler::Session(Session::connect), &[]),
+        "connect" => (Handler::Session(Session::connect), &["until"]),
         "disconnect" => (Handler::Session(Session::disconnect), &[]),
         "subscribe" => (Handler::Session(Session::subscribe), &["branch", "since"]),
         "unsubscribe" => (Handler::Session(Session::unsubscribe), &[]),

@@ -8,14 +8,13 @@
 mod background;
 mod error;
 mod input;
-mod merge_preparation;
 mod methods;
 mod output;
 mod reads;
 mod request;
 mod session;
-mod snapshots;
 mod subscription;
+mod syncing;
 mod writes;
 
 use std::path::PathBuf;
@@ -23,13 +22,15 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::Context;
-use cdg_client::{Replica, Store, get_default_author};
+use cdg_client::{Maintenance, Replica, Store, get_default_author};
 use cdg_protocol::ThreadName;
 use parking_lot::FairMutex;
 
 use background::{Event, run_background_loop};
 use input::LineReader;
 use session::Session;
+
+const UNACKNOWLEDGED_EXIT_STATUS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,8 +62,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments.server,
         events.clone(),
     ));
-    std::thread::scope(|scope| {
-        let background = scope.spawn(|| run_background_loop(&session, event_receiver));
+    let mut maintenance = Maintenance::default();
+    let result = std::thread::scope(|scope| {
+        let background =
+            scope.spawn(|| run_background_loop(&session, event_receiver, &mut maintenance));
         let result = serve_requests(&session);
         // The receiver is gone only if the background loop has failed, which `join` reports.
         events
@@ -73,8 +76,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             })
             .ok();
         result.and(background.join().expect("the background thread panicked"))
-    })?;
-    session.into_inner().close();
+    });
+    let mut session = session.into_inner();
+    let unacknowledged_count = session.wait_for_acknowledgements()?;
+    session.driver = None;
+    result?;
+    if let Err(error) = maintenance.finish(&mut session.replica) {
+        tracing::warn!(%error, "failed to save snapshots");
+    }
+    if unacknowledged_count > 0 {
+        eprintln!(
+            "error: {unacknowledged_count} saved deltas are not acknowledged; sync the store again"
+        );
+        return Ok(ExitCode::from(UNACKNOWLEDGED_EXIT_STATUS));
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,7 +1,7 @@
 //! The methods that save nothing.
 
 use cdg_client::{Document, Replica, Store};
-use cdg_core::Message;
+use cdg_core::{Conflict, ConflictDetail, Message};
 use cdg_graph::Frontier;
 
 use super::error::Result;
@@ -83,7 +83,10 @@ pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
 pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let path = parameters.get_string("path")?;
     let (document, version) = open_version(replica, parameters)?;
-    let text = document.read_file(&version, &path)?;
+    let text = match parameters.get_optional("conflict_markers")? {
+        Some(true) => document.format_conflict_markers(&version, &path)?.text,
+        _ => document.read_file(&version, &path)?,
+    };
     Ok(JsonObject::default()
         .with("text", text)
         .with("version", version))
@@ -139,12 +142,32 @@ pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<J
         .with("version", version))
 }
 
+#[derive(serde::Serialize)]
+struct ConflictResult {
+    #[serde(flatten)]
+    conflict: Conflict,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    details: Option<ConflictDetail>,
+}
+
 pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let path: Option<String> = parameters.get_optional("path")?;
     let limit = parameters.get_optional("limit")?;
     let (document, version) = open_version(replica, parameters)?;
-    let conflicts =
-        document.list_conflicts(&version, path.as_deref(), limit, parameters.get_unit()?)?;
+    let (skip_count, unit) = (
+        parameters.get_optional("skip")?.unwrap_or(0),
+        parameters.get_unit()?,
+    );
+    let has_details = parameters.get_optional("details")?.unwrap_or(false);
+    let mut conflicts = Vec::new();
+    for conflict in
+        document.list_conflict_page(&version, path.as_deref(), skip_count, limit, unit)?
+    {
+        let details = has_details
+            .then(|| document.describe_conflict(&version, &conflict, unit))
+            .transpose()?;
+        conflicts.push(ConflictResult { conflict, details });
+    }
     Ok(JsonObject::default().with("conflicts", conflicts))
 }
 

@@ -4,12 +4,12 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::sync::SyncDriver;
 use cdg_client::{ErrorKind, Replica};
 use cdg_protocol::ThreadName;
 use serde_json::value::RawValue;
 
-use super::background::{Event, FinishedSync};
+use super::background::Event;
 use super::error::{Result, RpcError};
 use super::input::{Line, MAX_LINE_BYTES};
 use super::methods::{Handler, find_handler, get_branch_parameter};
@@ -19,22 +19,19 @@ use super::request::{Parameters, Request, find_request_id, parse_request};
 use super::subscription::Subscription;
 use super::writes::{self, WriteCall};
 
-const DEFAULT_SYNC_TIMEOUT_MS: u64 = 30_000;
-/// The time after its start beyond which a `sync` never waits for snapshots.
-const MAX_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
-
 pub struct Session {
     pub replica: Replica,
     pub output: Output,
     pub pending_sync_count: usize,
-    last_activity_time: Instant,
-    thread: ThreadName,
-    server: Option<String>,
+    pub last_activity_time: Instant,
+    pub thread: ThreadName,
+    pub server: Option<String>,
     /// Started by the first `sync` or `connect`.
     pub driver: Option<SyncDriver>,
-    has_unflushed_write: bool,
+    pub is_live: bool,
+    pub has_unflushed_write: bool,
     subscription: Option<Subscription>,
-    events: Sender<Event>,
+    pub events: Sender<Event>,
 }
 
 impl Session {
@@ -53,6 +50,7 @@ impl Session {
             thread,
             server,
             driver: None,
+            is_live: false,
             has_unflushed_write: false,
             subscription: None,
             events,
@@ -101,13 +99,6 @@ impl Session {
         }
     }
 
-    /// Returns the number of deltas that this process has downloaded.
-    pub fn get_downloaded_count(&self) -> u64 {
-        self.driver
-            .as_ref()
-            .map_or(0, |driver| driver.get_status().downloaded_count)
-    }
-
     pub fn is_subscribed(&self) -> bool {
         self.subscription.is_some()
     }
@@ -125,39 +116,16 @@ impl Session {
         }
     }
 
-    pub fn finish_sync(&mut self, FinishedSync { id, result, .. }: FinishedSync) {
-        self.pending_sync_count -= 1;
-        self.last_activity_time = Instant::now();
-        let result = result.map_err(RpcError::from).and_then(|report| {
-            // The response also covers earlier downloads, by live sync or by other processes.
-            self.has_unflushed_write |= self.replica.get_store().extend_flush_to_all_runs()?;
-            Ok(JsonObject::default()
-                .with("uploaded_count", report.uploaded_count)
-                .with("downloaded_count", report.downloaded_count)
-                .with("bytes_sent", report.bytes_sent)
-                .with("bytes_received", report.bytes_received))
-        });
-        if let Some(id) = id {
-            self.output.push_response(&id, result);
-        }
-    }
-
-    /// Stops syncing, and leaves the snapshots that let the next process start quickly.
-    pub fn close(mut self) {
-        self.driver = None;
-        if let Err(error) = self.replica.save_snapshots() {
-            tracing::warn!(%error, "failed to save snapshots");
-        }
-    }
-
     fn handle_request(&mut self, request: Request) {
         let parameters = request.params.unwrap_or_default();
         let result = match find_handler(&request.method, &parameters) {
-            Ok(Handler::Read(read)) => {
-                self.use_branch(&parameters, "branch", |replica| read(replica, &parameters))
-            }
+            Ok(Handler::Read(read)) => self.read_with_transcripts(&parameters, |session| {
+                session.use_branch(&parameters, "branch", |replica| read(replica, &parameters))
+            }),
             Ok(Handler::Write(write)) => self.run_write(&request.method, &parameters, write),
-            Ok(Handler::Session(handle)) => handle(self, &parameters),
+            Ok(Handler::Session(handle)) => {
+                self.read_with_transcripts(&parameters, |session| handle(session, &parameters))
+            }
             Ok(Handler::Sync) => match self.start_sync(request.id, &parameters) {
                 Ok(()) => return,
                 Err(error) => Err(error),
@@ -218,67 +186,6 @@ impl Session {
         Ok(JsonObject::default().with("version", version))
     }
 
-    fn get_driver(&mut self) -> Result<&SyncDriver> {
-        let driver = match self.driver.take() {
-            Some(driver) => driver,
-            None => {
-                let config = ServerConfig::from_environment(self.server.as_deref())?;
-                SyncDriver::start(
-                    config,
-                    self.thread.clone(),
-                    self.replica.get_store().clone(),
-                )?
-            }
-        };
-        Ok(self.driver.insert(driver))
-    }
-
-    fn start_sync(&mut self, id: Option<&RawValue>, parameters: &Parameters) -> Result<()> {
-        let timeout_ms = parameters
-            .get_optional("timeout_ms")?
-            .unwrap_or(DEFAULT_SYNC_TIMEOUT_MS);
-        let timeout = Duration::from_millis(timeout_ms);
-        // A process that has uploaded is rejoining, and its reads would repeat the same merges.
-        let has_uploaded = self
-            .driver
-            .as_ref()
-            .is_some_and(|driver| driver.get_status().uploaded_count > 0);
-        let snapshot_timeout = if parameters
-            .get_optional("wait_for_snapshots")?
-            .unwrap_or(!has_uploaded)
-        {
-            timeout.min(MAX_SNAPSHOT_TIMEOUT)
-        } else {
-            Duration::ZERO
-        };
-        let snapshot_deadline = Instant::now() + snapshot_timeout;
-        let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
-        self.get_driver()?.start_sync(timeout, move |result| {
-            // The receiver is gone only when the process is exiting after a failure.
-            events
-                .send(Event::SyncFinished(FinishedSync {
-                    id,
-                    result,
-                    snapshot_deadline,
-                }))
-                .ok();
-        });
-        self.pending_sync_count += 1;
-        Ok(())
-    }
-
-    pub fn connect(&mut self, _: &Parameters) -> Result<JsonObject> {
-        self.get_driver()?.set_live(true);
-        Ok(JsonObject::default())
-    }
-
-    pub fn disconnect(&mut self, _: &Parameters) -> Result<JsonObject> {
-        if let Some(driver) = &self.driver {
-            driver.set_live(false);
-        }
-        Ok(JsonObject::default())
-    }
-
     pub fn subscribe(&mut self, parameters: &Parameters) -> Result<JsonObject> {
         let events = self.events.clone();
         let listener = self.replica.get_store().add_listener(move |commit| {
@@ -331,6 +238,7 @@ impl Session {
         Ok(result
             .with("delta_count", counts.delta_count)
             .with("unacknowledged_count", counts.unacknowledged_count)
+            .with("pending_transcript_bytes", counts.pending_transcript_bytes)
             .with("connected", status.is_connected)
             .with(
                 "sync_error",

@@ -160,13 +160,9 @@ pub fn create_branch(call: &mut WriteCall) -> Result<JsonObject> {
 pub fn merge_branch(call: &mut WriteCall) -> Result<JsonObject> {
     let branch = call.parameters.get_string("branch")?;
     let unit = call.parameters.get_unit()?;
-    let target = call.replica.get_head()?;
-    let document = call.replica.get_document();
-    let source = document.get_head(&branch)?;
-    let conflicts =
-        document.list_merge_conflicts(&target, &source, Some(MAX_MERGE_CONFLICT_COUNT), unit)?;
     call.save_transaction(|transaction| {
         transaction.merge_branch(&branch)?;
-        Ok(JsonObject::default().with("conflicts", &conflicts))
+        let conflicts = transaction.list_merge_conflicts(Some(MAX_MERGE_CONFLICT_COUNT), unit)?;
+        Ok(JsonObject::default().with("conflicts", conflicts))
     })
 }

@@ -1,0 +1,171 @@
+//! The parts of a session that use the network.
+
+use std::time::{Duration, Instant};
+
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport};
+use cdg_client::{ErrorKind, TranscriptFetcher};
+use serde_json::value::RawValue;
+
+use super::background::Event;
+use super::error::{Result, RpcError};
+use super::output::JsonObject;
+use super::request::Parameters;
+use super::session::Session;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time after its start beyond which a `sync` never waits for snapshots.
+const MAX_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replaying fewer deltas takes a new process less than 100 ms.
+const LARGE_DOWNLOAD_DELTA_COUNT: u64 = 1_000_000;
+/// At the end of input, live sync may make no progress for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Less traffic than this may be only pings and handshakes.
+const MIN_PROGRESS_BYTES: u64 = 8 << 10;
+
+pub struct FinishedSync {
+    id: Option<Box<RawValue>>,
+    result: std::result::Result<SyncReport, SyncError>,
+    /// Until when the response waits for snapshots, if it does.
+    pub snapshot_deadline: Option<Instant>,
+}
+
+fn get_timeout(parameters: &Parameters) -> Result<Duration> {
+    let timeout_ms = parameters.get_optional("timeout_ms")?;
+    Ok(timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis))
+}
+
+impl Session {
+    fn get_driver(&mut self) -> Result<&SyncDriver> {
+        let driver = match self.driver.take() {
+            Some(driver) => driver,
+            None => {
+                let config = ServerConfig::from_environment(self.server.as_deref())?;
+                SyncDriver::start(
+                    config,
+                    self.thread.clone(),
+                    self.replica.get_store().clone(),
+                )?
+            }
+        };
+        Ok(self.driver.insert(driver))
+    }
+
+    pub fn start_sync(&mut self, id: Option<&RawValue>, parameters: &Parameters) -> Result<()> {
+        let timeout = get_timeout(parameters)?;
+        let until = parameters.get_optional("until")?.unwrap_or_default();
+        let wait_for_snapshots: Option<bool> = parameters.get_optional("wait_for_snapshots")?;
+        let deadline = Instant::now() + timeout.min(MAX_SNAPSHOT_TIMEOUT);
+        let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
+        let store = self.replica.get_store().clone();
+        let large_delta_count = store.get_delta_count()? + LARGE_DOWNLOAD_DELTA_COUNT;
+        let driver = self.get_driver()?;
+        let has_uploaded = driver.get_status().uploaded_count > 0;
+        let should_wait = move |report: &SyncReport| {
+            // A process that rejoins has prepared the merges of its own download, and reads next.
+            let is_rejoining = has_uploaded || report.uploaded_count > 0;
+            let has_downloaded = report.downloaded_count >= LARGE_DOWNLOAD_DELTA_COUNT;
+            wait_for_snapshots.unwrap_or(!(is_rejoining && has_downloaded))
+                && (store.get_delta_count()).is_ok_and(|count| count >= large_delta_count)
+        };
+        driver.start_sync_until(until, timeout, move |result| {
+            let snapshot_deadline = result.as_ref().is_ok_and(should_wait).then_some(deadline);
+            let sync = FinishedSync {
+                id,
+                result,
+                snapshot_deadline,
+            };
+            // The receiver is gone only when the process is exiting after a failure.
+            events.send(Event::SyncFinished(sync)).ok();
+        });
+        self.pending_sync_count += 1;
+        Ok(())
+    }
+
+    pub fn finish_sync(&mut self, FinishedSync { id, result, .. }: FinishedSync) {
+        self.pending_sync_count -= 1;
+        self.last_activity_time = Instant::now();
+        let result = result.map_err(RpcError::from).and_then(|report| {
+            // The response also covers earlier downloads, by live sync or by other processes.
+            self.has_unflushed_write |= self.replica.get_store().extend_flush_to_all_runs()?;
+            Ok(JsonObject::default()
+                .with("uploaded_count", report.uploaded_count)
+                .with("downloaded_count", report.downloaded_count)
+                .with("bytes_sent", report.bytes_sent)
+                .with("bytes_received", report.bytes_received))
+        });
+        if let Some(id) = id {
+            self.output.push_response(&id, result);
+        }
+    }
+
+    pub fn connect(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let until = parameters.get_optional("until")?.unwrap_or_default();
+        self.get_driver()?.set_live_until(Some(until));
+        self.is_live = true;
+        Ok(JsonObject::default())
+    }
+
+    pub fn disconnect(&mut self, _: &Parameters) -> Result<JsonObject> {
+        if let Some(driver) = &self.driver {
+            driver.set_live(false);
+        }
+        self.is_live = false;
+        Ok(JsonObject::default())
+    }
+
+    /// Repeats `read` after fetching each transcript that it lacks.
+    pub fn read_with_transcripts(
+        &mut self,
+        parameters: &Parameters,
+        read: impl Fn(&mut Self) -> Result<JsonObject>,
+    ) -> Result<JsonObject> {
+        let mut fetcher = TranscriptFetcher::new(get_timeout(parameters)?);
+        loop {
+            let result = read(self);
+            let Err(RpcError {
+                missing_transcript: Some(delta),
+                ..
+            }) = result
+            else {
+                return result;
+            };
+            let store = self.replica.get_store().clone();
+            let driver = self.get_driver().map_err(|error| {
+                let message = format!("cannot fetch the text of delta {delta}: {}", error.message);
+                RpcError::new(ErrorKind::Unavailable, message)
+            })?;
+            fetcher.fetch_transcript(driver, &store, delta)?;
+        }
+    }
+
+    /// Lets live sync upload the saved deltas for as long as it makes progress. Returns the number
+    /// that it leaves unacknowledged.
+    pub fn wait_for_acknowledgements(&self) -> anyhow::Result<u64> {
+        let Some(driver) = self.driver.as_ref().filter(|_| self.is_live) else {
+            return Ok(0);
+        };
+        let store = self.replica.get_store();
+        let mut actors = store.list_unacknowledged_actors()?;
+        let (mut progress_time, mut previous_count, mut previous_bytes) = (Instant::now(), 0, 0);
+        loop {
+            let mut count = 0;
+            for (actor, state) in &mut actors {
+                state.acknowledged_length = store.get_actor(*actor)?.acknowledged_length;
+                count += u64::from(state.length.saturating_sub(state.acknowledged_length));
+            }
+            actors.retain(|(_, state)| state.acknowledged_length < state.length);
+            let status = driver.get_status();
+            let is_sending = status.last_error.is_none()
+                && status.bytes_sent >= previous_bytes + MIN_PROGRESS_BYTES;
+            if count < previous_count || is_sending {
+                (progress_time, previous_bytes) = (Instant::now(), status.bytes_sent);
+            }
+            if count == 0 || progress_time.elapsed() >= PROGRESS_TIMEOUT {
+                return Ok(count);
+            }
+            previous_count = count;
+            std::thread::sleep(PROGRESS_POLL_INTERVAL);
+        }
+    }
+}
