@@ -1,5 +1,6 @@
 //! [`Worktree`]: a working directory together with its replica.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_client::sync::{ServerConfig, SyncDriver};
@@ -223,13 +224,13 @@ impl Worktree {
             });
             self.capture.observe_disk(&Scope::All, |_| true)
         })?;
+        let mut paths = BTreeSet::from_iter(self.open_recorder()?.drain_edits(timeouts)?);
+        self.drain_other_spools()?;
         let mut recorder = self.open_recorder()?;
-        let paths = recorder.drain_spool(timeouts)?;
+        paths.extend(recorder.drain_spool(timeouts)?);
         recorder.collect_displaced_files(BatchFilter::All)?;
         recorder.save_checkpoint(true)?;
-        drop(recorder);
-        self.drain_other_spools()?;
-        Ok(paths)
+        Ok(Vec::from_iter(paths))
     }
 
     /// Records the disk, and then updates it to the head of the branch.
@@ -302,6 +303,9 @@ impl Worktree {
             return Ok(0);
         }
         let suffixed_paths = list_suffixed_paths(document, &head, &updates)?;
+        let changed_count = updates.len();
+        self.open_recorder()?
+            .assign_restored_origins(&head, source, &mut updates)?;
         let ids: Vec<String> = source.iter().map(ToString::to_string).collect();
         let (author, text) = (
             self.author.clone(),
@@ -311,7 +315,7 @@ impl Worktree {
             Cause::begin_system_change(transaction, &author, &text)?;
             match write_updates(transaction, &updates, &suffixed_paths)?.pop() {
                 Some((_, error)) => Err(error.into()),
-                None => Ok(updates.len()),
+                None => Ok(changed_count),
             }
         })
     }

@@ -114,6 +114,22 @@ impl<'a> Recorder<'a> {
 
     /// Records spool entries in order, up to the first that must wait. Returns the changed paths.
     pub fn drain_spool(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.drain_entries(timeouts, |_| true)
+    }
+
+    /// As [`Self::drain_spool`], but stops before git's first change, whose text may originate in
+    /// the spool of another directory.
+    pub fn drain_edits(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.drain_entries(timeouts, |entry| {
+            !matches!(entry.observation, Observation::Git(_))
+        })
+    }
+
+    fn drain_entries(
+        &mut self,
+        timeouts: Timeouts,
+        should_record: fn(&SpoolEntry) -> bool,
+    ) -> Result<Vec<String>> {
         let database = self.capture.get_database();
         let entries = database.list_entries()?;
         let mut paths = Vec::new();
@@ -123,6 +139,7 @@ impl<'a> Recorder<'a> {
             .position(is_last_recorded)
             .map_or(0, |index| index + 1);
         while let [entry, later @ ..] = &entries[recorded_count..]
+            && should_record(entry)
             && self.record_entry(entry, later, timeouts)?
         {
             paths.extend(database.list_changed_paths(entry.sequence)?);
@@ -244,7 +261,7 @@ impl<'a> Recorder<'a> {
         let group = ChangeGroup {
             base: &base,
             time_ms,
-            is_from_git: matches!(origin, Origin::Git(_)),
+            is_checkout: matches!(origin, Origin::Git(_)),
         };
         self.assign_origins(&group, &mut updates)?;
         let suffixed_paths = list_suffixed_paths(self.replica.get_document(), &base, &updates)?;

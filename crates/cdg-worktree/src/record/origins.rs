@@ -22,7 +22,8 @@ pub(super) struct ChangeGroup<'a> {
     /// The version before the changes.
     pub base: &'a Frontier,
     pub time_ms: u64,
-    pub is_from_git: bool,
+    /// Whether git or `cdg restore` wrote the files, and so wrote no new text.
+    pub is_checkout: bool,
 }
 
 impl Recorder<'_> {
@@ -77,6 +78,31 @@ impl Recorder<'_> {
         })
     }
 
+    /// As [`Self::assign_origins`], for `updates` at `base` that restore files of `source`.
+    pub fn assign_restored_origins(
+        &mut self,
+        base: &Frontier,
+        source: &Frontier,
+        updates: &mut Vec<FileUpdate>,
+    ) -> Result<()> {
+        let group = ChangeGroup {
+            base,
+            time_ms: get_time_ms(),
+            is_checkout: true,
+        };
+        let files = Vec::from_iter(updates.iter().filter_map(|update| {
+            Some((
+                update.new.as_ref()?.0.as_str(),
+                Vec::new(),
+                Lines::new(update.get_texts().1),
+            ))
+        }));
+        self.use_origin_finder(|finder| {
+            add_versions(finder, source, group.time_ms, LineEvent::Shelved, &files)
+        })?;
+        self.assign_origins(&group, updates)
+    }
+
     /// Indexes `updates`, which have resulted in `version`.
     pub(super) fn index_updates(
         &mut self,
@@ -91,7 +117,7 @@ impl Recorder<'_> {
                 let Some((path, _)) = update.new.as_ref().filter(|_| !new.is_empty()) else {
                     continue;
                 };
-                if !group.is_from_git {
+                if !group.is_checkout {
                     let lines = Lines::new(new);
                     let blocks = Lines::new(old)
                         .diff_to(&lines)
@@ -165,7 +191,7 @@ impl ChangeGroup<'_> {
                 continue;
             };
             // Git's changes to a file that no thread has edited need no origin.
-            if self.is_from_git
+            if self.is_checkout
                 && finder
                     .index
                     .list_path_versions(path, VersionId::MAX)?
@@ -187,7 +213,7 @@ impl ChangeGroup<'_> {
             let indexes = removed
                 .iter()
                 .flat_map(Range::clone)
-                .filter(|_| !self.is_from_git);
+                .filter(|_| !self.is_checkout);
             for source in finder
                 .list_sources(path, &lines, indexes, VersionId::MAX)?
                 .into_values()
@@ -212,7 +238,7 @@ impl ChangeGroup<'_> {
             }
             files.push((path.as_str(), removed, lines));
         }
-        let event = if self.is_from_git {
+        let event = if self.is_checkout {
             LineEvent::Shelved
         } else {
             LineEvent::Deleted
@@ -248,7 +274,7 @@ impl ChangeGroup<'_> {
                 hunks.partition_point(|hunk| hunk.change.new.end <= new.ranges[index].start);
             is_changed[index] = true;
             statuses[index] = match hunks.get(position).or(hunks.last()) {
-                _ if self.is_from_git => LineStatus::CheckedOut,
+                _ if self.is_checkout => LineStatus::CheckedOut,
                 Some(hunk) if hunk.is_stated => LineStatus::Explained,
                 _ => LineStatus::Changed,
             };
@@ -296,7 +322,7 @@ impl ChangeGroup<'_> {
         );
         for hunk in &mut hunks {
             hunk.origin
-                .take_if(|origin| self.is_from_git && *origin.author == *super::IMPORT_AUTHOR);
+                .take_if(|origin| self.is_checkout && *origin.author == *super::IMPORT_AUTHOR);
             hunk.origin
                 .iter_mut()
                 .for_each(|origin| drop(origin.thread.take_if(|name| *name == thread)));

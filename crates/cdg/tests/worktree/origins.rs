@@ -167,3 +167,15 @@ fn short_text_that_is_typed_again_has_no_origin() {
         assert_eq!(checkout.get_blame("tax.py:5:5")["author"], "joelle");
     }
 }
+
+#[test]
+fn text_survives_the_restore_of_a_version() {
+    let checkout = create_edited_checkout();
+    let version = checkout.run_json("status")["version"][0]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    checkout.remove_file("tax.py");
+    checkout.run_cdg(&format!("restore --source {version} ."));
+    assert_origin(&checkout, "tax.py:1:8");
+}
