@@ -5,6 +5,7 @@
 
 mod archive;
 mod combine;
+mod commit_links;
 mod deep_thread;
 mod digest;
 mod everyday;
@@ -56,6 +57,8 @@ enum Command {
     Everyday(everyday::Arguments),
     /// Time saves to one store from many processes, downloads, and a store of single keystrokes
     LocalStore(local_store::Arguments),
+    /// Replay a git repository's commits as agent tasks, and check the prompt behind every character
+    CommitLinks(commit_links::Arguments),
     /// Time difficult histories at 1x and 10x
     Scaling(scaling::Arguments),
     /// Run one case of `scaling` at one size, in this process, for a profiler
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Fleet(arguments) => fleet::run_command(&arguments),
         Command::Everyday(arguments) => everyday::run_command(&arguments),
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
+        Command::CommitLinks(arguments) => commit_links::run_command(&arguments),
         Command::Scaling(arguments) => scaling::run_command(&arguments),
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),
