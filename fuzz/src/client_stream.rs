@@ -5,8 +5,8 @@ use cdg_delta::RunHeader;
 use cdg_graph::ActorId;
 use cdg_protocol::Cursor;
 use cdg_protocol::wire::{
-    BlobKind, BlobReceipt, ClientEncoder, ClientFrame, OpenRequest, EncodedBlob, Request, Response, RunDigest,
-    ServerDecoder, ServerFrame, StateHashReport, Upload,
+    BlobKind, BlobOperation, BlobReceipt, ClientEncoder, ClientFrame, OpenRequest, Request,
+    RunDigest, ServerDecoder, StateHashReport, Upload,
 };
 
 use crate::node::SimulatedNode;
@@ -16,26 +16,11 @@ fn create_open_frame() -> ClientFrame {
     ClientFrame::Open(OpenRequest::new("a/b".parse().unwrap()).into())
 }
 
-/// Returns the receipt that a node issues, after `put_request`, for the blobs of `header`.
-fn request_receipt(put_request: Request, header: &RunHeader) -> BlobReceipt {
-    let certify_request = Request::CertifyBlobs {
-        project: "a".into(),
-        ids: header.list_blobs().to_vec(),
-        kind: BlobKind::from_header(header),
-    };
-    let frames =
-        [put_request, certify_request].map(|request| ClientFrame::Request { id: 1, request });
-    // The pings give the node time to be elected.
-    let frames = std::iter::repeat_n(ClientFrame::Ping, 20).chain(frames);
-    let replies = SimulatedNode::create(1, 1).serve_frames(frames);
-    let receipt = replies.into_iter().find_map(|frame| match frame {
-        ServerFrame::Response {
-            result: Ok(Response::Receipts(receipts)),
-            ..
-        } => receipts.into_iter().collect(),
-        _ => None,
-    });
-    receipt.expect("the node certifies the blobs that it stores")
+/// Returns the receipt of the blobs of `header`, under the default key.
+fn compute_receipt(header: &RunHeader) -> BlobReceipt {
+    let (kind, ids) = (BlobKind::from_header(header), header.list_blobs().iter());
+    ids.map(|&id| BlobReceipt::compute(&[0; 32], "a", kind, id))
+        .collect()
 }
 
 pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
@@ -49,28 +34,20 @@ pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
     let blobs = sample
         .blobs
         .iter()
-        .map(|(_, content)| EncodedBlob::compress(content));
-    let request = Request::PutBlobs {
+        .map(|(id, content)| BlobOperation::new_put(*id, content, 0));
+    let request = Request::Blobs {
         project: "a".into(),
-        blobs: blobs.collect(),
+        operations: blobs.collect(),
     };
-    frames.push(ClientFrame::Request {
-        id: 1,
-        request: request.clone(),
-    });
+    frames.push(ClientFrame::Request { id: 1, request });
     // Each upload starts with its only run that names blobs.
-    for runs in sample
-        .runs
-        .chunk_by(|previous, run| run.header.list_blobs().is_empty() && previous.header.is_redaction() == run.header.is_redaction())
-    {
-        frames.push(ClientFrame::BlobReceipt(request_receipt(
-            request.clone(),
-            &runs[0].header,
-        )));
+    for runs in sample.runs.chunk_by(|previous, run| {
+        run.header.list_blobs().is_empty()
+            && previous.header.is_redaction() == run.header.is_redaction()
+    }) {
+        frames.push(ClientFrame::BlobReceipt(compute_receipt(&runs[0].header)));
         for runs in runs.chunks(4) {
-            frames.push(ClientFrame::Upload(
-                Upload::Runs(runs.to_vec()),
-            ));
+            frames.push(ClientFrame::Upload(Upload::Runs(runs.to_vec())));
         }
     }
     frames.push(ClientFrame::Digest(RunDigest::compute(
@@ -89,9 +66,13 @@ pub(crate) fn list_download_frames() -> [ClientFrame; 4] {
         prefix: String::new(),
         after: String::new(),
     };
-    let blob_request = Request::GetBlobs {
+    let blob_request = Request::Blobs {
         project: "a".into(),
-        ids: vec![cdg_delta::BlobId::compute(b"blob")],
+        operations: vec![BlobOperation::Get {
+            id: cdg_delta::BlobId::compute(b"blob"),
+            index: 0,
+            max_bytes: 1000,
+        }],
     };
     [
         create_open_frame(),

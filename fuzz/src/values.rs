@@ -4,7 +4,6 @@ use bytes::Bytes;
 use cdg_delta::{Chunk, decode_manifest_part};
 use cdg_protocol::client::SyncState;
 use cdg_protocol::store::WriteBatch;
-use cdg_protocol::wire::EncodedBlob;
 
 use crate::history::create_document;
 use crate::sample::create_sample;
@@ -36,5 +35,4 @@ pub fn check_input(input: &[u8]) {
     let _ = decode_manifest_part(input);
     let _ = WriteBatch::decode(&bytes);
     let _ = SyncState::from_bytes(input);
-    let _ = EncodedBlob::decompress(input);
 }

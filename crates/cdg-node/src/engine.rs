@@ -328,6 +328,17 @@ impl Engine {
                 self.load_meter.record_proposal(shard, &batch);
                 self.propose_payload(shard, batch.encode(), Proposer::Host { proposal });
             }
+            HostOutput::Forward {
+                id,
+                address,
+                connection,
+                request,
+            } => self.outputs.push_back(NodeOutput::Forward {
+                id,
+                address,
+                connection,
+                request,
+            }),
             HostOutput::ReadIndex { shard, request } => {
                 self.request_read(shard, Read::Host { request });
             }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cdg_protocol::Refusal;
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::store::WriteBatch;
-use cdg_protocol::wire::ServerFrame;
+use cdg_protocol::wire::{Request, ServerFrame};
 use cdg_replication::{Lane, NodeId, ShardId};
 
 use crate::{Job, NodeError};
@@ -22,6 +22,13 @@ pub enum NodeOutput {
         peer: NodeId,
         lane: Lane,
         packet: Bytes,
+    },
+    /// See [`cdg_protocol::host::HostOutput::Forward`].
+    Forward {
+        id: u64,
+        address: String,
+        connection: Option<ConnectionId>,
+        request: Request,
     },
     /// Run the job, and pass its result to [`Node::handle_job_result`](crate::Node::handle_job_result).
     RunJob(Job),

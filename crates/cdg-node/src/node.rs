@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_protocol::Identity;
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::store::ShardReader;
-use cdg_protocol::wire::ClientFrame;
+use cdg_protocol::wire::{ClientFrame, Response};
+use cdg_protocol::{Identity, Refusal};
 use cdg_replication::{ClusterStatus, NodeId, PacketError, Replication, ShardId};
 use cdg_storage::{Disk, StorageError, quarantine_files};
 use rand::rngs::StdRng;
@@ -134,6 +134,13 @@ impl Node {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
         if self.is_running() {
             self.engine.handle_frame(connection, frame);
+        }
+    }
+
+    /// Handles the result of a [`NodeOutput::Forward`].
+    pub fn handle_forwarded(&mut self, id: u64, result: Result<Response, Refusal>) {
+        if self.is_running() {
+            self.engine.host.handle_forwarded(id, result);
         }
     }
 

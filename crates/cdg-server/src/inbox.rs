@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::bulk_pacer::Echo;
 use crate::client::Outbox;
+use crate::forwarding::RequestForwarder;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
 const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;
@@ -29,6 +30,7 @@ pub(crate) enum Event {
         connection: ConnectionId,
         identity: Arc<Identity>,
         outbox: Arc<Outbox>,
+        forwarder: Arc<RequestForwarder>,
     },
     Frames {
         connection: ConnectionId,

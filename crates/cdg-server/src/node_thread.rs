@@ -17,8 +17,8 @@ use crate::ServerError;
 use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
-use crate::forwarding::RoutePublisher;
-use crate::inbox::{Event, Inbox, ShardReply};
+use crate::forwarding::{RequestForwarder, RoutePublisher};
+use crate::inbox::{Event, Inbox, ShardReply, create_retry_refusal};
 use crate::peer::PeerLinks;
 use crate::turn_pacer::TurnPacer;
 
@@ -40,6 +40,8 @@ struct NodeThread {
     start_time: Instant,
     bulk_pacer: BulkPacer,
     routes: RoutePublisher,
+    /// The key `None` has this node's token.
+    forwarders: FxHashMap<Option<ConnectionId>, Arc<RequestForwarder>>,
 }
 
 /// Runs `node` until [`Event::Stop`] or a fatal error, which the returned channel reports.
@@ -50,7 +52,7 @@ pub(crate) fn spawn_node_thread(
     peers: PeerLinks,
     bulk_pacer: BulkPacer,
     routes: RoutePublisher,
-    client_runtime: Handle,
+    forwarder: RequestForwarder,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
     let job_queues = JobKind::ALL
         .into_iter()
@@ -66,7 +68,7 @@ pub(crate) fn spawn_node_thread(
         inbox,
         counters,
         peers,
-        client_runtime,
+        client_runtime: forwarder.runtime.clone(),
         job_queues,
         outboxes: FxHashMap::default(),
         outboxes_to_wake: Vec::new(),
@@ -75,6 +77,7 @@ pub(crate) fn spawn_node_thread(
         start_time: Instant::now(),
         bulk_pacer,
         routes,
+        forwarders: FxHashMap::from_iter([(None, forwarder.into())]),
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", || {
@@ -181,8 +184,10 @@ impl NodeThread {
                 connection,
                 identity,
                 outbox,
+                forwarder,
             } => {
                 self.outboxes.insert(connection, outbox);
+                self.forwarders.insert(Some(connection), forwarder);
                 self.node.handle_connect(connection, identity);
             }
             Event::Frames {
@@ -193,6 +198,7 @@ impl NodeThread {
                 }
             }
             Event::Disconnected(connection) => {
+                self.forwarders.remove(&Some(connection));
                 if self.outboxes.remove(&connection).is_some() {
                     self.node.handle_disconnect(connection);
                 }
@@ -230,6 +236,25 @@ impl NodeThread {
                 if let Some(address) = self.node.get_address(peer) {
                     self.peers.send_packet(peer, address, lane, packet);
                 }
+            }
+            NodeOutput::Forward {
+                id,
+                address,
+                connection,
+                request,
+            } => {
+                let forwarder = self.forwarders.get(&connection);
+                let response = forwarder.map(|forwarder| forwarder.send_request(&address, request));
+                let inbox = self.inbox.clone();
+                self.client_runtime.spawn(async move {
+                    let result = match response {
+                        Some(response) => response.await,
+                        None => Err(create_retry_refusal("the client has disconnected")),
+                    };
+                    inbox.push_event(Event::Call(Box::new(move |node| {
+                        node.handle_forwarded(id, result)
+                    })));
+                });
             }
             NodeOutput::RunJob(job) => {
                 let queue = &self.job_queues[&job.get_kind()];

@@ -18,7 +18,7 @@ use crate::client::{ClientContext, ConnectionSlots, ReceiveBudgets, serve_client
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
-use crate::forwarding::{Links, RoutePublisher, Routes};
+use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::node_thread::spawn_node_thread;
@@ -107,6 +107,13 @@ pub fn run_server(
     });
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
+    let forwarder = {
+        let (_runtime, token) = (
+            client_runtime.enter(),
+            config.cluster_secret.derive_node_token(),
+        );
+        RequestForwarder::new(client_context.links.clone(), routes.clone(), &token)
+    };
     let node_result = spawn_node_thread(
         node,
         inbox.clone(),
@@ -114,7 +121,7 @@ pub fn run_server(
         peers,
         BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64),
         RoutePublisher::new(routes, config.node_id),
-        client_runtime.handle().clone(),
+        forwarder,
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));

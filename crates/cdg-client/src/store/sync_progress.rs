@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
-use cdg_delta::{BlobId, Run, RunHeader};
+use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::client::{self, Payload, PendingTranscript, Progress, ReplicaStore, SyncState};
 use cdg_protocol::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
@@ -193,8 +193,15 @@ impl ReplicaStore for Store {
         Ok(Store::has_blobs(self)?)
     }
 
-    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<()> {
-        let mut batch = Batch::default();
+    fn list_blob_ranges(&mut self, id: &BlobId) -> Result<Vec<BlobRange>> {
+        Ok(Store::list_blob_ranges(self, *id)?)
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId], ranges: &[BlobRange]) -> Result<()> {
+        let mut batch = Batch {
+            erased_blob_ranges: ranges.to_vec(),
+            ..Batch::default()
+        };
         for &id in ids {
             if self.has_blob(id)? && !self.is_blob_redacted(id)? {
                 batch.erased_blobs.push(id);

@@ -13,21 +13,21 @@ use mio::Waker;
 use parking_lot::Mutex;
 
 use super::network::{Network, SocketEvent};
-use super::{ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, Until};
+use super::{ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
 
 /// How often live sync looks for deltas that other processes have saved in the store.
 const STORE_POLL_INTERVAL_MS: u64 = 100;
 
 type SyncCallback = Box<dyn FnOnce(Result<SyncReport, SyncError>) + Send>;
 
-/// Starts a request of the client, given the time and the timeout in milliseconds.
-type StartFunction = Box<dyn FnOnce(&mut SyncClient, u64, u64) -> u64 + Send>;
+/// Starts a request of the client, given the time in milliseconds and the timeout.
+type StartFunction = Box<dyn FnOnce(&mut SyncClient, u64, SyncTimeout) -> u64 + Send>;
 
 enum Command {
     Request {
         start_request: StartFunction,
         start: Instant,
-        timeout: Duration,
+        timeout: SyncTimeout,
         on_finished: SyncCallback,
     },
     SetLive(Option<Until>),
@@ -92,12 +92,16 @@ impl SyncDriver {
 
     /// Returns when every delta saved before the call is acknowledged, and every delta acknowledged
     /// to anyone before the call is stored. Retries through failover and overload until `timeout`.
-    pub fn sync(&self, timeout: Duration) -> Result<SyncReport, SyncError> {
+    pub fn sync(&self, timeout: impl Into<SyncTimeout>) -> Result<SyncReport, SyncError> {
         self.sync_until(Until::Complete, timeout)
     }
 
     /// As [`Self::sync`]. With [`Until::Files`], transcripts keep arriving after the call returns.
-    pub fn sync_until(&self, until: Until, timeout: Duration) -> Result<SyncReport, SyncError> {
+    pub fn sync_until(
+        &self,
+        until: Until,
+        timeout: impl Into<SyncTimeout>,
+    ) -> Result<SyncReport, SyncError> {
         wait_for_result(|on_finished| self.start_sync_until(until, timeout, on_finished))
     }
 
@@ -105,11 +109,10 @@ impl SyncDriver {
     pub fn fetch_transcripts(
         &self,
         deltas: Vec<DeltaId>,
-        timeout: Duration,
+        timeout: impl Into<SyncTimeout>,
     ) -> Result<SyncReport, SyncError> {
-        let start: StartFunction = Box::new(|client, now_ms, timeout_ms| {
-            client.fetch_transcripts(now_ms, timeout_ms, deltas)
-        });
+        let start: StartFunction =
+            Box::new(|client, now_ms, timeout| client.fetch_transcripts(now_ms, timeout, deltas));
         wait_for_result(|on_finished| self.send_request(start, timeout, on_finished))
     }
 
@@ -121,7 +124,7 @@ impl SyncDriver {
     /// As [`Self::sync`], but returns at once. `on_finished` runs on the background thread.
     pub fn start_sync(
         &self,
-        timeout: Duration,
+        timeout: impl Into<SyncTimeout>,
         on_finished: impl FnOnce(Result<SyncReport, SyncError>) + Send + 'static,
     ) {
         self.start_sync_until(Until::Complete, timeout, on_finished);
@@ -131,11 +134,11 @@ impl SyncDriver {
     pub fn start_sync_until(
         &self,
         until: Until,
-        timeout: Duration,
+        timeout: impl Into<SyncTimeout>,
         on_finished: impl FnOnce(Result<SyncReport, SyncError>) + Send + 'static,
     ) {
-        let start: StartFunction = Box::new(move |client, now_ms, timeout_ms| {
-            client.start_sync_until(now_ms, timeout_ms, until)
+        let start: StartFunction = Box::new(move |client, now_ms, timeout| {
+            client.start_sync_until(now_ms, timeout, until)
         });
         self.send_request(start, timeout, Box::new(on_finished));
     }
@@ -143,13 +146,13 @@ impl SyncDriver {
     fn send_request(
         &self,
         start_request: StartFunction,
-        timeout: Duration,
+        timeout: impl Into<SyncTimeout>,
         on_finished: SyncCallback,
     ) {
         self.send_command(Command::Request {
             start_request,
             start: Instant::now(),
-            timeout,
+            timeout: timeout.into(),
             on_finished,
         });
     }
@@ -238,9 +241,8 @@ impl Worker {
                         timeout,
                         on_finished,
                     } => {
-                        let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
                         let start_ms = self.convert_time(start);
-                        let request = start_request(&mut self.client, start_ms, timeout_ms);
+                        let request = start_request(&mut self.client, start_ms, timeout);
                         self.callbacks.insert(request, on_finished);
                     }
                     Command::SetLive(until) => {
@@ -263,9 +265,11 @@ impl Worker {
                 *poll_ms = now_ms + STORE_POLL_INTERVAL_MS;
                 self.client.handle_saved();
             }
+            self.update_backpressure();
             self.client.advance(now_ms, &mut *self.store);
             self.publish_status();
             self.run_outputs();
+            self.update_backpressure();
             self.wait_for_input(
                 self.client
                     .get_deadline_ms()
@@ -274,6 +278,11 @@ impl Worker {
                     .min(),
             );
         }
+    }
+
+    fn update_backpressure(&mut self) {
+        self.client
+            .update_backpressure(|socket| self.network.get_unsent_bytes(socket));
     }
 
     fn convert_time(&self, time: Instant) -> u64 {

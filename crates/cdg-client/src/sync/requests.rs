@@ -1,86 +1,35 @@
 //! Blocking requests outside a thread session: administration, thread lists and deletion.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use bytes::{Bytes, BytesMut};
-use cdg_protocol::client::SocketId;
-use cdg_protocol::wire::{
-    ClientDecoder, ClientEncoder, ClientFrame, Request, Response, ServerFrame, ThreadSummary,
-};
-use cdg_protocol::{Refusal, ThreadName, split_token};
+use bytes::Bytes;
+use cdg_protocol::ThreadName;
+use cdg_protocol::client::{ClientOutput, RequestChannel};
+use cdg_protocol::wire::{Request, Response, ThreadSummary};
 
 use super::network::{Network, SocketEvent};
 use super::{ServerConfig, SyncError};
 
-const MIN_RETRY_DELAY_MS: u32 = 50;
-const PING_INTERVAL: Duration = Duration::from_millis(500);
-/// If a node answers no ping for this long, the request goes to another node.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// More consecutive redirects than this are a loop between nodes with old routes.
-const MAX_REDIRECT_COUNT: u32 = 3;
-
-struct Peer {
-    socket: SocketId,
-    input: BytesMut,
-    decoder: ClientDecoder,
-    error: Option<SyncError>,
-}
-
-/// The reason that an attempt failed, and the delay that the node requested.
-struct Failure {
-    error: SyncError,
-    delay_ms: u32,
-}
-
-impl From<SyncError> for Failure {
-    fn from(error: SyncError) -> Self {
-        Self { error, delay_ms: 0 }
-    }
-}
-
-impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
-        let delay_ms = match refusal {
-            Refusal::Retry { delay_ms, .. } => delay_ms,
-            _ => 0,
-        };
-        Self {
-            error: refusal.into(),
-            delay_ms,
-        }
-    }
-}
-
-/// Each request follows redirects, waits when asked to, and tries the other servers, until the
+/// Each request waits when asked to and tries the other servers, until nothing has arrived for the
 /// timeout. A request whose response is lost is sent again.
 pub struct RequestClient {
-    servers: Vec<String>,
-    secret: String,
-    timeout: Duration,
+    channel: RequestChannel,
     network: Network,
-    /// The open connections by address.
-    peers: HashMap<String, Peer>,
-    /// The source of socket and request IDs.
-    last_id: u64,
+    epoch: Instant,
 }
 
 impl RequestClient {
     pub fn new(config: ServerConfig, timeout: Duration) -> Result<Self, SyncError> {
-        if config.servers.is_empty() {
-            return Err(SyncError::Invalid("no server address is configured".into()));
-        }
-        let (servers, secret) = (
-            config.servers.clone(),
-            split_token(&config.token).0.to_owned(),
-        );
+        let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
         Ok(Self {
-            servers,
-            secret,
-            timeout,
+            channel: RequestChannel::new(
+                config.servers.clone(),
+                &config.token,
+                timeout_ms,
+                rand::random(),
+            ),
             network: Network::new(config)?,
-            peers: HashMap::new(),
-            last_id: 0,
+            epoch: Instant::now(),
         })
     }
 
@@ -154,172 +103,38 @@ impl RequestClient {
 
     /// Pipelines independent requests, and returns their responses in the same order.
     fn send_requests(&mut self, requests: &[Request]) -> Result<Vec<Response>, SyncError> {
-        let deadline = Instant::now() + self.timeout;
-        let mut responses = vec![None; requests.len()];
-        while let Err(Failure { error, delay_ms }) =
-            self.run_attempt(requests, &mut responses, deadline)
-        {
-            let delay = Duration::from_millis(delay_ms.max(MIN_RETRY_DELAY_MS).into())
-                .mul_f32(rand::random_range(1.0..2.0));
-            if !matches!(error, SyncError::Unavailable(_)) || Instant::now() + delay >= deadline {
-                return Err(error);
-            }
-            std::thread::sleep(delay);
-            self.servers.rotate_left(1);
-        }
-        Ok(responses.into_iter().flatten().collect())
-    }
-
-    /// Sends the unanswered requests to the first server, and follows their redirects.
-    fn run_attempt(
-        &mut self,
-        requests: &[Request],
-        responses: &mut [Option<Response>],
-        deadline: Instant,
-    ) -> Result<(), Failure> {
-        let unanswered_indexes = (0..requests.len()).filter(|&index| responses[index].is_none());
-        let mut routes: Vec<_> = unanswered_indexes
-            .map(|index| (index, self.servers[0].clone()))
-            .collect();
-        let mut outcome = Ok(());
-        for redirect_count in 0..=MAX_REDIRECT_COUNT {
-            let mut indexes_by_address = HashMap::<String, HashMap<u64, usize>>::new();
-            for (index, address) in routes.drain(..) {
-                let socket = self.connect_peer(&address)?;
-                self.last_id += 1;
-                self.send_frame(
-                    socket,
-                    &ClientFrame::Request {
-                        id: self.last_id,
-                        request: requests[index].clone(),
-                    },
-                );
-                indexes_by_address
-                    .entry(address)
-                    .or_default()
-                    .insert(self.last_id, index);
-            }
-            for (address, mut indexes) in indexes_by_address {
-                while !indexes.is_empty() {
-                    let (id, result) = self
-                        .receive_response(&address, deadline)
-                        .inspect_err(|_| self.close_peer(&address))?;
-                    match (indexes.remove(&id), result) {
-                        // The response belongs to an earlier attempt.
-                        (None, _) => {}
-                        (Some(index), Ok(response)) => responses[index] = Some(response),
-                        (Some(index), Err(Refusal::Redirect { address }))
-                            if redirect_count < MAX_REDIRECT_COUNT =>
-                        {
-                            routes.push((index, address))
-                        }
-                        (Some(_), Err(refusal)) => outcome = Err(refusal.into()),
-                    }
-                }
-            }
-        }
-        outcome
-    }
-
-    /// Waits for the next response of one node. After an error, its connection is unusable.
-    fn receive_response(
-        &mut self,
-        address: &str,
-        deadline: Instant,
-    ) -> Result<(u64, Result<Response, Refusal>), Failure> {
-        let socket = self.peers[address].socket;
-        let (mut last_input, mut last_ping) = (Instant::now(), Instant::now());
+        self.channel
+            .start_batch(self.epoch.elapsed().as_millis() as u64, requests);
+        // The connection may have closed since the last request.
+        self.receive_events(Duration::ZERO);
         loop {
-            let peer = self
-                .peers
-                .get_mut(address)
-                .expect("connect_peer added the peer");
-            match peer
-                .decoder
-                .decode_frame(&mut peer.input)
-                .map_err(SyncError::from_protocol_violation)?
-            {
-                Some(ServerFrame::Response { id, result }) => return Ok((id, result)),
-                Some(ServerFrame::Refused(refusal)) => return Err(refusal.into()),
-                Some(ServerFrame::CreditRequest(byte_count)) => {
-                    self.send_frame(socket, &ClientFrame::Credit(byte_count))
-                }
-                Some(_) => {}
-                None => {
-                    peer.error.take().map_or(Ok(()), Err)?;
-                    let remaining = deadline
-                        .min(last_input + SILENCE_TIMEOUT)
-                        .saturating_duration_since(Instant::now());
-                    if remaining.is_zero() {
-                        return Err(SyncError::Unavailable(format!(
-                            "{address} did not respond in time"
-                        ))
-                        .into());
+            let result = self
+                .channel
+                .advance(self.epoch.elapsed().as_millis() as u64);
+            while let Some(output) = self.channel.poll_output() {
+                match output {
+                    ClientOutput::Connect { socket, address } => {
+                        self.network.connect(socket, &address)?
                     }
-                    if last_ping.elapsed() >= PING_INTERVAL {
-                        last_ping = Instant::now();
-                        self.send_frame(socket, &ClientFrame::Ping);
-                    }
-                    if self.receive_bytes(socket, remaining.min(PING_INTERVAL)) {
-                        last_input = Instant::now();
-                    }
+                    ClientOutput::Send { socket, bytes } => self.network.send_bytes(socket, &bytes),
+                    ClientOutput::Close { socket } => self.network.close(socket),
+                    ClientOutput::SyncFinished { .. } => {}
                 }
             }
-        }
-    }
-
-    /// Buffers the input of every peer. Returns whether `awaited_socket` had any.
-    fn receive_bytes(&mut self, awaited_socket: SocketId, timeout: Duration) -> bool {
-        let mut has_input = false;
-        self.network.poll_events(Some(timeout), |socket, event| {
-            has_input |= socket == awaited_socket;
-            match (
-                self.peers.values_mut().find(|peer| peer.socket == socket),
-                event,
-            ) {
-                (Some(peer), SocketEvent::Received(bytes)) => peer.input.extend_from_slice(bytes),
-                (Some(peer), SocketEvent::Closed(error)) => peer.error = Some(error),
-                _ => {}
+            if let Some(result) = result {
+                return result;
             }
-        });
-        has_input
-    }
-
-    fn connect_peer(&mut self, address: &str) -> Result<SocketId, SyncError> {
-        if let Some(peer) = self.peers.get(address).filter(|peer| peer.error.is_none()) {
-            return Ok(peer.socket);
-        }
-        self.last_id += 1;
-        let socket = self.last_id;
-        self.network.connect(socket, address)?;
-        self.peers.insert(
-            address.to_owned(),
-            Peer {
-                socket,
-                input: BytesMut::new(),
-                decoder: ClientDecoder::default(),
-                error: None,
-            },
-        );
-        self.send_frame(
-            socket,
-            &ClientFrame::Hello {
-                token: self.secret.clone(),
-            },
-        );
-        Ok(socket)
-    }
-
-    fn close_peer(&mut self, address: &str) {
-        if let Some(peer) = self.peers.remove(address) {
-            self.network.close(peer.socket);
+            let deadline = Duration::from_millis(self.channel.get_deadline_ms());
+            self.receive_events(deadline.saturating_sub(self.epoch.elapsed()));
         }
     }
 
-    fn send_frame(&mut self, socket: SocketId, frame: &ClientFrame) {
-        let mut bytes = Vec::new();
-        // Only uploads depend on the encoder's state.
-        ClientEncoder::default().encode_frame(frame, &mut bytes);
-        self.network.send_bytes(socket, &bytes);
+    fn receive_events(&mut self, timeout: Duration) {
+        self.network
+            .poll_events(Some(timeout), |socket, event| match event {
+                SocketEvent::Connected => self.channel.handle_connected(socket),
+                SocketEvent::Received(bytes) => self.channel.handle_bytes(socket, bytes),
+                SocketEvent::Closed(error) => self.channel.handle_closed(socket, error),
+            });
     }
 }

@@ -144,7 +144,9 @@ impl Cluster {
                 self.nodes.remove(&id);
                 self.stop_errors.insert(id, error);
             }
-            NodeOutput::SendFrame { .. } | NodeOutput::Close { .. } => {}
+            NodeOutput::SendFrame { .. }
+            | NodeOutput::Close { .. }
+            | NodeOutput::Forward { .. } => {}
         }
     }
 }

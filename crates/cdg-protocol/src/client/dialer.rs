@@ -1,23 +1,30 @@
-//! Where and when to connect next: redirects, server rotation and backoff with jitter.
+//! Where and when to connect: server rotation, backoff with jitter, and probes.
+//!
+//! Silence alone never closes a connection, because the link may only be slow or briefly down. The
+//! dialer opens *probes* to other nodes beside it, and the connection that answers first is kept. A
+//! probe also moves a long-lived client from a node that relays its session to the host.
+
+use std::collections::VecDeque;
 
 use super::SyncError;
 use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
 use crate::Refusal;
-use crate::wire::FailoverHint;
+use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
 
-const MIN_BACKOFF_MS: u64 = 10;
-/// The longest delay during the first failures, which are normally a failover, and during a sync.
-const FAILOVER_BACKOFF_MS: u64 = 160;
-/// About five seconds of failures. After them the client is probably offline.
-const FAILOVER_FAILURE_COUNT: u32 = 48;
-const MAX_BACKOFF_MS: u64 = 3000;
+const MIN_BACKOFF_MS: u64 = 5;
+/// Another server is probed if TCP has not connected after this long.
+const CONNECT_DELAY_MS: u64 = 300;
+/// The oldest probe is closed for a further one. It has then waited for several seconds, so an
+/// overloaded node has had time for its handshake.
+const MAX_PROBE_COUNT: usize = 4;
 /// More consecutive redirects than this are a loop between nodes with old routes.
 const MAX_REDIRECT_COUNT: u32 = 3;
-/// The response timeout doubles after every two timeouts, at most this often, for slow networks.
-const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
-/// How long a silent node is avoided. Others redirect to it until they have elected a new leader.
-const AVOIDANCE_MS: u64 = 2000;
 const MAX_SERVER_COUNT: usize = 64;
+/// A client that only listens lets the others reconnect first, for at most this long.
+const MAX_IDLE_DELAY_MS: u64 = 3000;
+/// A live client dials a hinted host after a random time up to this.
+const MAX_HINT_DELAY_MS: u64 = 2000;
+const HINT_RETRY_DELAY_MS: u64 = 300_000;
 
 /// Why a connection ended.
 pub enum Failure {
@@ -31,43 +38,242 @@ impl<T: Into<SyncError>> From<T> for Failure {
     }
 }
 
-/// Finds the leader of one shard.
+/// Whether a relayed session may move to its host.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Relocation {
+    Never,
+    Later,
+    Now,
+}
+
 pub struct Dialer {
-    /// The configured servers, and those learned from redirects.
+    /// The configured servers, then the hinted ones that have answered.
     servers: Vec<String>,
+    configured_count: usize,
+    /// The server that was dialed last.
     server_index: usize,
-    failure_count: u32,
+    /// It is dialed next, in place of the next server.
+    next_address: Option<String>,
+    /// Clients of a site node or an ingress dial only the configured servers.
+    follows_hints: bool,
+    /// The servers whose certificates were refused since the last success.
+    untrusted_servers: Vec<String>,
+    first_failure_ms: Option<u64>,
     redirect_count: u32,
-    timeout_count: u32,
-    /// The last node that timed out, and the time until which it is avoided.
-    silent_server: Option<(String, u64)>,
     pub retry_ms: u64,
     /// The part of `retry_ms` that applies only while there is nothing to upload.
     idle_delay_ms: u64,
+    /// The frame that a probe's final destination answers with a pong.
+    probe_frame: ClientFrame,
+    /// Oldest first.
+    pub probes: VecDeque<Socket>,
+    /// The time of the next probe, while the current connection is silent or connecting.
+    probe_ms: Option<u64>,
+    /// The time of the next probe to a hinted host.
+    hint_ms: Option<u64>,
 }
 
 impl Dialer {
-    pub fn new(servers: Vec<String>, transport: &mut Transport) -> Self {
-        let server_index = transport.draw_number(servers.len().saturating_sub(1) as u64) as usize;
+    pub fn new(servers: Vec<String>, first_index: usize, probe_frame: ClientFrame) -> Self {
         Self {
+            configured_count: servers.len(),
+            server_index: first_index,
+            next_address: servers.get(first_index).cloned(),
             servers,
-            server_index,
-            failure_count: 0,
+            follows_hints: true,
+            untrusted_servers: Vec::new(),
+            first_failure_ms: None,
             redirect_count: 0,
-            timeout_count: 0,
-            silent_server: None,
             retry_ms: 0,
             idle_delay_ms: 0,
+            probe_frame,
+            probes: VecDeque::new(),
+            probe_ms: None,
+            hint_ms: None,
         }
     }
 
-    pub fn open_socket(&self, transport: &mut Transport) -> Result<Socket, SyncError> {
-        let address = self
-            .servers
-            .get(self.server_index)
-            .ok_or_else(|| SyncError::Invalid("no server address is configured".into()))?;
-        let timeout_ms = RESPONSE_TIMEOUT_MS << (self.timeout_count / 2).min(MAX_TIMEOUT_DOUBLINGS);
-        Ok(Socket::connect(transport, address.clone(), timeout_ms))
+    /// Returns the probe that is furthest ahead, or else a new connection.
+    pub fn open_socket(&mut self, transport: &mut Transport) -> Result<Socket, SyncError> {
+        (self.probe_ms, self.hint_ms) = (None, None);
+        let get_rank = |index: &usize| {
+            (
+                self.probes[*index].has_answered,
+                self.probes[*index].is_connected,
+            )
+        };
+        let best_index = (0..self.probes.len()).max_by_key(get_rank);
+        match best_index.and_then(|index| self.probes.remove(index)) {
+            Some(probe) => Ok(probe),
+            None if self.servers.is_empty() => {
+                Err(SyncError::Invalid("no server address is configured".into()))
+            }
+            None => Ok(Socket::connect(transport, self.take_address(None))),
+        }
+    }
+
+    fn take_address(&mut self, avoided: Option<&str>) -> String {
+        if let Some(address) = self.next_address.take() {
+            return address;
+        }
+        let indexes = (1..=self.servers.len())
+            .map(|distance| (self.server_index + distance) % self.servers.len());
+        let get_penalty = |&index: &usize| {
+            let server = &self.servers[index];
+            let is_probed = self.probes.iter().any(|probe| probe.address == *server);
+            (
+                self.untrusted_servers.contains(server),
+                is_probed || Some(&**server) == avoided,
+            )
+        };
+        self.server_index = indexes.min_by_key(get_penalty).unwrap_or(0);
+        self.servers[self.server_index].clone()
+    }
+
+    fn accept_hint(&mut self, address: String) {
+        if self.follows_hints || self.servers.contains(&address) {
+            self.next_address = Some(address);
+        }
+    }
+
+    /// Closes a connection that has not failed, and all probes. Its server is dialed next.
+    pub fn close_socket(&mut self, transport: &mut Transport, socket: Socket) {
+        self.close_probes(transport);
+        self.next_address =
+            (socket.has_answered && !socket.is_suspected()).then(|| socket.address.clone());
+        socket.close(transport);
+    }
+
+    pub fn close_probes(&mut self, transport: &mut Transport) {
+        std::mem::take(&mut self.probes)
+            .into_iter()
+            .for_each(|probe| probe.close(transport));
+    }
+
+    /// Runs the probes beside `current`, after its keepalive check. Returns whether one should replace
+    /// it, in which case [`Self::open_socket`] returns that one.
+    pub fn advance_probes(
+        &mut self,
+        transport: &mut Transport,
+        current: &Socket,
+        successor: Option<&String>,
+        relocation: Relocation,
+    ) -> bool {
+        let now_ms = transport.now_ms;
+        if current.has_answered {
+            self.follows_hints = !current.is_only_route();
+        }
+        self.check_probes(transport);
+        let has_answer = self.probes.iter().any(|probe| probe.has_answered);
+        let mut is_replaced = has_answer;
+        if current.is_suspected() || !current.is_connected {
+            let delay_ms = match current.is_suspected() {
+                true => 0,
+                false if self.servers.iter().any(|server| *server != current.address) => {
+                    CONNECT_DELAY_MS
+                }
+                false => RESPONSE_TIMEOUT_MS,
+            };
+            if let (None, Some(address)) = (self.probe_ms, successor) {
+                self.accept_hint(address.clone());
+            }
+            if !has_answer && *self.probe_ms.get_or_insert(now_ms + delay_ms) <= now_ms {
+                let address = self.take_address(Some(&current.address));
+                let start_ms = *self.first_failure_ms.get_or_insert(now_ms);
+                // A hinted address may be unreachable from the client's network.
+                let delay_ms = match self.servers.contains(&address) {
+                    true => transport.draw_backoff_ms(start_ms, RESPONSE_TIMEOUT_MS),
+                    false => CONNECT_DELAY_MS,
+                };
+                self.probe_ms = Some(now_ms + delay_ms);
+                self.start_probe(transport, address);
+            }
+        } else if current.has_answered {
+            self.probe_ms = None;
+            let host = current
+                .host_hint
+                .as_ref()
+                .filter(|_| self.follows_hints && relocation != Relocation::Never);
+            self.follow_host_hint(transport, host);
+            is_replaced =
+                relocation == Relocation::Now && self.probes.iter().any(|probe| probe.has_answered);
+        } else {
+            self.probe_ms = None;
+        }
+        self.probes
+            .iter_mut()
+            .for_each(|probe| probe.flush_output(transport, !probe.has_answered));
+        is_replaced
+    }
+
+    /// Keeps only a probe to `host`, and starts one when it is due.
+    fn follow_host_hint(&mut self, transport: &mut Transport, host: Option<&String>) {
+        if self
+            .probes
+            .iter()
+            .any(|probe| Some(&probe.address) != host || probe.is_suspected())
+        {
+            self.close_probes(transport);
+        }
+        let Some(host) = host else {
+            self.hint_ms = None;
+            return;
+        };
+        let now_ms = transport.now_ms;
+        if *self
+            .hint_ms
+            .get_or_insert_with(|| now_ms + transport.draw_number(MAX_HINT_DELAY_MS))
+            <= now_ms
+        {
+            self.hint_ms = Some(now_ms + HINT_RETRY_DELAY_MS);
+            self.start_probe(transport, host.clone());
+        }
+    }
+
+    fn start_probe(&mut self, transport: &mut Transport, address: String) {
+        if self.probes.len() == MAX_PROBE_COUNT
+            && let Some(oldest) = self.probes.pop_front()
+        {
+            oldest.close(transport);
+        }
+        let mut probe = Socket::connect(transport, address);
+        probe.send_frame(&self.probe_frame);
+        self.probes.push_back(probe);
+    }
+
+    /// Removes the probes that have failed, and brings the next one forward.
+    fn check_probes(&mut self, transport: &mut Transport) {
+        let recent_probes = self.probes.iter().filter(|probe| !probe.is_suspected());
+        let recent_addresses = Vec::from_iter(recent_probes.map(|probe| probe.address.clone()));
+        for mut probe in std::mem::take(&mut self.probes) {
+            probe.check_keepalive(transport);
+            let failure = match probe.receive_frame() {
+                Ok(None) => {
+                    self.probes.push_back(probe);
+                    continue;
+                }
+                // The host gets one new connection at a time.
+                Ok(Some(ServerFrame::Refused(Refusal::Redirect { address })))
+                    if recent_addresses.contains(&address) =>
+                {
+                    Failure::Error(Refusal::Redirect { address }.into())
+                }
+                Ok(Some(ServerFrame::Refused(refusal))) => Failure::Refused(refusal),
+                Ok(Some(_)) => SyncError::from_protocol_violation("unexpected frame").into(),
+                Err(error) => error.into(),
+            };
+            let (retry_ms, _) = self.record_failure(transport, Some(probe), failure);
+            self.probe_ms = self.probe_ms.map(|probe_ms| probe_ms.min(retry_ms));
+        }
+    }
+
+    /// Returns the time of the next call of [`Self::advance_probes`].
+    pub fn get_probe_deadline_ms(&self, now_ms: u64) -> Option<u64> {
+        let deadlines = self
+            .probes
+            .iter()
+            .map(|probe| probe.get_deadline_ms(now_ms));
+        deadlines.chain(self.probe_ms.or(self.hint_ms)).min()
     }
 
     /// Adjusts the attempt that [`Self::handle_failure`] has scheduled after the loss of a host.
@@ -77,12 +283,12 @@ impl Dialer {
         hint: FailoverHint,
         is_urgent: bool,
     ) {
-        if let Some(address) = hint.successor {
-            self.select_server(address);
+        if let Some(address) = hint.successor.filter(|_| self.next_address.is_none()) {
+            self.accept_hint(address);
         }
-        if !is_urgent {
+        if !is_urgent && self.probes.is_empty() {
             self.idle_delay_ms =
-                transport.draw_number(MAX_BACKOFF_MS.min(hint.max_idle_delay_ms.into()));
+                transport.draw_number(MAX_IDLE_DELAY_MS.min(hint.max_idle_delay_ms.into()));
             self.retry_ms += self.idle_delay_ms;
         }
     }
@@ -92,41 +298,74 @@ impl Dialer {
     }
 
     pub fn reset_backoff(&mut self) {
-        self.cancel_idle_delay();
         (
-            self.failure_count,
+            self.first_failure_ms,
             self.redirect_count,
-            self.timeout_count,
             self.retry_ms,
-        ) = (0, 0, 0, 0);
+            self.idle_delay_ms,
+        ) = (None, 0, 0, 0);
+        self.untrusted_servers.clear();
     }
 
-    /// Closes `socket`, and schedules the next attempt. `is_urgent` is whether a sync is waiting.
-    /// Returns the error to report, or `None` for a redirect.
+    /// Closes `socket`, and schedules the next attempt. Returns the error to report, or `None` for a
+    /// redirect.
     pub fn handle_failure(
         &mut self,
         transport: &mut Transport,
         socket: Option<Socket>,
         failure: Failure,
-        is_urgent: bool,
     ) -> Option<SyncError> {
-        self.cancel_idle_delay();
+        let (retry_ms, error) = self.record_failure(transport, socket, failure);
+        if !matches!(error, Some(SyncError::Unavailable(_)))
+            || !self.probes.iter().any(|probe| probe.is_connected)
+        {
+            self.close_probes(transport);
+        }
+        self.retry_ms = if self.probes.is_empty() { retry_ms } else { 0 };
+        self.idle_delay_ms = 0;
+        error
+    }
+
+    /// Returns the time of the next attempt, and the error to report.
+    fn record_failure(
+        &mut self,
+        transport: &mut Transport,
+        socket: Option<Socket>,
+        mut failure: Failure,
+    ) -> (u64, Option<SyncError>) {
+        self.next_address = None;
         if let Some(socket) = socket {
-            if socket.is_timed_out {
-                self.timeout_count += 1;
-                self.silent_server =
-                    Some((socket.address.clone(), transport.now_ms + AVOIDANCE_MS));
+            if let Some(index) = self
+                .servers
+                .iter()
+                .position(|server| *server == socket.address)
+            {
+                self.server_index = index;
+            } else if socket.has_answered && self.servers.len() < MAX_SERVER_COUNT {
+                self.servers.push(socket.address.clone());
+            }
+            match (&socket.error, &failure) {
+                (Some(SyncError::Unauthorized(message)), Failure::Error(_))
+                    if self.mark_untrusted(&socket.address) =>
+                {
+                    failure = SyncError::Unavailable(message.clone()).into();
+                }
+                // The relaying node has failed, and not the host.
+                (Some(_), Failure::Error(_)) => socket
+                    .host_hint
+                    .iter()
+                    .for_each(|host| self.accept_hint(host.clone())),
+                _ => {}
             }
             socket.close(transport);
         }
         let (min_delay_ms, error) = match failure {
             Failure::Refused(Refusal::Redirect { address })
-                if self.redirect_count < MAX_REDIRECT_COUNT
-                    && !self.is_avoided(&address, transport.now_ms) =>
+                if self.redirect_count < MAX_REDIRECT_COUNT =>
             {
                 self.redirect_count += 1;
-                self.select_server(address);
-                return None;
+                self.accept_hint(address);
+                return (transport.now_ms, None);
             }
             Failure::Refused(refusal @ Refusal::Retry { delay_ms, .. }) => {
                 (delay_ms.into(), refusal.into())
@@ -135,39 +374,29 @@ impl Dialer {
             Failure::Error(error) => (0, error),
         };
         let is_transient = matches!(error, SyncError::Unavailable(_));
-        let backoff_ms =
-            if is_transient && (is_urgent || self.failure_count < FAILOVER_FAILURE_COUNT) {
-                (MIN_BACKOFF_MS << self.failure_count.min(8)).min(FAILOVER_BACKOFF_MS)
-            } else {
-                MAX_BACKOFF_MS
-            };
-        let delay_ms = (backoff_ms / 2).max(min_delay_ms);
-        self.retry_ms = transport.now_ms + delay_ms + transport.draw_number(delay_ms);
-        self.failure_count = self.failure_count.saturating_add(1);
+        let min_delay_ms = if is_transient {
+            MIN_BACKOFF_MS.max(min_delay_ms)
+        } else {
+            u64::MAX
+        };
+        let start_ms = *self.first_failure_ms.get_or_insert(transport.now_ms);
         self.redirect_count = 0;
-        self.server_index = (1..self.servers.len())
-            .map(|distance| (self.server_index + distance) % self.servers.len())
-            .find(|&index| !self.is_avoided(&self.servers[index], transport.now_ms))
-            .unwrap_or(self.server_index);
-        Some(error)
+        (
+            transport.now_ms + transport.draw_backoff_ms(start_ms, min_delay_ms),
+            Some(error),
+        )
     }
 
-    fn is_avoided(&self, address: &str, now_ms: u64) -> bool {
-        self.silent_server
-            .as_ref()
-            .is_some_and(|(server, end_ms)| server == address && now_ms < *end_ms)
-    }
-
-    fn select_server(&mut self, address: String) {
-        self.server_index = self
-            .servers
+    /// Records that the certificate of `address` was refused. Returns whether a configured server is
+    /// left to try.
+    fn mark_untrusted(&mut self, address: &String) -> bool {
+        if !self.untrusted_servers.contains(address) {
+            self.untrusted_servers.push(address.clone());
+        }
+        let configured = &self.servers[..self.configured_count];
+        configured
             .iter()
-            .position(|server| *server == address)
-            .unwrap_or_else(|| {
-                self.servers.truncate(MAX_SERVER_COUNT - 1);
-                self.servers.push(address);
-                self.servers.len() - 1
-            });
+            .any(|server| !self.untrusted_servers.contains(server))
     }
 }
 
@@ -175,11 +404,15 @@ impl Dialer {
 mod tests {
     use super::*;
 
+    fn create_dialer() -> (Dialer, Transport) {
+        let dialer = Dialer::new(vec!["host".into(), "other".into()], 0, ClientFrame::Ping);
+        (dialer, Transport::new(String::new(), 1))
+    }
+
     fn lose_host(is_urgent: bool) -> (Dialer, Transport) {
-        let mut transport = Transport::new(String::new(), 1);
-        let mut dialer = Dialer::new(vec!["host".into(), "other".into()], &mut transport);
+        let (mut dialer, mut transport) = create_dialer();
         let failure = SyncError::Unavailable("reset".into()).into();
-        dialer.handle_failure(&mut transport, None, failure, is_urgent);
+        dialer.handle_failure(&mut transport, None, failure);
         let hint = FailoverHint {
             successor: Some("successor".into()),
             max_idle_delay_ms: u32::MAX,
@@ -190,8 +423,8 @@ mod tests {
 
     #[test]
     fn waiting_sync_dials_the_successor_without_the_idle_delay() {
-        let (dialer, mut transport) = lose_host(true);
-        assert!(dialer.retry_ms <= MIN_BACKOFF_MS);
+        let (mut dialer, mut transport) = lose_host(true);
+        assert!(dialer.retry_ms <= 10);
         let socket = dialer.open_socket(&mut transport).unwrap();
         assert_eq!(socket.address, "successor");
     }
@@ -199,8 +432,42 @@ mod tests {
     #[test]
     fn idle_delay_is_bounded_and_can_be_cancelled() {
         let (mut dialer, _) = lose_host(false);
-        assert!((MIN_BACKOFF_MS + 1..=MIN_BACKOFF_MS + MAX_BACKOFF_MS).contains(&dialer.retry_ms));
+        assert!((11..=10 + MAX_IDLE_DELAY_MS).contains(&dialer.retry_ms));
         dialer.cancel_idle_delay();
-        assert!((1..=MIN_BACKOFF_MS).contains(&dialer.retry_ms));
+        assert!((1..=10).contains(&dialer.retry_ms));
+    }
+
+    #[test]
+    fn bad_certificate_is_fatal_only_on_every_server() {
+        let (mut dialer, mut transport) = create_dialer();
+        let error = SyncError::Unauthorized("expired".into());
+        let errors = ["host", "other"].map(|expected_address| {
+            let mut socket = dialer.open_socket(&mut transport).unwrap();
+            assert_eq!(socket.address, expected_address);
+            socket.handle_closed(error.clone());
+            dialer.handle_failure(&mut transport, Some(socket), error.clone().into())
+        });
+        assert_eq!(
+            errors,
+            [Some(SyncError::Unavailable("expired".into())), Some(error)]
+        );
+    }
+
+    #[test]
+    fn backoff_grows_to_three_seconds() {
+        let (mut dialer, mut transport) = create_dialer();
+        let delays_ms = Vec::from_iter((0..60).map(|_| {
+            transport.now_ms = dialer.retry_ms;
+            dialer.handle_failure(
+                &mut transport,
+                None,
+                SyncError::Unavailable(String::new()).into(),
+            );
+            dialer.retry_ms - transport.now_ms
+        }));
+        assert!(
+            delays_ms[0] <= 10 && (1500..=3000).contains(&delays_ms[59]),
+            "{delays_ms:?}"
+        );
     }
 }

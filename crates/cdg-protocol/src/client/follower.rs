@@ -2,11 +2,12 @@
 
 use super::SyncError;
 use super::inbox::Inbox;
-use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
+use super::socket::{Socket, Transport};
 use crate::wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Stream};
 
-/// A follower that answers pings but sends no entries for this long is not receiving the log.
-const STALL_TIMEOUT_MS: u64 = 2 * RESPONSE_TIMEOUT_MS;
+/// A follower that answers pings but sends no entries for this many response timeouts is not
+/// receiving the log.
+const STALL_TIMEOUT_FACTOR: u64 = 2;
 
 struct Fetch {
     delegation: Delegation,
@@ -24,7 +25,7 @@ pub struct FollowerConnection {
 impl FollowerConnection {
     pub fn connect(transport: &mut Transport, address: String) -> Self {
         Self {
-            socket: Socket::connect(transport, address, RESPONSE_TIMEOUT_MS),
+            socket: Socket::connect(transport, address),
             fetch: None,
         }
     }
@@ -42,8 +43,14 @@ impl FollowerConnection {
         self.socket.send_frame(&ClientFrame::Fetch(request.into()));
     }
 
-    pub fn receive_entries(&mut self, now_ms: u64, inbox: &mut Inbox) -> Result<(), SyncError> {
-        self.socket.check_keepalive(now_ms)?;
+    pub fn receive_entries(
+        &mut self,
+        transport: &mut Transport,
+        inbox: &mut Inbox,
+    ) -> Result<(), SyncError> {
+        let now_ms = transport.now_ms;
+        self.socket.check_keepalive(transport);
+        self.socket.get_silence_error().map_or(Ok(()), Err)?;
         while !inbox.is_full()
             && let Some(frame) = self.socket.receive_frame()?
         {
@@ -60,7 +67,11 @@ impl FollowerConnection {
         };
         if progress != fetch.progress || inbox.is_full() {
             (fetch.progress, fetch.deadline_ms) = (progress, None);
-        } else if now_ms >= *fetch.deadline_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS) {
+        } else if now_ms
+            >= *fetch
+                .deadline_ms
+                .get_or_insert(now_ms + STALL_TIMEOUT_FACTOR * self.socket.get_timeout_ms())
+        {
             return Err(SyncError::Unavailable(format!(
                 "follower {} is behind",
                 self.socket.address

@@ -338,7 +338,7 @@ impl Inbox {
             state: self.stored,
             ..Progress::default()
         };
-        self.blobs = BlobDownload::default();
+
         Ok(Commit {
             delta_count,
             ..mem::take(&mut self.batch).commit

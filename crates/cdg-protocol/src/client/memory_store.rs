@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, DecodeError, Operation, Run, RunHeader};
+use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Operation, Run, RunHeader, redact_blob};
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashMap;
 
@@ -34,6 +34,7 @@ pub struct MemoryStore {
     redactions: Vec<Run>,
     /// `None` marks a redacted blob.
     blobs: BTreeMap<BlobId, Option<Bytes>>,
+    blob_ranges: Vec<BlobRange>,
 }
 
 impl From<DecodeError> for StoreError {
@@ -162,11 +163,17 @@ impl MemoryStore {
     }
 
     fn apply_redaction(&mut self, header: &RunHeader) -> Result<(), DecodeError> {
-        let Operation::Redact { ranges, blobs, .. } = &header.operation else {
+        let Operation::Redact {
+            ranges,
+            blobs,
+            blob_ranges,
+        } = &header.operation
+        else {
             return Ok(());
         };
         self.redactions.push(header.clone().into());
         self.blobs.extend(blobs.iter().map(|&id| (id, None)));
+        self.redact_blob_ranges(blob_ranges);
         for chunk in &mut self.chunks {
             if let Some(redacted) = chunk.redact(ranges)? {
                 *chunk = redacted;
@@ -221,9 +228,25 @@ impl MemoryStore {
         record.acknowledged_length = length.clamp(record.acknowledged_length, record.length);
     }
 
+    fn redact_blob_ranges(&mut self, ranges: &[BlobRange]) {
+        self.blob_ranges.extend(ranges);
+        for range in ranges {
+            if let Some(content) = self.blobs.remove(&range.blob) {
+                self.add_blob(range.blob, content);
+            }
+        }
+    }
+
+    fn add_blob(&mut self, id: BlobId, content: Option<Bytes>) {
+        let content = content.map(|content| {
+            redact_blob(id, &content, &self.blob_ranges).map_or(content, Bytes::from)
+        });
+        self.blobs.entry(id).or_insert(content);
+    }
+
     pub fn insert_blob(&mut self, content: Bytes) -> BlobId {
         let id = BlobId::compute(&content);
-        self.blobs.entry(id).or_insert(Some(content));
+        self.add_blob(id, Some(content));
         id
     }
 
@@ -430,7 +453,17 @@ impl ReplicaStore for MemoryStore {
         Ok(!self.blobs.is_empty())
     }
 
-    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<(), StoreError> {
+    fn list_blob_ranges(&mut self, id: &BlobId) -> Result<Vec<BlobRange>, StoreError> {
+        Ok(self
+            .blob_ranges
+            .iter()
+            .filter(|range| range.blob == *id)
+            .copied()
+            .collect())
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId], ranges: &[BlobRange]) -> Result<(), StoreError> {
+        self.redact_blob_ranges(ranges);
         for &id in ids {
             self.blobs.entry(id).and_modify(|content| *content = None);
         }
@@ -439,7 +472,7 @@ impl ReplicaStore for MemoryStore {
 
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
         for (id, content) in blobs {
-            self.blobs.entry(id).or_insert(content);
+            self.add_blob(id, content);
         }
         Ok(())
     }

@@ -1,15 +1,14 @@
 //! The client state machine: one-shot and live sync of one replica of one thread.
 
-mod blob_upload;
 mod blobs;
 mod dialer;
-mod erasure_check;
 mod error;
 mod follower;
 mod inbox;
 mod lease;
 mod memory_store;
 mod reassembly;
+mod request_channel;
 mod requests;
 mod session;
 mod socket;
@@ -19,14 +18,17 @@ mod transcripts;
 mod upload_queue;
 mod uploader;
 
+use std::time::Duration;
+
 use cdg_graph::DeltaId;
 
-use self::blobs::BlobConnection;
-use self::dialer::{Dialer, Failure};
+use self::blobs::BlobDownload;
+use self::dialer::{Dialer, Failure, Relocation};
 pub use self::error::SyncError;
 use self::inbox::Inbox;
 pub use self::memory_store::MemoryStore;
 use self::reassembly::Reassembly;
+pub use self::request_channel::RequestChannel;
 use self::requests::{Goal, SyncRequests};
 use self::session::Session;
 use self::socket::{Socket, Transport};
@@ -38,8 +40,8 @@ use crate::{ThreadName, split_token};
 /// How long the session stays open after a one-shot sync, for the next one to reuse.
 const SESSION_LINGER_MS: u64 = 5000;
 
-/// Chosen by the client, and never reused. Up to three sockets are open at once: to the thread's
-/// host, to a follower, and to the host of the project's blobs.
+/// Chosen by the client, and never reused. Beside the socket of its session, a client may have one to
+/// a follower and a few probes.
 pub type SocketId = u64;
 
 /// How much of the log a sync waits for.
@@ -50,6 +52,20 @@ pub enum Until {
     Files,
     #[default]
     Complete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncTimeout {
+    /// Fails this long after the start.
+    Deadline(Duration),
+    /// Fails when no transfer has advanced for this long.
+    Silence(Duration),
+}
+
+impl From<Duration> for SyncTimeout {
+    fn from(duration: Duration) -> Self {
+        Self::Deadline(duration)
+    }
 }
 
 #[derive(Clone)]
@@ -146,19 +162,23 @@ pub struct SyncClient {
     piece_bytes: usize,
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
+    blob_download: Option<Box<BlobDownload>>,
+    was_upload_interrupted: bool,
     linger_deadline_ms: u64,
     /// Whether the last turn stopped at a full inbox, with frames left to decode.
     has_buffered_frames: bool,
     state_hash_report: Option<ClientFrame>,
-    session_dialer: Dialer,
+    dialer: Dialer,
     session: Option<Box<Session>>,
-    blob_dialer: Dialer,
-    blob_connection: Option<Box<BlobConnection>>,
 }
 
 impl SyncClient {
     pub fn new(config: ClientConfig) -> Self {
         let mut transport = Transport::new(split_token(&config.token).0.to_owned(), config.seed);
+        let first_index = transport.draw_number(config.servers.len().saturating_sub(1) as u64);
+        let probe_frame = ClientFrame::Route {
+            thread: config.thread.clone(),
+        };
         Self {
             thread: config.thread,
             status: SyncStatus::default(),
@@ -168,47 +188,55 @@ impl SyncClient {
             may_adopt_cluster: false,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
+            blob_download: None,
+            was_upload_interrupted: false,
             linger_deadline_ms: 0,
             has_buffered_frames: false,
             state_hash_report: None,
-            session_dialer: Dialer::new(config.servers.clone(), &mut transport),
+            dialer: Dialer::new(config.servers, first_index as usize, probe_frame),
             session: None,
-            blob_dialer: Dialer::new(config.servers, &mut transport),
-            blob_connection: None,
             transport,
         }
     }
 
     /// Starts a one-shot sync, and returns the ID that its [`ClientOutput::SyncFinished`] carries.
     pub fn start_sync(&mut self, now_ms: u64, timeout_ms: u64) -> u64 {
-        self.start_sync_until(now_ms, timeout_ms, Until::Complete)
+        self.start_sync_until(
+            now_ms,
+            Duration::from_millis(timeout_ms).into(),
+            Until::Complete,
+        )
     }
 
-    pub fn start_sync_until(&mut self, now_ms: u64, timeout_ms: u64, until: Until) -> u64 {
+    pub fn start_sync_until(&mut self, now_ms: u64, timeout: SyncTimeout, until: Until) -> u64 {
         self.handle_saved();
         if let Some(session) = &mut self.session {
             session.prepare_sync();
         }
-        self.add_request(now_ms, timeout_ms, Goal::Sync(until))
+        self.add_request(now_ms, timeout, Goal::Sync(until))
     }
 
     /// Fetches the transcripts of the stored `deltas` ahead of all others. It finishes like a sync,
     /// with [`SyncError::Unavailable`] if the cluster lacks some.
-    pub fn fetch_transcripts(&mut self, now_ms: u64, timeout_ms: u64, deltas: Vec<DeltaId>) -> u64 {
-        self.session_dialer.cancel_idle_delay();
-        self.add_request(now_ms, timeout_ms, Goal::Transcripts(deltas))
+    pub fn fetch_transcripts(
+        &mut self,
+        now_ms: u64,
+        timeout: SyncTimeout,
+        deltas: Vec<DeltaId>,
+    ) -> u64 {
+        self.dialer.cancel_idle_delay();
+        self.add_request(now_ms, timeout, Goal::Transcripts(deltas))
     }
 
-    fn add_request(&mut self, now_ms: u64, timeout_ms: u64, goal: Goal) -> u64 {
+    fn add_request(&mut self, now_ms: u64, timeout: SyncTimeout, goal: Goal) -> u64 {
         if self.requests.is_empty() {
-            self.session_dialer.reset_backoff();
-            self.blob_dialer.reset_backoff();
+            self.dialer.reset_backoff();
         }
         if let Some(session) = &mut self.session {
             session.transcripts.retry_all();
         }
         self.requests
-            .add_request(now_ms, timeout_ms, goal, self.get_status())
+            .add_request(now_ms, timeout, goal, self.get_status())
     }
 
     /// Lets the store move to a cluster other than its own, which then receives all its deltas.
@@ -226,14 +254,14 @@ impl SyncClient {
         let had_download = std::mem::take(&mut self.has_background_download);
         if std::mem::replace(&mut self.live_until, until) != until || had_download {
             self.linger_deadline_ms = 0;
-            self.session_dialer.reset_backoff();
+            self.dialer.reset_backoff();
             self.handle_saved();
         }
     }
 
     /// Reports that the store may have new local deltas.
     pub fn handle_saved(&mut self) {
-        self.session_dialer.cancel_idle_delay();
+        self.dialer.cancel_idle_delay();
         if let Some(session) = &mut self.session {
             session.uploader.handle_saved();
         }
@@ -264,19 +292,24 @@ impl SyncClient {
         }
     }
 
+    /// Lets the client keep its bulk frames back while a socket is busy. `get_unsent_bytes` returns
+    /// what the driver still holds for a socket. Call it after each send and each wait.
+    pub fn update_backpressure(&mut self, get_unsent_bytes: impl FnOnce(SocketId) -> usize) {
+        if let Some(session) = &mut self.session {
+            session.socket.unsent_bytes = get_unsent_bytes(session.socket.id);
+        }
+    }
+
     fn find_socket(&mut self, id: SocketId) -> Option<&mut Socket> {
-        let session = self.session.as_mut()?;
-        let follower = session
-            .follower
-            .as_mut()
-            .map(|follower| &mut follower.socket);
-        let blob = self
-            .blob_connection
-            .as_mut()
-            .map(|connection| &mut connection.socket);
-        [Some(&mut session.socket), follower, blob]
-            .into_iter()
-            .flatten()
+        let sockets = self.session.iter_mut().flat_map(|session| {
+            let follower = session
+                .follower
+                .as_mut()
+                .map(|follower| &mut follower.socket);
+            std::iter::once(&mut session.socket).chain(follower)
+        });
+        sockets
+            .chain(&mut self.dialer.probes)
             .find(|socket| socket.id == id)
     }
 
@@ -287,8 +320,9 @@ impl SyncClient {
         if !self.requests.is_empty() || self.has_background_download {
             self.linger_deadline_ms = now_ms + SESSION_LINGER_MS;
         } else if self.live_until.is_none() && now_ms >= self.linger_deadline_ms {
-            if let Some(socket) = self.end_session() {
-                socket.close(&mut self.transport);
+            match self.end_session() {
+                Some(socket) => self.dialer.close_socket(&mut self.transport, socket),
+                None => self.dialer.close_probes(&mut self.transport),
             }
             return;
         }
@@ -300,9 +334,9 @@ impl SyncClient {
             let is_host_lost = matches!(failure, Failure::Error(SyncError::Unavailable(_)));
             let socket = self.end_session();
             let is_urgent = !self.requests.is_empty();
-            if let Some(error) =
-                self.session_dialer
-                    .handle_failure(&mut self.transport, socket, failure, is_urgent)
+            if let Some(error) = self
+                .dialer
+                .handle_failure(&mut self.transport, socket, failure)
             {
                 if !matches!(error, SyncError::Unavailable(_)) {
                     self.requests.fail_all(&mut self.transport, &error);
@@ -311,17 +345,15 @@ impl SyncClient {
                 self.status.last_error = Some(error);
             }
             if let Some(hint) = hint.filter(|_| is_host_lost) {
-                self.session_dialer
+                self.dialer
                     .apply_failover_hint(&mut self.transport, hint, is_urgent);
             }
         }
+        let last_error = self.get_last_error();
         self.requests
-            .fail_expired(&mut self.transport, self.status.last_error.as_ref());
+            .fail_expired(&mut self.transport, last_error.as_ref());
         if let Some(session) = &mut self.session {
             session.flush_output(&mut self.transport, !self.requests.is_empty());
-        }
-        if let Some(connection) = &mut self.blob_connection {
-            connection.socket.flush_output(&mut self.transport, true);
         }
     }
 
@@ -333,23 +365,22 @@ impl SyncClient {
     pub fn get_deadline_ms(&self) -> Option<u64> {
         let now_ms = self.transport.now_ms;
         let Some(session) = &self.session else {
-            let retry_ms = self
-                .needs_session()
-                .then_some(self.session_dialer.retry_ms)?;
+            let retry_ms = self.needs_session().then_some(self.dialer.retry_ms)?;
             return Some(
                 retry_ms
-                    .min(self.requests.get_deadline_ms().unwrap_or(u64::MAX))
+                    .min(
+                        self.requests
+                            .get_deadline_ms(&self.transport)
+                            .unwrap_or(u64::MAX),
+                    )
                     .max(now_ms),
             );
         };
         let deadlines = [
             self.has_buffered_frames.then_some(now_ms),
-            self.requests.get_deadline_ms(),
+            self.requests.get_deadline_ms(&self.transport),
             (!self.is_active()).then_some(self.linger_deadline_ms),
-            match &self.blob_connection {
-                Some(connection) => Some(connection.socket.get_deadline_ms(now_ms)),
-                None => session.needs_blobs().then_some(self.blob_dialer.retry_ms),
-            },
+            self.dialer.get_probe_deadline_ms(now_ms),
         ];
         Some(
             deadlines
@@ -363,8 +394,12 @@ impl SyncClient {
     pub fn get_status(&self) -> SyncStatus {
         SyncStatus {
             is_connected: self.live_until.is_some()
-                && self.session.as_ref().is_some_and(|session| session.is_open),
+                && self
+                    .session
+                    .as_ref()
+                    .is_some_and(|session| session.is_open && !session.socket.is_suspected()),
             bytes_sent: self.transport.bytes_sent,
+            last_error: self.get_last_error(),
             ..self.status.clone()
         }
     }
@@ -380,12 +415,19 @@ impl SyncClient {
     fn advance_session(&mut self, store: &mut dyn ReplicaStore) -> Result<(), Failure> {
         if self.session.is_some() {
             self.receive_and_store(store)?;
-        } else if self.needs_session() && self.session_dialer.retry_ms <= self.transport.now_ms {
+            self.advance_probes();
+        }
+        if self.session.is_none()
+            && self.needs_session()
+            && self.dialer.retry_ms <= self.transport.now_ms
+        {
             let state = store.get_sync_state()?;
-            let socket = self.session_dialer.open_socket(&mut self.transport)?;
+            let socket = self.dialer.open_socket(&mut self.transport)?;
             let inbox = Inbox::new(state, std::mem::take(&mut self.reassembly));
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
             session.may_adopt_cluster = self.may_adopt_cluster;
+            session.inbox.blobs = *self.blob_download.take().unwrap_or_default();
+            session.uploader.was_interrupted = self.was_upload_interrupted;
             self.session = Some(session.into());
         }
         let is_active = self.is_active();
@@ -394,7 +436,7 @@ impl SyncClient {
         };
         if is_active {
             session
-                .erasure_check
+                .redaction_check
                 .start_if_due(self.transport.now_ms, store)?;
             session.uploader.send_uploads(
                 self.transport.now_ms,
@@ -406,9 +448,15 @@ impl SyncClient {
         }
         let is_files_first =
             self.live_until == Some(Until::Files) || self.requests.has_files_goal();
+        let stored = session.inbox.stored;
         session.control_download(&mut self.transport, store, &self.requests, is_files_first)?;
+        // Another process is downloading for the store.
+        if session.inbox.stored != stored {
+            self.transport.progress_ms = self.transport.now_ms;
+        }
         session.set_subscribed(self.live_until.is_some());
         self.requests.send_barrier(&mut session.socket);
+        session.send_blob_requests(self.transport.now_ms, store)?;
         if let Some(refusal) = session.uploader.get_write_refusal() {
             self.status.last_error = Some(refusal);
         }
@@ -444,17 +492,15 @@ impl SyncClient {
             &mut self.status,
         );
         session.inbox.start_batch(now_ms);
-        session.inbox.blobs.find_missing(store)?;
+
         if session.is_open {
-            self.session_dialer.reset_backoff();
+            if !session.socket.is_suspected() {
+                self.dialer.reset_backoff();
+            }
             session.send_state_hash(&mut self.state_hash_report);
+            session.handle_blob_responses(&mut self.transport, store)?;
         }
-        if received.is_ok() {
-            self.transfer_blobs(store)?;
-        }
-        let Some(session) = &mut self.session else {
-            return Ok(());
-        };
+
         // Credit goes out a turn before the commit, so the next entries arrive during the commit.
         let is_deferred = !was_due && session.inbox.has_downloads() && session.has_output();
         if let Some(commit_ms) = session.inbox.get_commit_ms()
@@ -479,67 +525,49 @@ impl SyncClient {
         received
     }
 
-    /// Runs the blob connection while the session needs it. Its transient failures leave the
-    /// session open.
-    fn transfer_blobs(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
-        let Some(session) = &mut self.session else {
-            return Ok(());
+    /// Ends the session if a probe has found a better connection.
+    fn advance_probes(&mut self) {
+        let Some(session) = &self.session else {
+            return;
         };
-        let keepalive = match &mut self.blob_connection {
-            Some(connection) => connection.socket.check_keepalive(self.transport.now_ms),
-            None if session.needs_blobs() && self.blob_dialer.retry_ms <= self.transport.now_ms => {
-                let socket = self.blob_dialer.open_socket(&mut self.transport)?;
-                self.blob_connection = Some(BlobConnection::new(socket).into());
-                Ok(())
-            }
-            None => Ok(()),
+        let relocation = match self.live_until {
+            None => Relocation::Never,
+            Some(_) if self.requests.is_empty() && session.is_idle() => Relocation::Now,
+            Some(_) => Relocation::Later,
         };
-        let Some(mut connection) = self.blob_connection.take() else {
-            return Ok(());
-        };
-        let result = keepalive.map_err(Failure::from).and_then(|()| {
-            connection.advance_transfers(
-                store,
-                self.thread.get_project(),
-                &mut session.uploader.blobs,
-                &mut session.inbox.blobs,
-                &mut session.erasure_check,
-            )
-        });
-        match result {
-            Ok(has_succeeded) => {
-                if has_succeeded {
-                    self.blob_dialer.reset_backoff();
-                }
-                if session.needs_blobs() {
-                    self.blob_connection = Some(connection);
-                } else {
-                    connection.socket.close(&mut self.transport);
-                }
-            }
-            Err(failure) => match self.blob_dialer.handle_failure(
-                &mut self.transport,
-                Some(connection.socket),
-                failure,
-                !self.requests.is_empty(),
-            ) {
-                Some(error @ SyncError::Unavailable(_)) => self.status.last_error = Some(error),
-                Some(error) => return Err(error),
-                None => {}
-            },
+        let successor = session.failover_hint.successor.as_ref();
+        if self
+            .dialer
+            .advance_probes(&mut self.transport, &session.socket, successor, relocation)
+            && let Some(socket) = self.end_session()
+        {
+            socket.close(&mut self.transport);
         }
-        Ok(())
+    }
+
+    /// Returns what delays the session now, or else why the last one ended.
+    fn get_last_error(&self) -> Option<SyncError> {
+        let session = self.session.as_ref();
+        let delay = session.and_then(|session| {
+            session
+                .socket
+                .get_silence_error()
+                .or_else(|| session.blobs.get_error())
+        });
+        delay.or_else(|| self.status.last_error.clone())
     }
 
     /// Drops the session and closes its other connections. Returns its socket, to be closed.
     fn end_session(&mut self) -> Option<Socket> {
         self.requests.restart_requests();
-        if let Some(connection) = self.blob_connection.take() {
-            connection.socket.close(&mut self.transport);
-        }
+
         let mut session = self.session.take()?;
         session.close_follower(&mut self.transport);
         self.reassembly = session.inbox.reassembly;
+        self.blob_download = Some(session.inbox.blobs.into_interrupted().into());
+        if session.is_open {
+            self.was_upload_interrupted = session.uploader.is_waiting_for_host();
+        }
         Some(session.socket)
     }
 }

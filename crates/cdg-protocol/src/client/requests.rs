@@ -6,7 +6,9 @@ use rustc_hash::FxHashMap;
 
 use super::session::Session;
 use super::socket::{Socket, Transport};
-use super::{ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, Until};
+use super::{
+    ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
+};
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
 
@@ -20,7 +22,7 @@ struct SyncRequest {
     id: u64,
     goal: Goal,
     start_ms: u64,
-    deadline_ms: u64,
+    timeout: SyncTimeout,
     start_status: SyncStatus,
     /// The deltas that must still be acknowledged. `None` until they are first listed.
     unacknowledged: Option<Vec<DeltaRange>>,
@@ -33,6 +35,14 @@ struct SyncRequest {
 }
 
 impl SyncRequest {
+    fn get_deadline_ms(&self, transport: &Transport) -> u64 {
+        let (start_ms, duration) = match self.timeout {
+            SyncTimeout::Deadline(duration) => (self.start_ms, duration),
+            SyncTimeout::Silence(duration) => (self.start_ms.max(transport.progress_ms), duration),
+        };
+        start_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
+    }
+
     fn create_report(&self, now_ms: u64, status: &SyncStatus) -> SyncReport {
         let get_elapsed_ms =
             |time_ms: Option<u64>| time_ms.unwrap_or(now_ms).saturating_sub(self.start_ms);
@@ -63,8 +73,11 @@ impl SyncRequests {
         self.pending.is_empty()
     }
 
-    pub fn get_deadline_ms(&self) -> Option<u64> {
-        self.pending.iter().map(|request| request.deadline_ms).min()
+    pub fn get_deadline_ms(&self, transport: &Transport) -> Option<u64> {
+        self.pending
+            .iter()
+            .map(|request| request.get_deadline_ms(transport))
+            .min()
     }
 
     /// Returns whether a sync is waiting only for files.
@@ -96,7 +109,7 @@ impl SyncRequests {
     pub fn add_request(
         &mut self,
         now_ms: u64,
-        timeout_ms: u64,
+        timeout: SyncTimeout,
         goal: Goal,
         start_status: SyncStatus,
     ) -> u64 {
@@ -105,7 +118,7 @@ impl SyncRequests {
             id: self.last_id,
             goal,
             start_ms: now_ms,
-            deadline_ms: now_ms.saturating_add(timeout_ms),
+            timeout,
             start_status,
             unacknowledged: None,
             is_barrier_sent: false,
@@ -229,17 +242,23 @@ impl SyncRequests {
     }
 
     pub fn fail_expired(&mut self, transport: &mut Transport, last_error: Option<&SyncError>) {
-        for request in self
-            .pending
-            .extract_if(.., |request| request.deadline_ms <= transport.now_ms)
-        {
+        let expired = self.pending.extract_if(.., |request| {
+            request.get_deadline_ms(transport) <= transport.now_ms
+        });
+        for request in Vec::from_iter(expired) {
             let cause = last_error
                 .map(|error| format!(": {error}"))
                 .unwrap_or_default();
-            let message = format!(
-                "sync did not finish within {} ms{cause}",
-                request.deadline_ms - request.start_ms
-            );
+            let message = match request.timeout {
+                SyncTimeout::Deadline(duration) => format!(
+                    "sync did not finish within {} ms{cause}",
+                    duration.as_millis()
+                ),
+                SyncTimeout::Silence(duration) => format!(
+                    "sync made no progress for {} ms{cause}",
+                    duration.as_millis()
+                ),
+            };
             transport.outputs.push_back(ClientOutput::SyncFinished {
                 request: request.id,
                 result: Err(SyncError::Unavailable(message)),

@@ -1,8 +1,8 @@
 //! A session with the thread's host. It holds nothing that the next session cannot recover from
 //! the store.
 
+use super::blobs::{BlobPipeline, RedactionCheck, Transfers};
 use super::dialer::Failure;
-use super::erasure_check::ErasureCheck;
 use super::follower::FollowerConnection;
 use super::inbox::Inbox;
 use super::lease::LeaseState;
@@ -25,7 +25,7 @@ pub struct Session {
     pub may_adopt_cluster: bool,
     /// The cluster's timeline, while the store's blobs are being offered on it.
     new_timeline: Option<u64>,
-    failover_hint: FailoverHint,
+    pub failover_hint: FailoverHint,
     delivery: Delivery,
     /// The number of the host's latest delegation.
     delegation_number: u64,
@@ -35,7 +35,8 @@ pub struct Session {
     pub uploader: Uploader,
     pub inbox: Inbox,
     pub transcripts: TranscriptFetcher,
-    pub erasure_check: ErasureCheck,
+    pub redaction_check: RedactionCheck,
+    pub blobs: BlobPipeline,
 }
 
 impl Session {
@@ -47,6 +48,7 @@ impl Session {
             position: inbox.get_position(),
         })));
         Self {
+            redaction_check: RedactionCheck::new(&thread),
             thread,
             socket,
             follower: None,
@@ -62,7 +64,7 @@ impl Session {
             uploader: Uploader::new(piece_bytes),
             inbox,
             transcripts: TranscriptFetcher::default(),
-            erasure_check: ErasureCheck::default(),
+            blobs: BlobPipeline::default(),
         }
     }
 
@@ -77,7 +79,7 @@ impl Session {
 
     /// Repeats the checks that each sync needs.
     pub fn prepare_sync(&mut self) {
-        self.erasure_check.schedule_now();
+        self.redaction_check.schedule_now();
         self.uploader.prepare_sync();
         self.inbox.cancel_backoff();
         self.lease.is_store_ahead = true;
@@ -88,7 +90,7 @@ impl Session {
     pub fn is_reconciled(&self) -> bool {
         self.new_timeline.is_none()
             && !self.uploader.has_fills()
-            && !self.erasure_check.is_running()
+            && !self.redaction_check.is_running()
     }
 
     pub fn has_pending_transcripts(&self) -> bool {
@@ -187,7 +189,7 @@ impl Session {
         requests: &mut SyncRequests,
         status: &mut SyncStatus,
     ) -> Result<(), Failure> {
-        self.socket.check_keepalive(transport.now_ms)?;
+        self.socket.check_keepalive(transport);
         self.receive_from_follower(transport);
         while !self.inbox.is_full()
             && let Some(frame) = self.socket.receive_frame()?
@@ -243,6 +245,7 @@ impl Session {
                 ServerFrame::DigestMismatch { accepted_count } => {
                     self.uploader.handle_digest_mismatch(accepted_count)
                 }
+                ServerFrame::Response { id, result } => self.blobs.add_response(id, result),
                 ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
                 ServerFrame::Delegate {
                     address,
@@ -285,6 +288,7 @@ impl Session {
             self.new_timeline = Some(timeline);
             status.new_timeline_count += 1;
             if info.has_write_role {
+                self.uploader.blobs.is_restoring = true;
                 for header in store.list_blob_headers()? {
                     self.uploader.blobs.add_header(&header);
                 }
@@ -332,7 +336,7 @@ impl Session {
         if self.delivery == Delivery::Paused {
             return;
         }
-        if address.is_empty() {
+        if address.is_empty() || self.socket.is_only_route() {
             address.clone_from(&self.socket.address);
         }
         if self
@@ -358,7 +362,7 @@ impl Session {
             return;
         };
         let was_fetching = follower.is_fetching();
-        let result = follower.receive_entries(transport.now_ms, &mut self.inbox);
+        let result = follower.receive_entries(transport, &mut self.inbox);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {
             self.send_resume(result.is_err());
         }
@@ -386,7 +390,10 @@ impl Session {
         self.inbox.expects_acknowledgement = self.uploader.is_waiting_for_host();
         self.socket.flush_output(
             transport,
-            has_requests || !self.is_open || self.uploader.is_waiting_for_host(),
+            has_requests
+                || !self.is_open
+                || self.uploader.is_waiting_for_host()
+                || self.blobs.is_waiting_for_node(),
         );
         if let Some(follower) = &mut self.follower {
             follower
@@ -403,18 +410,57 @@ impl Session {
                 .is_some_and(|follower| follower.socket.has_output())
     }
 
-    pub fn needs_blobs(&self) -> bool {
-        !(self.uploader.blobs.is_finished() && self.inbox.blobs.is_finished())
-            || self.erasure_check.is_running()
+    /// Returns whether another connection could take over without repeating any work.
+    pub fn is_idle(&self) -> bool {
+        self.uploader.is_idle()
+            && !(self.blobs.is_waiting_for_node()
+                || self.is_fetching()
+                || self.inbox.expects_items()
+                || self.inbox.has_downloads()
+                || self.inbox.has_acknowledgements)
+    }
+
+    pub fn handle_blob_responses(
+        &mut self,
+        transport: &mut Transport,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), SyncError> {
+        let mut transfers = Transfers {
+            upload: &mut self.uploader.blobs,
+            download: &mut self.inbox.blobs,
+            redaction_check: &mut self.redaction_check,
+        };
+        self.blobs
+            .handle_responses(transport, store, &mut transfers)
+    }
+
+    pub fn send_blob_requests(
+        &mut self,
+        now_ms: u64,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), SyncError> {
+        let mut transfers = Transfers {
+            upload: &mut self.uploader.blobs,
+            download: &mut self.inbox.blobs,
+            redaction_check: &mut self.redaction_check,
+        };
+        self.blobs.send_requests(
+            now_ms,
+            &mut self.socket,
+            store,
+            self.thread.get_project(),
+            &mut transfers,
+        )
     }
 
     /// `is_uploading` is false while the session only lingers.
     pub fn get_deadline_ms(&self, now_ms: u64, is_uploading: bool) -> u64 {
         let deadlines = [
             self.inbox.get_commit_ms(),
+            self.blobs.get_deadline_ms(now_ms),
             self.lease.get_deadline_ms(),
             self.transcripts.get_deadline_ms(),
-            self.erasure_check
+            self.redaction_check
                 .get_deadline_ms()
                 .filter(|_| is_uploading),
             self.uploader

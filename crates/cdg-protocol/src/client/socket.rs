@@ -1,21 +1,24 @@
-//! One connection of the client: its buffers, its codecs and its keepalive.
+//! One connection of the client: its buffers, its codecs, its backpressure and its keepalive.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use bytes::BytesMut;
 
 use super::{ClientOutput, SocketId, SyncError};
 use crate::cursor::mix_bits;
-use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, ServerFrame};
+use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame};
 
 /// The silence after which the client pings, while it expects a reply.
 const BUSY_PING_INTERVAL_MS: u64 = 400;
-/// The same for an idle connection. It doubles with each ping until other frames arrive, because a
-/// node may have tens of thousands of idle connections.
-const MIN_IDLE_PING_INTERVAL_MS: u64 = 2000;
-const MAX_IDLE_PING_INTERVAL_MS: u64 = 16_000;
-/// The time allowed for the reply to a ping, and for each of connecting and the first reply.
+const IDLE_PING_INTERVAL_MS: u64 = 3000;
+/// The time allowed for the reply to a ping, beyond two round trips.
 pub const RESPONSE_TIMEOUT_MS: u64 = 1100;
+const MAX_ROUND_TRIP_MS: u64 = 5000;
+const MIN_BATCH_BYTES: usize = 16 << 10;
+/// A batch is what the socket has taken in one such interval.
+const BATCH_INTERVAL_MS: u64 = 500;
+const MAX_BACKOFF_MS: u64 = 3000;
 
 /// What all of a client's sockets share.
 pub struct Transport {
@@ -23,6 +26,8 @@ pub struct Transport {
     pub token: String,
     pub outputs: VecDeque<ClientOutput>,
     pub bytes_sent: u64,
+    /// The last time that any transfer advanced. Handshakes, pongs and refusals do not count.
+    pub progress_ms: u64,
     last_socket: SocketId,
     random_state: u64,
 }
@@ -34,6 +39,7 @@ impl Transport {
             token,
             outputs: VecDeque::new(),
             bytes_sent: 0,
+            progress_ms: 0,
             last_socket: 0,
             random_state: seed,
         }
@@ -44,9 +50,17 @@ impl Transport {
         self.random_state = mix_bits(self.random_state);
         self.random_state % (max + 1)
     }
+
+    /// Returns the delay before a retry of something that has been failing since `start_ms`. It is
+    /// a random fraction of that time, so it grows exponentially.
+    pub fn draw_backoff_ms(&mut self, start_ms: u64, min_delay_ms: u64) -> u64 {
+        let delay_ms = (self.now_ms.saturating_sub(start_ms) / 12).max(min_delay_ms);
+        let delay_ms = delay_ms.min(MAX_BACKOFF_MS / 2);
+        delay_ms + self.draw_number(delay_ms)
+    }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Keepalive {
     Quiet {
         since_ms: u64,
@@ -55,16 +69,24 @@ enum Keepalive {
     /// sent it, so that a slow store is not mistaken for a silent node.
     Probing,
     Waiting {
-        deadline_ms: u64,
+        since_ms: u64,
+    },
+    Suspected {
+        since_ms: u64,
     },
 }
 
 pub struct Socket {
     pub id: SocketId,
     pub address: String,
-    is_connected: bool,
+    pub is_connected: bool,
+    /// Whether a frame other than a refusal has arrived.
+    pub has_answered: bool,
+    /// The host, if the node relays the session and has named it.
+    pub host_hint: Option<String>,
+    is_site_node: bool,
     /// The error that closed the socket. It is reported after the buffered frames.
-    error: Option<SyncError>,
+    pub error: Option<SyncError>,
     /// The start of the next frame.
     input: BytesMut,
     frames: VecDeque<ServerFrame>,
@@ -72,16 +94,22 @@ pub struct Socket {
     encoder: ClientEncoder,
     decoder: ClientDecoder,
     has_new_input: bool,
+    has_progress: bool,
     is_busy: bool,
     keepalive: Keepalive,
-    idle_ping_interval_ms: u64,
-    timeout_ms: u64,
-    pub is_timed_out: bool,
+    /// Includes queueing. It follows an increase at once, and a decrease gradually.
+    round_trip_ms: u64,
+    /// What the driver holds, and the kernel has not taken.
+    pub unsent_bytes: usize,
+    /// Whether the last turn ended without send capacity.
+    was_full: bool,
+    /// The current batch interval, the bytes sent in it, and those sent in the one before.
+    recent_output: (u64, usize, usize),
 }
 
 impl Socket {
     /// Starts to connect, and queues the Hello frame.
-    pub fn connect(transport: &mut Transport, address: String, timeout_ms: u64) -> Self {
+    pub fn connect(transport: &mut Transport, address: String) -> Self {
         transport.last_socket += 1;
         let id = transport.last_socket;
         transport.outputs.push_back(ClientOutput::Connect {
@@ -92,6 +120,9 @@ impl Socket {
             id,
             address,
             is_connected: false,
+            has_answered: false,
+            host_hint: None,
+            is_site_node: false,
             error: None,
             input: BytesMut::new(),
             frames: VecDeque::new(),
@@ -99,11 +130,13 @@ impl Socket {
             encoder: ClientEncoder::default(),
             decoder: ClientDecoder::default(),
             has_new_input: false,
+            has_progress: false,
             is_busy: true,
             keepalive: Keepalive::Probing,
-            idle_ping_interval_ms: MIN_IDLE_PING_INTERVAL_MS,
-            timeout_ms,
-            is_timed_out: false,
+            round_trip_ms: 0,
+            unsent_bytes: 0,
+            was_full: false,
+            recent_output: (0, 0, 0),
         };
         socket.send_frame(&ClientFrame::Hello {
             token: transport.token.clone(),
@@ -128,10 +161,27 @@ impl Socket {
         self.input.extend_from_slice(bytes);
         while self.error.is_none() {
             match self.decoder.decode_frame(&mut self.input) {
-                Ok(Some(frame)) => self.frames.push_back(frame),
+                Ok(Some(frame)) => self.add_frame(frame),
                 Ok(None) => break,
                 Err(error) => self.error = Some(SyncError::from_protocol_violation(error)),
             }
+        }
+        self.has_progress |= !self.input.is_empty();
+    }
+
+    fn add_frame(&mut self, frame: ServerFrame) {
+        use ServerFrame::{
+            Acknowledged, Item, Piece, PieceStored, Pong, Progress, Refused, Relayed,
+        };
+        self.has_answered |= !matches!(frame, Refused(_) | Relayed { .. });
+        self.has_progress |= matches!(
+            frame,
+            Acknowledged { .. } | Item { .. } | Piece { .. } | PieceStored { .. } | Progress
+        );
+        match frame {
+            Pong | Progress => {}
+            Relayed { host } => (self.is_site_node, self.host_hint) = (host.is_none(), host),
+            frame => self.frames.push_back(frame),
         }
     }
 
@@ -148,54 +198,85 @@ impl Socket {
         self.encoder.encode_frame(frame, &mut self.output);
     }
 
+    /// Returns the size for a bulk frame, which the link carries within a second or two.
+    pub fn get_batch_bytes(&self) -> usize {
+        let (_, current_bytes, previous_bytes) = self.recent_output;
+        (current_bytes.max(previous_bytes) / 4).clamp(MIN_BATCH_BYTES, MAX_PIECE_BYTES)
+    }
+
+    /// Returns whether a bulk frame may be queued. A turn follows when this becomes true again.
+    pub fn has_send_capacity(&self) -> bool {
+        self.unsent_bytes + self.output.len() < 2 * self.get_batch_bytes()
+    }
+
     /// Returns the next frame. Credit requests are answered here, so a node sends more only as
     /// fast as the client consumes frames.
     pub fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
         loop {
             match self.frames.pop_front() {
-                Some(ServerFrame::Pong) => {
-                    self.idle_ping_interval_ms =
-                        (2 * self.idle_ping_interval_ms).min(MAX_IDLE_PING_INTERVAL_MS);
-                }
-                Some(ServerFrame::Progress | ServerFrame::Relayed { .. }) => {}
                 Some(ServerFrame::CreditRequest(byte_count)) => {
                     self.send_frame(&ClientFrame::Credit(byte_count))
                 }
-                Some(frame) => {
-                    self.idle_ping_interval_ms = MIN_IDLE_PING_INTERVAL_MS;
-                    return Ok(Some(frame));
-                }
+                Some(frame) => return Ok(Some(frame)),
                 None => return self.error.clone().map_or(Ok(None), Err),
             }
         }
     }
 
-    /// Pings a silent node, and fails if it stays silent. Call it once in each turn, before any
-    /// other use of the socket.
-    pub fn check_keepalive(&mut self, now_ms: u64) -> Result<(), SyncError> {
-        if std::mem::take(&mut self.has_new_input) {
+    /// Pings a silent node, and suspects it if it stays silent. Call it once in each turn, before
+    /// any other use of the socket.
+    pub fn check_keepalive(&mut self, transport: &mut Transport) {
+        let now_ms = transport.now_ms;
+        if mem::take(&mut self.has_progress) {
+            transport.progress_ms = now_ms;
+        }
+        if mem::take(&mut self.has_new_input) {
+            if let Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms } =
+                self.keepalive
+            {
+                let sample_ms = MAX_ROUND_TRIP_MS.min(now_ms.saturating_sub(since_ms));
+                self.round_trip_ms = sample_ms.max(sample_ms.midpoint(self.round_trip_ms));
+            }
             self.keepalive = Keepalive::Quiet { since_ms: now_ms };
         }
-        if now_ms < self.get_deadline_ms(now_ms) {
-            return Ok(());
+        if now_ms < self.get_keepalive_ms(now_ms) {
+            return;
         }
         self.keepalive = match self.keepalive {
             Keepalive::Quiet { .. } => {
                 self.send_frame(&ClientFrame::Ping);
                 Keepalive::Probing
             }
-            Keepalive::Probing => Keepalive::Waiting {
-                deadline_ms: now_ms + self.timeout_ms,
-            },
-            Keepalive::Waiting { .. } => {
-                self.is_timed_out = true;
-                return Err(SyncError::Unavailable(format!(
-                    "{} did not respond within {} ms",
-                    self.address, self.timeout_ms
-                )));
+            Keepalive::Probing => Keepalive::Waiting { since_ms: now_ms },
+            Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms } => {
+                Keepalive::Suspected { since_ms }
             }
         };
-        Ok(())
+    }
+
+    /// Returns the silence after a ping that makes the node suspected.
+    pub fn get_timeout_ms(&self) -> u64 {
+        RESPONSE_TIMEOUT_MS + 2 * self.round_trip_ms
+    }
+
+    /// Returns whether the server is a site node or an HTTP ingress, whose clients dial no other node.
+    pub fn is_only_route(&self) -> bool {
+        self.is_site_node || self.address.starts_with("https://")
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        matches!(self.keepalive, Keepalive::Suspected { .. })
+    }
+
+    pub fn get_silence_error(&self) -> Option<SyncError> {
+        let create_error = || {
+            SyncError::Unavailable(format!(
+                "{} did not respond within {} ms",
+                self.address,
+                self.get_timeout_ms()
+            ))
+        };
+        self.is_suspected().then(create_error)
     }
 
     /// Ends a turn: hands the queued bytes to the driver. `is_busy` is whether a reply is expected.
@@ -206,14 +287,25 @@ impl Socket {
         {
             *since_ms = transport.now_ms;
         }
-        self.is_busy = is_busy;
-        if self.has_output() {
-            transport.bytes_sent += self.output.len() as u64;
-            transport.outputs.push_back(ClientOutput::Send {
-                socket: self.id,
-                bytes: std::mem::take(&mut self.output),
-            });
+        (self.is_busy, self.was_full) = (is_busy, !self.has_send_capacity());
+        if !self.has_output() {
+            return;
         }
+        let (interval, byte_count) = (transport.now_ms / BATCH_INTERVAL_MS, self.output.len());
+        self.recent_output = match self.recent_output {
+            (last, current_bytes, previous_bytes) if last == interval => {
+                (interval, current_bytes + byte_count, previous_bytes)
+            }
+            (last, previous_bytes, _) if last + 1 == interval => {
+                (interval, byte_count, previous_bytes)
+            }
+            _ => (interval, byte_count, 0),
+        };
+        transport.bytes_sent += byte_count as u64;
+        transport.outputs.push_back(ClientOutput::Send {
+            socket: self.id,
+            bytes: mem::take(&mut self.output),
+        });
     }
 
     pub fn has_output(&self) -> bool {
@@ -221,11 +313,19 @@ impl Socket {
     }
 
     pub fn get_deadline_ms(&self, now_ms: u64) -> u64 {
+        if self.was_full && self.has_send_capacity() {
+            return now_ms;
+        }
+        self.get_keepalive_ms(now_ms)
+    }
+
+    fn get_keepalive_ms(&self, now_ms: u64) -> u64 {
         match self.keepalive {
             Keepalive::Quiet { since_ms } if self.is_busy => since_ms + BUSY_PING_INTERVAL_MS,
-            Keepalive::Quiet { since_ms } => since_ms + self.idle_ping_interval_ms,
+            Keepalive::Quiet { since_ms } => since_ms + IDLE_PING_INTERVAL_MS,
             Keepalive::Probing => now_ms,
-            Keepalive::Waiting { deadline_ms } => deadline_ms,
+            Keepalive::Waiting { since_ms } => since_ms + self.get_timeout_ms(),
+            Keepalive::Suspected { .. } => u64::MAX,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the client state machine needs from a replica's store.
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, DecodeError, Run, RunHeader};
+use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 
 use super::SyncState;
@@ -154,8 +154,14 @@ pub trait ReplicaStore {
         Ok(false)
     }
 
-    /// Erases those of `ids` that are stored, because the cluster has erased them.
-    fn erase_blobs(&mut self, _ids: &[BlobId]) -> Result<(), StoreError> {
+    /// Erases those of `ids` that are stored, and `ranges`, because the cluster has erased them. The
+    /// store keeps the ranges, and also applies them to a blob that is saved later.
+    fn erase_blobs(&mut self, _ids: &[BlobId], _ranges: &[BlobRange]) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    /// Lists the redacted ranges of a blob.
+    fn list_blob_ranges(&mut self, _id: &BlobId) -> Result<Vec<BlobRange>, StoreError> {
+        Ok(Vec::new())
     }
 }

@@ -12,7 +12,7 @@ use cdg_delta::{BlobId, Chunk, DecodeError, Run, join_runs};
 use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
 
-use super::blob_upload::BlobUpload;
+use super::blobs::BlobUpload;
 use super::{Payload, ReplicaStore, StoreError};
 use crate::slicing::{RunCollector, get_decoded_bytes, partition_runs};
 use crate::wire::{BlobKind, ClientFrame, RunDigest, Upload, Uploaders, is_live_size, list_blobs};

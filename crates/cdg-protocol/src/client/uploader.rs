@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::blob_upload::BlobUpload;
+use super::blobs::BlobUpload;
 use super::socket::Socket;
 use super::upload_queue::{QueuedUpload, SentDeltas, UploadQueue};
 use super::{ReplicaStore, SyncError};
@@ -61,6 +61,9 @@ pub struct Uploader {
     /// The entries whose transcripts the host lacks, and that the store may be able to fill.
     missing_transcripts: BTreeMap<u64, DeltaRanges>,
     piece_bytes: usize,
+    /// Whether the previous session ended during an upload. Any chunk that the link cannot carry
+    /// quickly then travels in pieces, so that repeated interruptions still allow progress.
+    pub was_interrupted: bool,
     /// The hash of the first queued chunk and its sent bytes, while it travels in pieces.
     transfer: Option<(ContentHash, usize)>,
     /// Whether the host was asked for its stored pieces. Only the first large chunk can have any.
@@ -263,7 +266,7 @@ impl Uploader {
         socket: &mut Socket,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
-        while self.has_window() && self.blobs.is_finished() {
+        while socket.has_send_capacity() && self.has_window() && self.blobs.is_finished() {
             if !self.queue.uploads.is_empty() {
                 self.send_next_frame(socket);
             } else if !self.is_drained {
@@ -302,7 +305,9 @@ impl Uploader {
     /// Sends the first queued upload, or its next piece.
     fn send_next_frame(&mut self, socket: &mut Socket) {
         let bytes = self.queue.uploads[0].get_chunk_bytes();
-        let is_large = self.transfer.is_some() || bytes.len() > self.piece_bytes;
+        let is_large = self.transfer.is_some()
+            || bytes.len() > self.piece_bytes
+            || (self.was_interrupted && bytes.len() > socket.get_batch_bytes());
         if is_large && self.send_piece(socket, &bytes) {
             return;
         }
@@ -346,7 +351,7 @@ impl Uploader {
         }
         // The reply to an empty piece says where an interrupted upload has stopped.
         let piece_bytes = if std::mem::replace(&mut self.has_probed, true) {
-            self.piece_bytes
+            self.piece_bytes.min(socket.get_batch_bytes())
         } else {
             0
         };

@@ -5,16 +5,12 @@
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
 //! 't' thread 0 'p' item end_byte    piece of a large chunk
 //! 'w' thread 0 kind number          empty: that key of the thread has background work
-//! 'b' project 0 'm' blob_id         marker: the blob is stored or was redacted
-//! 'b' project 0 'r' blob_id         empty: the blob was redacted
-//! 'b' project 0 'v' blob_id         compressed blob
+//! 'A', 'B', 'b'                     blobs: see the module `blobs`
 //! 'z'                               erasure version
 //! ```
 //!
 //! A backup scans a changing shard in ascending order. Checkpoints sort before their entries, and
 //! entries before their pieces and records, so it never holds one without what that needs.
-
-use cdg_delta::BlobId;
 
 use crate::ThreadName;
 use crate::store::{WriteBatch, WriteOperation};
@@ -103,16 +99,4 @@ pub fn build_piece_key(thread: &ThreadName, number: u64, end_byte: u32) -> Vec<u
         &end_byte.to_be_bytes(),
     ]
     .concat()
-}
-
-pub fn build_blob_key(project: &str, id: &BlobId) -> Vec<u8> {
-    [b"b", project.as_bytes(), b"\0v", &id.0].concat()
-}
-
-pub fn build_blob_marker_key(project: &str, id: &BlobId) -> Vec<u8> {
-    [b"b", project.as_bytes(), b"\0m", &id.0].concat()
-}
-
-pub fn build_redacted_blob_key(project: &str, id: &BlobId) -> Vec<u8> {
-    [b"b", project.as_bytes(), b"\0r", &id.0].concat()
 }

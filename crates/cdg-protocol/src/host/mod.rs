@@ -42,6 +42,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use self::blobs::BlobService;
+pub use self::blobs::is_blob_erasure_key;
 use self::cache::Cache;
 pub use self::config::{HostConfig, HostMetrics};
 use self::delegation::Balancer;
@@ -51,7 +53,7 @@ use self::joining::JoinQueue;
 pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
 use self::outbox::{Credit, Outbox};
-use self::requests::RequestQueue;
+
 use self::scheduler::Scheduler;
 use self::sessions::{Session, SessionKind};
 use self::shards::Shard;
@@ -59,7 +61,7 @@ pub use self::shards::ShardRoute;
 use self::thread_table::{ThreadId, ThreadTable};
 use self::uploads::UploadStep;
 use crate::store::WriteBatch;
-use crate::wire::{ClientFrame, ServerFrame};
+use crate::wire::{ClientFrame, Request, ServerFrame};
 use crate::{ClusterIdentity, Identity, Refusal, ShardId};
 
 /// How long a client waits for a node that has just started to learn the cluster's timeline.
@@ -83,6 +85,14 @@ pub enum HostOutput {
         proposal: u64,
         batch: WriteBatch,
     },
+    /// Send `request` to the node at `address`, on a connection that is marked as final, with the
+    /// token of `connection` or else this node's. Then call [`Host::handle_forwarded`], also after a failure.
+    Forward {
+        id: u64,
+        address: String,
+        connection: Option<ConnectionId>,
+        request: Request,
+    },
     /// Confirm leadership with a quorum, then call [`Host::handle_read_confirmed`].
     ReadIndex { shard: ShardId, request: u64 },
 }
@@ -97,7 +107,6 @@ struct Connection {
     session: Option<Session>,
     /// The number of barriers and requests that wait for a read index.
     pending_read_count: usize,
-    requests: RequestQueue,
 }
 
 /// In each turn of its loop, the driver passes inputs to the `handle_*` methods, calls
@@ -127,6 +136,7 @@ pub struct Host {
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
     join_queue: JoinQueue,
+    blobs: BlobService,
 }
 
 impl Host {
@@ -150,6 +160,7 @@ impl Host {
             negotiating_threads: BTreeSet::new(),
             staging_threads: BTreeSet::new(),
             join_queue: JoinQueue::default(),
+            blobs: BlobService::default(),
             config,
         }
     }
@@ -196,7 +207,6 @@ impl Host {
             credit: Credit::default(),
             session: None,
             pending_read_count: 0,
-            requests: RequestQueue::default(),
         };
         self.connections.insert(connection, state);
     }
@@ -318,6 +328,7 @@ impl Host {
         (self.now_ms, self.outbox.now_ms) = (now_ms, now_ms);
         self.expire_pieces();
         self.start_join();
+        self.run_blob_maintenance();
         self.retry_read_requests();
         self.balance_downloads();
         for thread in self.negotiating_threads.clone() {

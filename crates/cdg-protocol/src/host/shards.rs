@@ -3,14 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use rustc_hash::FxHashSet;
+use super::blobs::ShardBlobs;
 
 use super::entry::ENTRY_OVERHEAD_BYTES;
 use super::keys::{parse_thread_name, write_erasure_version};
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, HostOutput};
 use crate::store::WriteBatch;
-use crate::wire::{BlobReceipt, OpenRequest, Request, Response};
+use crate::wire::{OpenRequest, Request, Response};
 use crate::{Refusal, ShardId, ThreadName};
 
 const NO_LEADER_RETRY_DELAY_MS: u32 = 50;
@@ -38,12 +38,10 @@ pub struct ShardRoute {
 pub(super) enum Completion {
     /// Commit the thread's oldest pending write.
     Thread(ThreadId),
-    /// Answer request `id`. `is_erasure` is counted in [`Shard::pending_erasure_count`].
-    Request {
-        connection: ConnectionId,
-        id: u64,
-        is_erasure: bool,
-    },
+    /// Answer request `id`, which is counted in [`Shard::pending_deletion_count`].
+    Deletion { connection: ConnectionId, id: u64 },
+    /// End a task of a blob request.
+    Blobs(u64),
 }
 
 /// The proposal that a shard's small writes join until the driver polls for it.
@@ -76,6 +74,7 @@ pub(super) enum ConfirmedRead {
     CursorCheck(Box<OpenRequest>),
     Refusal(Refusal),
     Request { id: u64, request: Request },
+    Blobs(u64),
 }
 
 struct ReadRequest {
@@ -89,20 +88,17 @@ struct ReadRequest {
 pub(super) struct Shard {
     pub route: ShardRoute,
     pub is_leader: bool,
-    /// The proposed thread deletions and blob redactions. The applied state does not show them, so
-    /// operations that could undo them wait.
-    pub pending_erasure_count: usize,
-    /// The threads of those deletions. It is cleared when no erasure is pending.
+    /// The proposed thread deletions, which the applied state does not show.
+    pending_deletion_count: usize,
+    /// The threads of those deletions. It is cleared when none is pending.
     pub deleted_threads: Vec<ThreadName>,
-    /// Changes with every proposed erasure and every loss of leadership, which outdate the reads of
-    /// a running request.
-    pub erasure_epoch: u64,
+    /// Counts the losses of leadership, which outdate the reads of a running job.
+    pub leadership_epoch: u64,
     /// The number of batches that this node has applied as a follower.
     pub applied_count: u64,
     /// The fetches that wait for this follower to apply more of the log.
     pub stalled_fetches: BTreeSet<ConnectionId>,
-    /// The receipts of the manifest parts whose files are known to be stored.
-    pub complete_parts: FxHashSet<BlobReceipt>,
+    pub blobs: ShardBlobs,
     open_proposal: Option<OpenProposal>,
     proposals: VecDeque<ProposedWrite>,
     reads: Vec<(ConnectionId, ConfirmedRead)>,
@@ -129,16 +125,6 @@ impl Shard {
             Err(self.create_redirect())
         }
     }
-
-    pub fn check_no_pending_erasure(&self) -> Result<(), Refusal> {
-        if self.pending_erasure_count == 0 {
-            return Ok(());
-        }
-        Err(Refusal::Retry {
-            delay_ms: 0,
-            reason: "an erasure in the shard is not committed yet".into(),
-        })
-    }
 }
 
 impl Host {
@@ -163,6 +149,7 @@ impl Host {
             self.unload_shard(shard);
             self.shards[shard as usize].is_leader = true;
             self.resume_background_work(shard, Vec::new());
+            self.start_blob_maintenance(shard);
         }
     }
 
@@ -175,12 +162,12 @@ impl Host {
         else {
             return;
         };
-        let (route, erasure_epoch) = (state.route.clone(), state.erasure_epoch + 1);
+        let (route, leadership_epoch) = (state.route.clone(), state.leadership_epoch + 1);
         let state = mem::replace(
             state,
             Shard {
                 route,
-                erasure_epoch,
+                leadership_epoch,
                 ..Shard::default()
             },
         );
@@ -193,12 +180,14 @@ impl Host {
         });
         for proposal in state.proposals {
             self.pending_bytes -= proposal.byte_count;
-            if let Completion::Request { connection, id, .. } = proposal.completion {
+            if let Completion::Deletion { connection, id } = proposal.completion {
                 self.answer_request(connection, id, Err(refusal.clone()));
             }
         }
+        self.cancel_blob_tasks(shard);
         for (connection, read) in state.reads {
-            if self.finish_read(connection)
+            if !matches!(read, ConfirmedRead::Blobs(_))
+                && self.finish_read(connection)
                 && let ConfirmedRead::Request { id, .. } = read
             {
                 self.answer_request(connection, id, Err(refusal.clone()));
@@ -239,10 +228,8 @@ impl Host {
         let byte_count = batch.get_byte_count() + 2 * ENTRY_OVERHEAD_BYTES;
         match completion {
             Completion::Thread(id) => self.threads[id].pending_bytes += byte_count,
-            Completion::Request { is_erasure, .. } => {
-                state.pending_erasure_count += usize::from(is_erasure);
-                state.erasure_epoch += u64::from(is_erasure);
-            }
+            Completion::Deletion { .. } => state.pending_deletion_count += 1,
+            Completion::Blobs(_) => {}
         }
         self.pending_bytes += byte_count;
         let id = match &mut state.open_proposal {
@@ -311,14 +298,11 @@ impl Host {
             self.pending_bytes -= applied.byte_count;
             match applied.completion {
                 Completion::Thread(thread) => self.commit_write(thread, applied.byte_count),
-                Completion::Request {
-                    connection,
-                    id,
-                    is_erasure,
-                } => {
+                Completion::Blobs(task) => self.finish_blob_task(task),
+                Completion::Deletion { connection, id } => {
                     let state = &mut self.shards[shard as usize];
-                    state.pending_erasure_count -= usize::from(is_erasure);
-                    if state.pending_erasure_count == 0 {
+                    state.pending_deletion_count -= 1;
+                    if state.pending_deletion_count == 0 {
                         state.deleted_threads.clear();
                     }
                     self.answer_request(connection, id, Ok(Response::Done));
@@ -348,6 +332,14 @@ impl Host {
         self.shards[shard as usize].reads.push((connection, read));
         self.request_read_index(shard);
         Ok(())
+    }
+
+    /// As [`Self::queue_read`], for a task of a blob request. It has no connection.
+    pub(super) fn queue_blob_read(&mut self, shard: ShardId, task: u64) {
+        self.shards[shard as usize]
+            .reads
+            .push((0, ConfirmedRead::Blobs(task)));
+        self.request_read_index(shard);
     }
 
     fn request_read_index(&mut self, shard: ShardId) {
@@ -389,17 +381,21 @@ impl Host {
         };
         let reads: Vec<_> = state.reads.drain(..confirmed.read_count).collect();
         for (connection, read) in reads {
-            if !self.finish_read(connection) {
+            if !matches!(read, ConfirmedRead::Blobs(_)) && !self.finish_read(connection) {
                 continue;
             }
             let result = match read {
                 ConfirmedRead::Barrier { id } => self.answer_barrier(connection, id),
+                ConfirmedRead::Blobs(task) => {
+                    self.schedule_blob_task(shard, task);
+                    Ok(())
+                }
                 ConfirmedRead::Refusal(refusal) => Err(refusal),
                 ConfirmedRead::CursorCheck(request) => {
                     self.check_cursors(connection, request, true)
                 }
                 ConfirmedRead::Request { id, request } => {
-                    self.queue_request(connection, shard, id, request);
+                    self.run_request(connection, shard, id, request);
                     Ok(())
                 }
             };

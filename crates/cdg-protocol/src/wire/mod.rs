@@ -10,6 +10,7 @@
 //! frames. Decoders validate everything that needs no thread state, so that this work runs in
 //! parallel and not on the node's thread.
 
+pub(crate) mod blobs;
 mod client_frame;
 mod digest;
 mod download;
@@ -21,6 +22,7 @@ mod server_frame;
 mod upload;
 mod uploaders;
 
+pub use blobs::{BLOB_PIECE_BYTES, BlobOperation, BlobPiece, BlobRedaction, BlobResult};
 pub use client_frame::{
     ClientEncoder, ClientFrame, FetchRequest, OpenRequest, ServerDecoder, StateHashReport,
 };
@@ -30,7 +32,7 @@ pub use download::{
 };
 pub use framing::get_frame_bytes;
 pub use receipt::{BlobKind, BlobReceipt};
-pub use request::{BlobContent, EncodedBlob, Request, Response, ThreadSummary};
+pub use request::{Request, Response, ThreadSummary};
 pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, SessionInfo};
 pub use upload::{ContentHash, Upload, ValidUpload, compute_content_hash};
 pub use uploaders::{UploaderRecord, Uploaders};
@@ -44,8 +46,10 @@ pub(crate) use uploaders::NameDecoder;
 pub const PREFACE: &[u8; 3] = b"\xCDG\0";
 pub const PROTOCOL_VERSION: u8 = 2;
 
-/// The largest frame: the largest chunk or blob, and its envelope.
-pub const MAX_FRAME_BYTES: usize = cdg_delta::limits::MAX_CHUNK_BYTES + (1 << 20);
+/// The largest frame from a client. Only lists of actors exceed a piece and its envelope.
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
+/// The largest frame from a node. A page of a backup may hold a value that is still in format 1.
+const MAX_SERVER_FRAME_BYTES: usize = cdg_delta::limits::MAX_CHUNK_BYTES + (1 << 20);
 /// The most bytes of one chunk in a frame. A larger chunk travels in pieces.
 pub const MAX_PIECE_BYTES: usize = 256 << 10;
 /// The largest frame before authentication.
@@ -54,5 +58,3 @@ pub const MAX_HELLO_BYTES: usize = 4096;
 pub const MAX_OFFER_COUNT: usize = 65_536;
 /// The most blobs in one request, and the most threads in one response.
 pub const MAX_ITEM_COUNT: usize = 1024;
-/// The size at which a request or response takes no further blob.
-pub(crate) const TARGET_BLOB_BATCH_BYTES: usize = 2 << 20;

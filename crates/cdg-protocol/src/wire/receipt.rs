@@ -1,6 +1,6 @@
 //! Proof that the cluster holds a blob.
 //!
-//! A thread and its project's blobs are in different shards. The blobs' host issues a receipt for
+//! A thread and its blobs are in different shards. The leader of a shard issues a receipt for
 //! each committed blob, and the thread's host verifies it with the cluster's key and no I/O. A
 //! committed blob is only ever replaced by a redaction marker, so receipts never expire. A restored
 //! cluster has a new key.
@@ -30,7 +30,7 @@ impl BlobKind {
 pub struct BlobReceipt([u8; 16]);
 
 impl BlobReceipt {
-    pub(crate) fn compute(key: &[u8; 32], project: &str, kind: BlobKind, id: BlobId) -> Self {
+    pub fn compute(key: &[u8; 32], project: &str, kind: BlobKind, id: BlobId) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(key);
         hasher
             .update(&id.0)

@@ -1,16 +1,15 @@
 //! Requests and responses outside a thread session: blobs, thread lists and administration.
 //! Each is encoded as a tag, then the variant's fields in order.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use cdg_delta::binary::{Reader, write_bytes, write_compressed, write_varint};
-use cdg_delta::limits::{MAX_BLOB_BYTES, check_limit};
-use cdg_delta::{BlobId, DecodeError};
+use cdg_delta::DecodeError;
+use cdg_delta::binary::{Reader, write_bytes, write_varint};
 
-use super::framing::{read_bool, read_thread_name, write_list, write_str};
-use super::{BlobKind, BlobReceipt, MAX_FRAME_BYTES, MAX_ITEM_COUNT};
+use super::framing::{read_thread_name, write_list, write_str};
+use super::{BlobOperation, BlobResult, MAX_ITEM_COUNT};
 use crate::{ShardId, ThreadName};
-
-const BLOB_COMPRESSION_LEVEL: i32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -25,34 +24,10 @@ pub enum Request {
     DeleteThread {
         thread: ThreadName,
     },
-    /// Asks which of `ids` the project neither stores nor has redacted.
-    FindMissingBlobs {
-        project: String,
-        ids: Vec<BlobId>,
-    },
-    /// Asks for the receipts of those of `ids` that the project stores or has redacted.
-    CertifyBlobs {
-        project: String,
-        ids: Vec<BlobId>,
-        kind: BlobKind,
-    },
-    PutBlobs {
-        project: String,
-        blobs: Vec<EncodedBlob>,
-    },
-    GetBlobs {
-        project: String,
-        ids: Vec<BlobId>,
-    },
-    /// Erases `ids`, and ignores later uploads of them.
-    RedactBlobs {
-        project: String,
-        ids: Vec<BlobId>,
-    },
-    /// Lists the project's redacted blobs in ascending order, from `start` inclusive.
-    ListRedactedBlobs {
-        project: String,
-        start: BlobId,
+    /// The operations are independent, and may run in any order.
+    Blobs {
+        project: Arc<str>,
+        operations: Vec<BlobOperation>,
     },
 }
 
@@ -67,13 +42,8 @@ pub enum Response {
         threads: Vec<ThreadSummary>,
         next_after: String,
     },
-    MissingBlobs(Vec<BlobId>),
-    /// One item for each of a non-empty prefix of the requested IDs.
-    Receipts(Vec<Option<BlobReceipt>>),
-    /// The contents of a non-empty prefix of the requested IDs.
-    Blobs(Vec<BlobContent>),
-    /// One page, which is the last unless it has [`MAX_ITEM_COUNT`] IDs.
-    RedactedBlobs(Vec<BlobId>),
+    /// One result for each operation.
+    Blobs(Vec<BlobResult>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -85,63 +55,17 @@ pub struct ThreadSummary {
     pub created_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BlobContent {
-    Missing,
-    Redacted,
-    /// The input of [`EncodedBlob::decompress`].
-    Compressed(Bytes),
-}
-
-/// A compressed blob with a verified ID. The ID is not sent: the receiver computes it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EncodedBlob {
-    pub(crate) id: BlobId,
-    pub(crate) compressed: Bytes,
-}
-
-impl EncodedBlob {
-    pub fn compress(content: &[u8]) -> Self {
-        let mut compressed = Vec::new();
-        write_compressed(&mut compressed, content, BLOB_COMPRESSION_LEVEL);
-        Self {
-            id: BlobId::compute(content),
-            compressed: compressed.into(),
-        }
-    }
-
-    pub fn decompress(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
-        let mut reader = Reader::new(compressed);
-        let content = reader.read_compressed(MAX_BLOB_BYTES)?;
-        reader.expect_end().map(|()| content.into_owned())
-    }
-}
-
 impl Request {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
-        let mut write_blob_request = |tag, project, ids| {
-            output.push(tag);
-            write_str(output, project);
-            write_blob_ids(output, ids);
-        };
         match self {
-            Self::FindMissingBlobs { project, ids } => write_blob_request(0, project, ids),
-            Self::GetBlobs { project, ids } => write_blob_request(1, project, ids),
-            Self::RedactBlobs { project, ids } => write_blob_request(2, project, ids),
-            Self::CertifyBlobs { project, ids, kind } => {
-                write_blob_request(8, project, ids);
-                output.push((*kind == BlobKind::ManifestPart).into());
-            }
-            Self::ListRedactedBlobs { project, start } => {
-                output.push(7);
+            Self::Blobs {
+                project,
+                operations,
+            } => {
+                output.push(0);
                 write_str(output, project);
-                output.extend_from_slice(&start.0);
-            }
-            Self::PutBlobs { project, blobs } => {
-                output.push(3);
-                write_str(output, project);
-                write_list(output, blobs, |output, blob| {
-                    write_bytes(output, &blob.compressed)
+                write_list(output, operations, |output, operation| {
+                    operation.encode(output)
                 });
             }
             Self::ListThreads {
@@ -167,21 +91,9 @@ impl Request {
 
     pub(super) fn decode(reader: &mut Reader<'_>, source: &Bytes) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
-            0 => Self::FindMissingBlobs {
-                project: read_name_prefix(reader)?,
-                ids: read_blob_ids(reader)?,
-            },
-            1 => Self::GetBlobs {
-                project: read_name_prefix(reader)?,
-                ids: read_blob_ids(reader)?,
-            },
-            2 => Self::RedactBlobs {
-                project: read_name_prefix(reader)?,
-                ids: read_blob_ids(reader)?,
-            },
-            3 => Self::PutBlobs {
-                project: read_name_prefix(reader)?,
-                blobs: read_encoded_blobs(reader, source)?,
+            0 => Self::Blobs {
+                project: read_name_prefix(reader)?.into(),
+                operations: BlobOperation::decode_all(reader, source)?,
             },
             4 => Self::ListThreads {
                 shard: reader.read_u32()?,
@@ -192,19 +104,7 @@ impl Request {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
-            7 => Self::ListRedactedBlobs {
-                project: read_name_prefix(reader)?,
-                start: BlobId(reader.read_array()?),
-            },
-            8 => Self::CertifyBlobs {
-                project: read_name_prefix(reader)?,
-                ids: read_blob_ids(reader)?,
-                kind: if read_bool(reader)? {
-                    BlobKind::ManifestPart
-                } else {
-                    BlobKind::File
-                },
-            },
+
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })
     }
@@ -214,33 +114,9 @@ impl Response {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Done => output.push(0),
-            Self::MissingBlobs(ids) => {
+            Self::Blobs(results) => {
                 output.push(1);
-                write_blob_ids(output, ids);
-            }
-            Self::RedactedBlobs(ids) => {
-                output.push(5);
-                write_blob_ids(output, ids);
-            }
-            Self::Receipts(receipts) => {
-                output.push(6);
-                write_list(output, receipts, |output, receipt| {
-                    output.push(receipt.is_some().into());
-                    if let Some(receipt) = receipt {
-                        receipt.encode(output);
-                    }
-                });
-            }
-            Self::Blobs(contents) => {
-                output.push(2);
-                write_list(output, contents, |output, content| match content {
-                    BlobContent::Missing => output.push(0),
-                    BlobContent::Redacted => output.push(1),
-                    BlobContent::Compressed(bytes) => {
-                        output.push(2);
-                        write_bytes(output, bytes);
-                    }
-                });
+                BlobResult::encode_all(results, output);
             }
             Self::Threads {
                 shard_count,
@@ -266,17 +142,7 @@ impl Response {
     pub(super) fn decode(reader: &mut Reader<'_>, source: &Bytes) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
             0 => Self::Done,
-            1 => Self::MissingBlobs(read_blob_ids(reader)?),
-            2 => Self::Blobs(reader.read_list("blob count", MAX_ITEM_COUNT, |reader| {
-                match reader.read_u8()? {
-                    0 => Ok(BlobContent::Missing),
-                    1 => Ok(BlobContent::Redacted),
-                    2 => Ok(BlobContent::Compressed(
-                        source.slice_ref(reader.read_bytes()?),
-                    )),
-                    _ => Err(DecodeError::Invalid("unknown blob state")),
-                }
-            })?),
+            1 => Self::Blobs(BlobResult::decode_all(reader, source)?),
             3 => Self::Threads {
                 shard_count: reader.read_u32()?,
                 threads: reader.read_list("thread count", MAX_ITEM_COUNT, |reader| {
@@ -289,12 +155,6 @@ impl Response {
                 next_after: read_name_prefix(reader)?,
             },
             4 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
-            5 => Self::RedactedBlobs(read_blob_ids(reader)?),
-            6 => Self::Receipts(reader.read_list("blob count", MAX_ITEM_COUNT, |reader| {
-                read_bool(reader)?
-                    .then(|| BlobReceipt::decode(reader))
-                    .transpose()
-            })?),
             _ => return Err(DecodeError::Invalid("unknown response tag")),
         })
     }
@@ -307,35 +167,4 @@ fn read_name_prefix(reader: &mut Reader<'_>) -> Result<String, DecodeError> {
         return Err(DecodeError::Invalid("invalid thread name prefix"));
     }
     Ok(prefix.to_owned())
-}
-
-fn write_blob_ids(output: &mut Vec<u8>, ids: &[BlobId]) {
-    write_list(output, ids, |output, id| output.extend_from_slice(&id.0));
-}
-
-fn read_blob_ids(reader: &mut Reader<'_>) -> Result<Vec<BlobId>, DecodeError> {
-    reader.read_list("blob count", MAX_ITEM_COUNT, |reader| {
-        reader.read_array().map(BlobId)
-    })
-}
-
-fn read_encoded_blobs(
-    reader: &mut Reader<'_>,
-    source: &Bytes,
-) -> Result<Vec<EncodedBlob>, DecodeError> {
-    let mut total_bytes = 0;
-    reader.read_list("blob count", MAX_ITEM_COUNT, |reader| {
-        let compressed = source.slice_ref(reader.read_bytes()?);
-        let content = EncodedBlob::decompress(&compressed)?;
-        total_bytes += content.len();
-        check_limit(
-            "decompressed request size in bytes",
-            total_bytes,
-            MAX_FRAME_BYTES,
-        )?;
-        Ok(EncodedBlob {
-            id: BlobId::compute(&content),
-            compressed,
-        })
-    })
 }

@@ -15,8 +15,8 @@ use super::framing::{
 };
 use super::uploaders::{NameDecoder, NameEncoder};
 use super::{
-    Delegation, ItemContent, ItemHeader, MAX_FRAME_BYTES, MAX_OFFER_COUNT, PartialItem, Response,
-    Stream,
+    Delegation, ItemContent, ItemHeader, MAX_OFFER_COUNT, MAX_SERVER_FRAME_BYTES, PartialItem,
+    Response, Stream,
 };
 use crate::range::{read_ranges, write_ranges};
 use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal};
@@ -352,7 +352,7 @@ impl ClientDecoder {
         &mut self,
         input: &mut BytesMut,
     ) -> Result<Option<ServerFrame>, DecodeError> {
-        take_frame(input, MAX_FRAME_BYTES)?
+        take_frame(input, MAX_SERVER_FRAME_BYTES)?
             .map(|bytes| self.read_fields(&bytes))
             .transpose()
     }

@@ -1,13 +1,19 @@
 //! Blobs are stored once for each project, before the deltas that need them.
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, FileMode, ManifestEntry, Operation, Run, RunBody, encode_manifest};
-use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError};
-use cdg_protocol::wire::{
-    BlobKind, BlobReceipt, ClientFrame, EncodedBlob, MAX_ITEM_COUNT, Request, Response, Upload,
+use cdg_delta::{
+    BlobId, BlobRange, FileMode, ManifestEntry, Operation, Run, RunBody, encode_manifest,
+    redact_blob,
 };
+use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError};
+use cdg_protocol::store::WriteBatch;
+use cdg_protocol::wire::{
+    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobReceipt, BlobResult, ClientFrame,
+    MAX_ITEM_COUNT, Request, Response, Upload,
+};
+use rand::prelude::*;
 
-use crate::harness::{THREAD, WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World};
 use crate::writer::Writer;
 
 /// Adds a replica of `thread` with an unsynced import of `file_count` files.
@@ -85,14 +91,29 @@ fn delta_is_uploaded_only_after_its_blobs_commit() {
     world.has_quorum = true;
     world.wait_until(|world| world.get_metrics().upload_count > 0);
     world.set_live(replica, false);
-    let response = world.send_request(
-        WRITER_TOKEN,
-        Request::FindMissingBlobs {
-            project: "project".into(),
-            ids,
-        },
+    let checks = ids.into_iter().map(|id| BlobOperation::Check {
+        id,
+        kind: BlobKind::File,
+    });
+    let results = send_operations(&mut world, checks.collect());
+    assert!(
+        results
+            .iter()
+            .all(|result| matches!(result, BlobResult::Stored(_)))
     );
-    assert_eq!(response, Ok(Response::MissingBlobs(Vec::new())));
+}
+
+pub fn send_operations(world: &mut World, operations: Vec<BlobOperation>) -> Vec<BlobResult> {
+    match world.send_request(
+        WRITER_TOKEN,
+        Request::Blobs {
+            project: "project".into(),
+            operations,
+        },
+    ) {
+        Ok(Response::Blobs(results)) => results,
+        response => panic!("unexpected response {response:?}"),
+    }
 }
 
 #[test]
@@ -147,17 +168,10 @@ fn write_blob_runs(kind: BlobKind, blob: BlobId) -> Vec<Run> {
     ]
 }
 
-/// Stores `content`, and requests its receipt.
-fn put_blob(world: &mut World, kind: BlobKind, content: &[u8]) -> Option<BlobReceipt> {
-    let (project, ids) = (String::from("project"), vec![BlobId::compute(content)]);
-    let request = Request::PutBlobs {
-        project: project.clone(),
-        blobs: vec![EncodedBlob::compress(content)],
-    };
-    world.send_request(WRITER_TOKEN, request).unwrap();
-    match world.send_request(WRITER_TOKEN, Request::CertifyBlobs { project, ids, kind }) {
-        Ok(Response::Receipts(receipts)) => receipts[0],
-        response => panic!("unexpected response {response:?}"),
+fn request_receipt(world: &mut World, operation: BlobOperation) -> Option<BlobReceipt> {
+    match send_operations(world, vec![operation])[0] {
+        BlobResult::Stored(receipt) => Some(receipt),
+        _ => None,
     }
 }
 
@@ -182,13 +196,27 @@ fn host_refuses_a_delta_unless_the_cluster_has_all_its_blobs() {
         !world.list_host_runs().is_empty()
     };
     let (kind, part_id) = (BlobKind::ManifestPart, BlobId::compute(&part));
-    assert_eq!(put_blob(&mut world, kind, &part), None);
-    for receipt in [None, put_blob(&mut world, BlobKind::File, &part)] {
+    let certify_part = |world: &mut World, receipt: Option<_>| {
+        request_receipt(
+            world,
+            BlobOperation::Certify {
+                id: part_id,
+                files_receipt: receipt.unwrap_or_default(),
+            },
+        )
+    };
+    let part_receipt = request_receipt(&mut world, BlobOperation::new_put(part_id, &part, 0));
+    assert_eq!(
+        request_receipt(&mut world, BlobOperation::new_put(file, b"other", 0)),
+        None
+    );
+    for receipt in [None, part_receipt] {
+        assert_eq!(certify_part(&mut world, receipt), None);
         assert!(!is_accepted(&mut world, BlobKind::File, file, receipt));
         assert!(!is_accepted(&mut world, kind, part_id, receipt));
     }
-    put_blob(&mut world, BlobKind::File, b"file");
-    let receipt = put_blob(&mut world, kind, &part);
+    let receipt = request_receipt(&mut world, BlobOperation::new_put(file, b"file", 0));
+    let receipt = certify_part(&mut world, receipt);
     assert!(is_accepted(&mut world, kind, part_id, receipt));
 }
 
@@ -217,4 +245,183 @@ fn blobs_that_another_thread_redacts_leave_syncing_and_live_replicas() {
     assert_eq!(list_stored(&mut world, laptop), [&ids[0]]);
     world.advance_time(70_000);
     assert_eq!(list_stored(&mut world, watcher), [&ids[0]]);
+}
+
+fn generate_bytes(byte_count: usize) -> Bytes {
+    let mut bytes = vec![0; byte_count];
+    StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+/// Adds a replica of `thread` with an unsynced file.
+fn add_file(world: &mut World, thread: &str, content: &Bytes) -> usize {
+    let replica = world.add_replica_with(thread, WRITER_TOKEN, MemoryStore::default());
+    let id = world.replicas[replica].store.insert_blob(content.clone());
+    for run in write_blob_runs(BlobKind::File, id) {
+        world.save_run(replica, run);
+    }
+    replica
+}
+
+fn sync_and_read(world: &mut World, replica: usize, id: BlobId) -> Option<Bytes> {
+    world.sync_replica(replica).unwrap();
+    world.replicas[replica].store.read_blob(&id).unwrap()
+}
+
+fn download_blob(world: &mut World, id: BlobId) -> Option<Bytes> {
+    let reader = world.add_replica();
+    sync_and_read(world, reader, id)
+}
+
+#[test]
+fn upload_resumes_after_its_stored_pieces_and_replaces_wrong_ones() {
+    let content = generate_bytes(40 * BLOB_PIECE_BYTES + 1);
+    let id = BlobId::compute(&content);
+    for (stored_content, expected_piece_count) in [(&content[..], 10), (&content[1..], 50)] {
+        let mut world = World::new();
+        for index in 0..30 {
+            send_operations(
+                &mut world,
+                vec![BlobOperation::new_put(id, stored_content, index)],
+            );
+        }
+        let author = add_file(&mut world, THREAD, &content);
+        let bytes_sent = world.sync_replica(author).unwrap().bytes_sent;
+        assert_eq!(bytes_sent as usize / BLOB_PIECE_BYTES, expected_piece_count);
+        assert!(world.max_batch_bytes < 6 * BLOB_PIECE_BYTES);
+        assert!(download_blob(&mut world, id).unwrap() == content);
+    }
+}
+
+#[test]
+fn abandoned_pieces_expire() {
+    let (mut world, content) = (World::new(), generate_bytes(2 * BLOB_PIECE_BYTES));
+    let (id, kind) = (BlobId::compute(&content), BlobKind::File);
+    send_operations(&mut world, vec![BlobOperation::new_put(id, &content, 0)]);
+    for stored_piece_count in [1, 0] {
+        world.now_ms += 7 * 3_600_000;
+        world.advance_time(10);
+        let results = send_operations(&mut world, vec![BlobOperation::Check { id, kind }]);
+        assert_eq!(results, [BlobResult::Missing { stored_piece_count }]);
+    }
+}
+
+#[test]
+fn redacted_ranges_reach_every_thread_and_survive_a_restore() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (scalar_count, is_uploaded_first) in
+        [(100, false), (100, true), (300_000, false), (300_000, true)]
+    {
+        let text = String::from_iter((0..scalar_count).map(|_| random.random_range('一'..'鿿')));
+        let (content, mut world) = (Bytes::from(text), World::new());
+        let (blob, empty_backup) = (BlobId::compute(&content), world.nodes[0].shards.clone());
+        // In the large file, each range covers the boundary of two pieces.
+        let offsets =
+            (0..14).map(|index: u32| (index * BLOB_PIECE_BYTES as u32 / 3).saturating_sub(4));
+        let ranges = Vec::from_iter(offsets.map(|offset| BlobRange {
+            blob,
+            is_text: true,
+            offset,
+            length: 9,
+        }));
+        let expected = redact_blob(blob, &content, &ranges).map(Bytes::from);
+        let [redactor, laptop] =
+            [THREAD, "project/laptop"].map(|thread| add_file(&mut world, thread, &content));
+        if is_uploaded_first {
+            world.sync_replica(laptop).unwrap();
+        }
+        let mut redaction = Writer::new(9).write_redaction(&[], &[blob]);
+        redaction.header.operation = Operation::Redact {
+            ranges: [].into(),
+            blobs: [].into(),
+            blob_ranges: ranges.into(),
+        };
+        world.save_run(redactor, redaction);
+        assert!(sync_and_read(&mut world, redactor, blob) == expected);
+        assert!(sync_and_read(&mut world, laptop, blob) == expected);
+        assert!(read_stored_blob(&mut world, blob) == expected);
+        assert!(download_blob(&mut world, blob) == expected);
+        assert!(world.max_batch_bytes < 6 * BLOB_PIECE_BYTES);
+
+        world.restore_backup(&empty_backup);
+        world.sync_replica(laptop).unwrap();
+        assert!(read_stored_blob(&mut world, blob) == expected);
+    }
+}
+
+/// Reads the pieces that the cluster serves, without the redaction that a client applies.
+fn read_stored_blob(world: &mut World, id: BlobId) -> Option<Bytes> {
+    let pieces = (0..).map_while(|index| {
+        let results = send_operations(
+            world,
+            vec![BlobOperation::Get {
+                id,
+                index,
+                max_bytes: u32::MAX,
+            }],
+        );
+        let mut reader = cdg_delta::binary::Reader::new(results[0].get_content()?);
+        Some(
+            reader
+                .read_compressed(BLOB_PIECE_BYTES)
+                .unwrap()
+                .into_owned(),
+        )
+    });
+    Some(Bytes::from_iter(pieces.flatten())).filter(|content| !content.is_empty())
+}
+
+#[test]
+fn format_1_blobs_migrate_across_failovers_while_a_replica_waits() {
+    let contents = [
+        generate_bytes(30 * BLOB_PIECE_BYTES),
+        "small".into(),
+        "".into(),
+        "secret".into(),
+    ];
+    let ids = contents.each_ref().map(|content| BlobId::compute(content));
+    let mut batch = WriteBatch::default();
+    let build_key = |kind: &[u8], id: &BlobId| [b"bproject\0", kind, &id.0].concat();
+    for (id, content) in ids.iter().zip(&contents[..3]) {
+        let mut compressed = Vec::new();
+        cdg_delta::binary::write_compressed(&mut compressed, content, 3);
+        batch.put(build_key(b"v", id), compressed);
+        batch.put(build_key(b"m", id), vec![0]);
+    }
+    batch.put(build_key(b"m", &ids[3]), vec![1]);
+    batch.put(build_key(b"r", &ids[3]), Vec::new());
+    batch.delete_range("B", "C");
+    for (index, content) in contents.iter().enumerate() {
+        let mut world = World::new();
+        let author = add_file(&mut world, THREAD, content);
+        world.sync_replica(author).unwrap();
+        let project_shard = cdg_protocol::get_project_shard("project", SHARD_COUNT);
+        let deletion = WriteBatch {
+            operations: batch.operations.last().cloned().into_iter().collect(),
+            purge: false,
+        };
+        for node in &mut world.nodes {
+            node.shards.apply(project_shard, &batch);
+            node.shards.apply(1 - project_shard, &deletion);
+        }
+        let reader = world.add_replica();
+        world.set_live(reader, true);
+        for leader in [1, 2, 0] {
+            world.elect_leader(leader);
+            world.advance_time(8);
+        }
+        assert!(
+            sync_and_read(&mut world, reader, ids[index]).as_ref()
+                == (index < 3).then_some(content)
+        );
+        assert_eq!(
+            world.replicas[reader].store.contains_blob(&ids[index]),
+            Ok(true)
+        );
+        world.advance_time(1000);
+        assert_eq!(
+            send_operations(&mut world, vec![BlobOperation::AwaitMigration]),
+            [BlobResult::Done]
+        );
+    }
 }

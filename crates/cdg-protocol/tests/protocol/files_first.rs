@@ -6,7 +6,7 @@ use cdg_protocol::host::HostConfig;
 use cdg_protocol::wire::{ClientFrame, Upload};
 
 use crate::erasure::{assert_exact_erasure, write_redaction};
-use crate::harness::{SHARD_COUNT, SYNC_TIMEOUT_MS, THREAD, WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, SYNC_TIMEOUT, THREAD, WRITER_TOKEN, World};
 use crate::validation::upload_runs;
 use crate::writer::Writer;
 
@@ -42,7 +42,7 @@ fn count_pending(world: &World, replica: usize) -> usize {
 
 fn fetch_transcript(world: &mut World, replica: usize, message: &Run) -> Result<(), SyncError> {
     let client = &mut world.replicas[replica].client;
-    let request = client.fetch_transcripts(world.now_ms, SYNC_TIMEOUT_MS, vec![message.header.id]);
+    let request = client.fetch_transcripts(world.now_ms, SYNC_TIMEOUT, vec![message.header.id]);
     world.advance_replica(replica);
     world.finish_sync(replica, request).map(drop)
 }

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use cdg_delta::{Chunk, Run};
 use cdg_protocol::client::{
-    ClientConfig, ClientOutput, MemoryStore, SocketId, SyncClient, SyncError, SyncReport, Until,
+    ClientConfig, ClientOutput, MemoryStore, SocketId, SyncClient, SyncError, SyncReport,
+    SyncTimeout, Until,
 };
 use cdg_protocol::host::{
     ConnectionId, Host, HostConfig, HostJobResult, HostMetrics, HostOutput, ShardRoute,
@@ -25,6 +27,7 @@ pub const THREAD: &str = "project/thread";
 pub const WRITER_TOKEN: &str = "writer:write";
 const HOST_COUNT: usize = 3;
 pub const SYNC_TIMEOUT_MS: u64 = 20_000;
+pub const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Deadline(Duration::from_millis(SYNC_TIMEOUT_MS));
 
 pub struct Node {
     pub host: Host,
@@ -220,7 +223,7 @@ impl World {
         let request =
             self.replicas[replica]
                 .client
-                .start_sync_until(self.now_ms, SYNC_TIMEOUT_MS, until);
+                .start_sync_until(self.now_ms, SYNC_TIMEOUT, until);
         self.advance_replica(replica);
         request
     }
@@ -265,7 +268,7 @@ impl World {
     }
 
     pub fn advance_replica(&mut self, index: usize) {
-        for _ in 0..100 {
+        for _ in 0..1000 {
             let Replica { client, store, .. } = &mut self.replicas[index];
             client.advance(self.now_ms, store);
             while let Some(output) = self.replicas[index].client.poll_output() {

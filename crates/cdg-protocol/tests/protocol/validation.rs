@@ -1,10 +1,11 @@
 //! Invalid uploads and missing roles get a clear refusal and change nothing.
 
+use cdg_delta::BlobId;
 use cdg_delta::{Run, RunBody};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::Refusal;
 use cdg_protocol::client::{MemoryStore, SyncError};
-use cdg_protocol::wire::{ClientFrame, Request, ServerFrame, Upload};
+use cdg_protocol::wire::{BlobOperation, BlobRedaction, ClientFrame, Request, ServerFrame, Upload};
 
 use crate::erasure::write_redaction;
 use crate::harness::{THREAD, WRITER_TOKEN, World, parse_name};
@@ -159,23 +160,23 @@ fn roles_are_enforced() {
         ),
         (
             WRITER_TOKEN,
-            Request::GetBlobs {
+            Request::Blobs {
                 project: "other".into(),
-                ids: Vec::new(),
+                operations: Vec::new(),
             },
         ),
         (
             "reader:read",
-            Request::PutBlobs {
+            Request::Blobs {
                 project: "project".into(),
-                blobs: Vec::new(),
+                operations: vec![BlobOperation::new_put(BlobId::compute(b""), b"", 0)],
             },
         ),
         (
             "reader:read",
-            Request::RedactBlobs {
+            Request::Blobs {
                 project: "project".into(),
-                ids: Vec::new(),
+                operations: vec![BlobRedaction::new_erasure(BlobId([0; 32])).into()],
             },
         ),
     ] {

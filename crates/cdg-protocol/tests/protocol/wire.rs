@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use cdg_delta::{BlobId, Chunk};
+use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::wire::{
-    BlobContent, BlobKind, BlobReceipt, ClientDecoder, ClientEncoder, ClientFrame, Delegation,
-    Delivery, DownloadPosition, EncodedBlob, FailoverHint, FetchRequest, ItemContent, ItemHeader,
-    OpenRequest, PREFACE, PROTOCOL_VERSION, PartialItem, Request, Response, RunDigest,
+    BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientDecoder, ClientEncoder,
+    ClientFrame, Delegation, Delivery, DownloadPosition, FailoverHint, FetchRequest, ItemContent,
+    ItemHeader, OpenRequest, PREFACE, PROTOCOL_VERSION, PartialItem, Request, Response, RunDigest,
     ServerDecoder, ServerEncoder, ServerFrame, SessionInfo, StateHashReport, Stream, ThreadSummary,
     Upload, Uploaders, ValidUpload,
 };
@@ -41,6 +41,7 @@ const POSITION: DownloadPosition = DownloadPosition {
     redaction_offset: 400,
     partial_items: [PARTIAL_ITEM; 4],
 };
+const BLOB: BlobId = BlobId([1; 32]);
 const DELEGATION: Delegation = Delegation {
     stream: Stream::Transcripts,
     end_offset: 400,
@@ -116,30 +117,42 @@ fn list_client_frames() -> Vec<ClientFrame> {
             after: String::new(),
         },
         Request::DeleteThread { thread },
-        Request::FindMissingBlobs {
+        Request::Blobs {
             project: "p".into(),
-            ids: vec![BlobId([1; 32])],
-        },
-        Request::CertifyBlobs {
-            project: "p".into(),
-            ids: vec![BlobId([4; 32])],
-            kind: BlobKind::ManifestPart,
-        },
-        Request::GetBlobs {
-            project: "p".into(),
-            ids: vec![BlobId([2; 32])],
-        },
-        Request::ListRedactedBlobs {
-            project: "project".into(),
-            start: BlobId([1; 32]),
-        },
-        Request::RedactBlobs {
-            project: "p".into(),
-            ids: vec![BlobId([3; 32])],
-        },
-        Request::PutBlobs {
-            project: "p".into(),
-            blobs: vec![EncodedBlob::compress(&[0; 1000])],
+            operations: vec![
+                BlobOperation::Check {
+                    id: BLOB,
+                    kind: BlobKind::File,
+                },
+                BlobOperation::Check {
+                    id: BLOB,
+                    kind: BlobKind::ManifestPart,
+                },
+                BlobOperation::new_put(BLOB, &[0; 1000], 0),
+                BlobOperation::new_put(BLOB, &[0; 70_000], 1),
+                BlobOperation::new_finish(BLOB, &[0; 70_000]).unwrap(),
+                BlobOperation::Certify {
+                    id: BLOB,
+                    files_receipt: BlobReceipt::default(),
+                },
+                BlobOperation::Get {
+                    id: BLOB,
+                    index: 1,
+                    max_bytes: 2,
+                },
+                BlobOperation::Redact {
+                    redaction: create_blob_redaction(),
+                    shard: Some(3),
+                },
+                BlobRedaction::new_erasure(BLOB).into(),
+                BlobOperation::ListRedactions {
+                    shard_key: 7,
+                    blob: Some(BLOB),
+                    after: "x".into(),
+                },
+                BlobOperation::AwaitMigration,
+                BlobOperation::Discard { id: BLOB },
+            ],
         },
     ];
     frames.extend(requests.map(|request| ClientFrame::Request { id: 9, request }));
@@ -238,19 +251,40 @@ fn list_server_frames() -> Vec<ServerFrame> {
     }];
     let responses = [
         Response::Admin(Bytes::from("{}")),
-        Response::Receipts(vec![None, Some(BlobReceipt::default())]),
         Response::Done,
         Response::Threads {
             shard_count: 256,
             threads,
             next_after: THREAD.into(),
         },
-        Response::RedactedBlobs(vec![BlobId([1; 32])]),
-        Response::MissingBlobs(vec![BlobId([1; 32])]),
         Response::Blobs(vec![
-            BlobContent::Missing,
-            BlobContent::Redacted,
-            BlobContent::Compressed(Bytes::from("x")),
+            BlobResult::Done,
+            BlobResult::Stored(BlobReceipt::default()),
+            BlobResult::Missing {
+                stored_piece_count: 2,
+            },
+            BlobResult::Erased,
+            BlobResult::Piece {
+                piece_count: 2,
+                is_redacted: true,
+                content: Ok("first".into()),
+            },
+            BlobResult::Piece {
+                piece_count: 1,
+                is_redacted: false,
+                content: Err(9),
+            },
+            BlobResult::Piece {
+                piece_count: 1,
+                is_redacted: false,
+                content: Ok("second".into()),
+            },
+            BlobResult::Redactions {
+                redactions: vec![create_blob_redaction()],
+                next: "x".into(),
+            },
+            BlobResult::Incomplete,
+            BlobResult::Unavailable("reason".into()),
         ]),
     ];
     let refusals = [
@@ -295,6 +329,17 @@ fn decode_stream<F, E>(
         }
     }
     Ok(frames)
+}
+
+fn create_blob_redaction() -> BlobRedaction {
+    let ranges = [BlobRange {
+        blob: BLOB,
+        is_text: true,
+        offset: 1,
+        length: 2,
+    }]
+    .into();
+    BlobRedaction { blob: BLOB, ranges }
 }
 
 #[test]

@@ -6,16 +6,18 @@
 use std::sync::Arc;
 
 use cdg_protocol::Refusal;
-use cdg_protocol::wire::{ClientFrame, Request, Response};
+use cdg_protocol::wire::{BlobOperation, ClientFrame, Request, Response};
 use futures_util::future::BoxFuture;
 
 use super::session::Client;
+use crate::admin::MAX_PAGE_BYTES;
 use crate::budget::ByteBudget;
 use crate::config::MIB;
 use crate::inbox::{Event, create_retry_refusal};
 
 const MAX_REQUEST_BYTES: usize = 8 * MIB;
 const MAX_RESPONSE_BYTES: usize = 4 * MIB;
+const TYPICAL_LIST_BYTES: usize = 64 << 10;
 /// Approximates the memory of a running request, apart from its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// The requests of a connection use the node's budget only beyond this, so that the bulk transfers
@@ -130,6 +132,13 @@ impl Client {
     }
 }
 
-fn get_max_response_bytes(_: &Request) -> usize {
-    MIB
+fn get_max_response_bytes(request: &Request) -> usize {
+    match request {
+        Request::Blobs { operations, .. } => operations
+            .iter()
+            .map(BlobOperation::get_max_result_bytes)
+            .sum(),
+        Request::Admin(_) => MAX_PAGE_BYTES,
+        _ => TYPICAL_LIST_BYTES,
+    }
 }

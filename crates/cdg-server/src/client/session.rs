@@ -54,6 +54,7 @@ impl Client {
             connection: self.id,
             identity: self.identity.clone(),
             outbox: self.outbox.clone(),
+            forwarder: self.forwarder.clone(),
         });
         let requests = RunningRequests::default();
         // Polled after the reader, so it starts the requests that the reader has just added.

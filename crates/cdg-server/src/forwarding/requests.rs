@@ -31,7 +31,7 @@ pub(crate) struct RequestForwarder {
     pub links: Arc<Links>,
     pub routes: Routes,
     pub token: Arc<str>,
-    runtime: Handle,
+    pub runtime: Handle,
     /// The queue of the connection to each address.
     queues: Mutex<FxHashMap<Arc<str>, mpsc::UnboundedSender<QueuedRequest>>>,
 }
@@ -97,11 +97,11 @@ impl RequestConnection {
                 .open_connection(&self.address, Lane::Requests, &token)
                 .await?;
             let (reader, writer) = tokio::io::split(stream);
-            let (credit_sender, credits) = mpsc::unbounded_channel();
+
             tokio::select! {
                 biased;
-                result = self.read_responses(reader, credit_sender) => result,
-                result = self.write_requests(writer, &mut requests, credits) => result,
+                result = self.read_responses(reader) => result,
+                result = self.write_requests(writer, &mut requests) => result,
             }
         };
         let result = tokio::select! {
@@ -125,20 +125,16 @@ impl RequestConnection {
         &self,
         mut stream: WriteHalf<Stream>,
         requests: &mut mpsc::UnboundedReceiver<QueuedRequest>,
-        mut credits: mpsc::UnboundedReceiver<u64>,
     ) -> Result<(), Refusal> {
         for id in 0.. {
-            let frame = tokio::select! {
-                Some(byte_count) = credits.recv() => ClientFrame::Credit(byte_count),
-                next = timeout(PING_INTERVAL, requests.recv()) => match next {
-                    Ok(Some((request, reply))) => {
-                        self.replies.lock().insert(id, reply);
-                        ClientFrame::Request { id, request }
-                    }
-                    _ if self.replies.lock().is_empty() => break,
-                    Ok(None) => std::future::pending().await,
-                    Err(_) => ClientFrame::Ping,
-                },
+            let frame = match timeout(PING_INTERVAL, requests.recv()).await {
+                Ok(Some((request, reply))) => {
+                    self.replies.lock().insert(id, reply);
+                    ClientFrame::Request { id, request }
+                }
+                _ if self.replies.lock().is_empty() => break,
+                Ok(None) => std::future::pending().await,
+                Err(_) => ClientFrame::Ping,
             };
             let mut bytes = Vec::new();
             ClientEncoder::default().encode_frame(&frame, &mut bytes);
@@ -148,11 +144,7 @@ impl RequestConnection {
         Ok(())
     }
 
-    async fn read_responses(
-        &self,
-        mut stream: ReadHalf<Stream>,
-        credits: mpsc::UnboundedSender<u64>,
-    ) -> Result<(), Refusal> {
+    async fn read_responses(&self, mut stream: ReadHalf<Stream>) -> Result<(), Refusal> {
         let (mut decoder, mut input) = (ClientDecoder::default(), BytesMut::new());
         loop {
             let frame = decoder.decode_frame(&mut input);
@@ -163,7 +155,7 @@ impl RequestConnection {
                     }
                 }
                 Some(ServerFrame::Refused(refusal)) => return Err(refusal),
-                Some(ServerFrame::CreditRequest(byte_count)) => drop(credits.send(byte_count)),
+
                 Some(_) => {}
                 None => {
                     input.reserve(READ_BYTES.min(1024 + 2 * input.len()));

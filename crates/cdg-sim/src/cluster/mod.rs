@@ -105,6 +105,14 @@ pub fn format_address(node: NodeId) -> String {
     format!("node{node}:1")
 }
 
+fn parse_address(address: &str) -> Option<NodeId> {
+    address
+        .strip_prefix("node")?
+        .strip_suffix(":1")?
+        .parse()
+        .ok()
+}
+
 impl Cluster {
     /// Creates a cluster and starts its nodes.
     pub fn new(options: ClusterOptions) -> Self {
@@ -281,6 +289,11 @@ impl Cluster {
                         self.deliver_detached_input(node, process_id, input);
                     }
                 }
+                Event::Forward {
+                    receiver,
+                    origin,
+                    request,
+                } => self.deliver_input(receiver, Input::Forward(origin, request)),
                 Event::Restart { node } => {
                     if self
                         .machines

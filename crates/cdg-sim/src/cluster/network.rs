@@ -108,6 +108,20 @@ impl Network {
         }
     }
 
+    /// Delivers `event` at most once, as a connection between two nodes does.
+    pub fn send_event(
+        &self,
+        scheduler: &mut Scheduler,
+        sender: NodeId,
+        receiver: NodeId,
+        event: Event,
+    ) {
+        if self.get_link(sender, receiver) == LinkState::Open {
+            let delay = scheduler.draw_delay(self.max_latency);
+            scheduler.schedule_event(delay, event);
+        }
+    }
+
     pub fn deliver_captured_packets(&mut self, scheduler: &mut Scheduler) {
         for event in self.captured_packets.drain(..) {
             scheduler.schedule_event(Duration::ZERO, event);

@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use cdg_node::{Job, JobKind, Node, NodeError, NodeId, NodeOutput};
-use cdg_protocol::Identity;
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder};
+use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder, ServerFrame};
+use cdg_protocol::{Identity, Refusal};
 use cdg_replication::{PacketError, TICK_INTERVAL_MS};
 
-use super::scheduler::{Event, Input, Scheduler};
-use super::{Environment, Notification, SocketEvent};
+use super::scheduler::{Event, ForwardOrigin, Input, Scheduler};
+use super::{Environment, Notification, SocketEvent, parse_address};
 
 /// Inputs that arrive within this time can share one call of `Node::advance`.
 const MAX_BATCH_DELAY: Duration = Duration::from_micros(500);
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Socket {
@@ -50,6 +51,8 @@ pub(super) struct Process {
     is_advance_scheduled: bool,
     blocked_inputs: Vec<Input>,
     sockets: BTreeMap<ConnectionId, Socket>,
+    /// Each request from another node has its own connection.
+    forward_origins: BTreeMap<ConnectionId, ForwardOrigin>,
 }
 
 impl Process {
@@ -65,6 +68,7 @@ impl Process {
             is_advance_scheduled: false,
             blocked_inputs: Vec::new(),
             sockets: BTreeMap::new(),
+            forward_origins: BTreeMap::new(),
         };
         process.schedule_input(scheduler, Duration::ZERO, Input::Timer);
         process
@@ -132,6 +136,22 @@ impl Process {
             }
             Input::JobFinished(result) => self.node.handle_job_result(result),
             Input::Request(request_id, request) => self.node.handle_request(request_id, request),
+            Input::Forward(origin, request) => {
+                let connection = environment.scheduler.allocate_id();
+                self.forward_origins.insert(connection, origin);
+                self.node
+                    .handle_connect(connection, Identity::new_admin("node").into());
+                self.node
+                    .handle_frame(connection, ClientFrame::Relayed { is_final: true });
+                self.node.handle_frame(
+                    connection,
+                    ClientFrame::Request {
+                        id: origin.id,
+                        request,
+                    },
+                );
+            }
+            Input::ForwardResult(id, result) => self.node.handle_forwarded(id, result),
             Input::Socket(connection, event) => self.handle_socket_event(connection, event),
         }
         self.schedule_advance(&mut environment.scheduler);
@@ -201,6 +221,58 @@ impl Process {
         let mut new_jobs = Vec::new();
         while let Some(output) = self.node.poll_output() {
             match output {
+                NodeOutput::Forward {
+                    id,
+                    address,
+                    request,
+                    ..
+                } => {
+                    let receiver = parse_address(&address).expect("routes name nodes");
+                    let origin = ForwardOrigin {
+                        node: self.node_id,
+                        process_id: self.id,
+                        id,
+                    };
+                    network.send_event(
+                        scheduler,
+                        self.node_id,
+                        receiver,
+                        Event::Forward {
+                            receiver,
+                            origin,
+                            request,
+                        },
+                    );
+                    let timeout = Refusal::Retry {
+                        delay_ms: 0,
+                        reason: "timeout".into(),
+                    };
+                    self.schedule_input(
+                        scheduler,
+                        FORWARD_TIMEOUT,
+                        Input::ForwardResult(id, Err(timeout)),
+                    );
+                }
+                NodeOutput::SendFrame {
+                    connection,
+                    frame: ServerFrame::Response { id, result },
+                } if let Some(ForwardOrigin {
+                    node, process_id, ..
+                }) = self.forward_origins.remove(&connection) =>
+                {
+                    self.node.handle_disconnect(connection);
+                    let input = Input::ForwardResult(id, result);
+                    network.send_event(
+                        scheduler,
+                        self.node_id,
+                        node,
+                        Event::Input {
+                            node,
+                            process_id,
+                            input,
+                        },
+                    );
+                }
                 NodeOutput::SendFrame { connection, frame } => {
                     if let Some(socket) = self.sockets.get_mut(&connection) {
                         let mut bytes = Vec::new();

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_node::{JobKind, JobResult, NodeId, ShardRequest};
+use cdg_protocol::Refusal;
 use cdg_protocol::host::ConnectionId;
+use cdg_protocol::wire::{Request, Response};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -17,6 +19,12 @@ pub(super) enum Event {
         sender: NodeId,
         receiver: NodeId,
         packet: Bytes,
+    },
+    /// Reaches whichever process runs on `receiver` when it arrives.
+    Forward {
+        receiver: NodeId,
+        origin: ForwardOrigin,
+        request: Request,
     },
     /// Is dropped when the process `process_id` has ended.
     Input {
@@ -41,7 +49,17 @@ pub(super) enum Input {
     RunJob(JobKind),
     JobFinished(JobResult),
     Request(u64, ShardRequest),
+    Forward(ForwardOrigin, Request),
+    ForwardResult(u64, Result<Response, Refusal>),
     Socket(ConnectionId, SocketEvent),
+}
+
+/// The process that has forwarded a request, and its ID for that request.
+#[derive(Clone, Copy)]
+pub(super) struct ForwardOrigin {
+    pub node: NodeId,
+    pub process_id: u64,
+    pub id: u64,
 }
 
 pub(super) struct Scheduler {

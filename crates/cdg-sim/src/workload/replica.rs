@@ -142,11 +142,9 @@ impl Replica {
         timeout: Duration,
         until: Until,
     ) {
-        let request = self.client.start_sync_until(
-            self.get_clock_ms(cluster),
-            timeout.as_millis() as u64,
-            until,
-        );
+        let request =
+            self.client
+                .start_sync_until(self.get_clock_ms(cluster), timeout.into(), until);
         let promise = SyncPromise {
             saved: model.list_deltas(&self.store),
             acknowledged: model.acknowledged.clone(),
@@ -160,9 +158,9 @@ impl Replica {
     pub(super) fn fetch_transcript(&mut self, cluster: &Cluster, timeout: Duration) {
         if let Some(chunk) = self.list_pending_transcripts().pop() {
             let (id, now_ms) = (chunk.ranges[0].get_first_id(), self.get_clock_ms(cluster));
-            let request =
-                self.client
-                    .fetch_transcripts(now_ms, timeout.as_millis() as u64, vec![id]);
+            let request = self
+                .client
+                .fetch_transcripts(now_ms, timeout.into(), vec![id]);
             let promise = SyncPromise {
                 fetched_delta: Some(id),
                 ..SyncPromise::default()

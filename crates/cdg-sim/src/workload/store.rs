@@ -1,7 +1,7 @@
 //! A client store that can be full, and that checks what the sync client writes to it.
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Run, RunHeader};
+use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::client::{
     MemoryStore, Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
@@ -99,8 +99,12 @@ impl ReplicaStore for CheckedStore<'_> {
         self.store.has_blobs()
     }
 
-    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<(), StoreError> {
-        self.store.erase_blobs(ids)
+    fn list_blob_ranges(&mut self, id: &BlobId) -> Result<Vec<BlobRange>, StoreError> {
+        self.store.list_blob_ranges(id)
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId], ranges: &[BlobRange]) -> Result<(), StoreError> {
+        self.store.erase_blobs(ids, ranges)
     }
 
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {

@@ -5,7 +5,8 @@ use std::os::unix::process::CommandExt;
 use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_PARENT_COUNT, MAX_RUN_BYTES};
 use cdg_protocol::Refusal;
 use cdg_protocol::wire::{
-    ClientFrame, EncodedBlob, MAX_FRAME_BYTES, MAX_HELLO_BYTES, OpenRequest, Request, ServerFrame,
+    BLOB_PIECE_BYTES, BlobOperation, BlobPiece, ClientFrame, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
+    OpenRequest, Request, ServerFrame,
 };
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 use serde_json::json;
@@ -43,12 +44,16 @@ fn check_node_still_serves(cluster: &Cluster) {
 }
 
 fn encode_blob_upload(byte_count: usize, blob_count: usize) -> Vec<u8> {
-    let blobs = vec![EncodedBlob::compress(&vec![0; byte_count]); blob_count];
+    let (id, piece) = (
+        cdg_delta::BlobId([0; 32]),
+        BlobPiece::compress(None, &vec![0; byte_count]),
+    );
+    let operations = vec![BlobOperation::Put { id, piece }; blob_count];
     encode_frame(ClientFrame::Request {
         id: 1,
-        request: Request::PutBlobs {
+        request: Request::Blobs {
             project: "project".into(),
-            blobs,
+            operations,
         },
     })
 }
@@ -66,17 +71,19 @@ fn oversized_input_is_refused() {
             "parent count",
             encode_message_upload(String::new(), MAX_PARENT_COUNT + 1),
         ),
-        ("file", encode_blob_upload(MAX_BLOB_BYTES + 1, 1)),
+        ("piece", encode_blob_upload(BLOB_PIECE_BYTES + 1, 1)),
         (
             "decompressed size",
             encode_blob_upload(MEMORY_CAP_BYTES as usize, 1),
         ),
         (
             "decompressed size of a batch",
-            encode_blob_upload(MAX_BLOB_BYTES, 100),
+            encode_blob_upload(BLOB_PIECE_BYTES, 100),
         ),
     ] {
+        let open = ClientFrame::Open(OpenRequest::new(THREAD.parse().unwrap()).into());
         let refusal = RawConnection::open(&cluster)
+            .send_bytes(&encode_frame(open))
             .send_bytes(&bytes)
             .read_refusal();
         assert!(
@@ -159,7 +166,8 @@ fn incomplete_frames_cannot_exhaust_memory() {
 #[test]
 fn concurrent_decompression_cannot_exhaust_memory() {
     let cluster = start_capped_node("");
-    let upload = encode_blob_upload(MAX_BLOB_BYTES, 1);
+    let upload =
+        encode_blob_upload(BLOB_PIECE_BYTES, 16).repeat(MAX_BLOB_BYTES / BLOB_PIECE_BYTES / 16);
     let connection_count = 2 * MEMORY_CAP_BYTES as usize / MAX_BLOB_BYTES;
     std::thread::scope(|scope| {
         for _ in 0..connection_count {

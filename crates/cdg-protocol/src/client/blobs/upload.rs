@@ -1,0 +1,284 @@
+//! The blob writes that must commit before some runs are uploaded, and their receipts.
+//!
+//! A named blob is checked first, and sent only if the cluster lacks it. The files of a manifest part
+//! are checked only if the part has no receipt, so a second import of a repository asks only about
+//! its parts.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use cdg_delta::{BlobId, Operation, RunHeader};
+use rustc_hash::FxHashMap;
+
+use super::{create_result_error, read_manifest_part};
+use crate::client::{ReplicaStore, SyncError};
+use crate::wire::blobs::count_pieces;
+use crate::wire::{BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult};
+
+/// This many of the named files are sent without a check if they have one piece, which saves a round
+/// trip for a new file.
+const MAX_UNCHECKED_FILE_COUNT: usize = 4;
+const MAX_ATTEMPT_COUNT: u8 = 4;
+
+#[derive(Default)]
+struct BlobState {
+    receipt: Option<BlobReceipt>,
+    attempt_count: u8,
+    unanswered_piece_count: u32,
+    /// Follows the answers to all pieces.
+    finish: Option<Box<BlobOperation>>,
+}
+
+enum Step {
+    Send(BlobOperation),
+    /// Reads a file to send its pieces from `start_index`. `None` if it has not been checked.
+    Read {
+        id: BlobId,
+        start_index: Option<u32>,
+    },
+    Put {
+        id: BlobId,
+        content: Bytes,
+        index: u32,
+    },
+    Certify {
+        id: BlobId,
+        files: Vec<BlobId>,
+    },
+}
+
+#[derive(Default)]
+pub struct BlobUpload {
+    /// Whether the cluster has had the blobs before, so that one that nobody holds is no error.
+    pub is_restoring: bool,
+    blobs: FxHashMap<(BlobKind, BlobId), BlobState>,
+    steps: VecDeque<Step>,
+    /// These start when all of `steps` are answered.
+    retries: VecDeque<Step>,
+    /// These start when all retries are answered too.
+    certifications: VecDeque<Step>,
+    unanswered_count: usize,
+}
+
+impl BlobUpload {
+    pub fn add_header(&mut self, header: &RunHeader) {
+        if let Operation::Redact {
+            blobs, blob_ranges, ..
+        } = &header.operation
+        {
+            self.add_redactions(blobs.iter().copied().map(BlobRedaction::new_erasure));
+            self.add_redactions(BlobRedaction::from_ranges(blob_ranges));
+        }
+        let kind = BlobKind::from_header(header);
+        for &id in header.list_blobs() {
+            let is_probably_new =
+                kind == BlobKind::File && self.blobs.len() < MAX_UNCHECKED_FILE_COUNT;
+            self.add_blob(kind, id, is_probably_new);
+        }
+    }
+
+    fn add_redactions(&mut self, redactions: impl IntoIterator<Item = BlobRedaction>) {
+        self.steps.extend(
+            redactions
+                .into_iter()
+                .map(|redaction| Step::Send(redaction.into())),
+        );
+    }
+
+    fn add_blob(&mut self, kind: BlobKind, id: BlobId, is_probably_new: bool) {
+        self.blobs.entry((kind, id)).or_insert_with(|| {
+            self.steps.push_back(match is_probably_new {
+                true => Step::Read {
+                    id,
+                    start_index: None,
+                },
+                false => Step::Send(BlobOperation::Check { id, kind }),
+            });
+            BlobState::default()
+        });
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.steps.is_empty()
+            && self.retries.is_empty()
+            && self.certifications.is_empty()
+            && self.unanswered_count == 0
+    }
+
+    /// Returns the receipt of `blobs`, which added headers name. The upload must be finished.
+    pub fn get_receipt(&self, blobs: &[(BlobKind, BlobId)]) -> BlobReceipt {
+        blobs
+            .iter()
+            .filter_map(|blob| self.blobs[blob].receipt)
+            .collect()
+    }
+
+    fn get_file_state(&mut self, id: BlobId) -> &mut BlobState {
+        self.blobs.entry((BlobKind::File, id)).or_default()
+    }
+
+    pub(super) fn take_operation(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<Option<BlobOperation>, SyncError> {
+        loop {
+            if self.steps.is_empty() && self.unanswered_count == 0 {
+                let later_steps = if self.retries.is_empty() {
+                    &mut self.certifications
+                } else {
+                    &mut self.retries
+                };
+                mem::swap(&mut self.steps, later_steps);
+            }
+            let Some(step) = self.steps.pop_front() else {
+                return Ok(None);
+            };
+            if let Some(operation) = self.run_step(store, step)? {
+                self.unanswered_count += 1;
+                return Ok(Some(operation));
+            }
+        }
+    }
+
+    fn run_step(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        step: Step,
+    ) -> Result<Option<BlobOperation>, SyncError> {
+        Ok(match step {
+            Step::Send(operation) => Some(operation),
+            Step::Read { id, start_index } => self.read_file(store, id, start_index)?,
+            // Another client has finished the blob.
+            Step::Put { id, .. } if self.get_file_state(id).receipt.is_some() => None,
+            Step::Put { id, content, index } => {
+                let operation = BlobOperation::new_put(id, &content, index);
+                if index + 1 < count_pieces(&content) {
+                    self.steps.push_front(Step::Put {
+                        id,
+                        content,
+                        index: index + 1,
+                    });
+                }
+                Some(operation)
+            }
+            Step::Certify { id, files } => {
+                let receipts = files.iter().map(|&file| self.get_file_state(file).receipt);
+                let files_receipt = receipts
+                    .collect::<Option<_>>()
+                    .filter(|_| self.get_file_state(id).receipt.is_some());
+                files_receipt.map(|files_receipt| BlobOperation::Certify { id, files_receipt })
+            }
+        })
+    }
+
+    fn read_file(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        id: BlobId,
+        start_index: Option<u32>,
+    ) -> Result<Option<BlobOperation>, SyncError> {
+        let check = BlobOperation::Check {
+            id,
+            kind: BlobKind::File,
+        };
+        let (content, index) = match (store.read_blob(&id)?, start_index) {
+            (Some(content), Some(index)) => (content, index),
+            (Some(content), None) if count_pieces(&content) == 1 => (content, 0),
+            (_, None) => return Ok(Some(check)),
+            // The cluster has lost this blob's redaction, as after a restore.
+            (None, _) if store.contains_blob(&id)? => {
+                self.retries.push_back(Step::Send(check));
+                return Ok(Some(BlobRedaction::new_erasure(id).into()));
+            }
+            (None, _) if self.is_restoring => return Ok(None),
+            (None, _) => {
+                return Err(SyncError::Corrupt(format!(
+                    "a saved delta names blob {id}, which neither the store nor the cluster has"
+                )));
+            }
+        };
+        let finish = BlobOperation::new_finish(id, &content);
+        let index = if finish.is_some() { index } else { 0 };
+        if index >= count_pieces(&content) {
+            return Ok(finish);
+        }
+        let state = self.get_file_state(id);
+        (state.unanswered_piece_count, state.finish) =
+            (count_pieces(&content) - index, finish.map(Box::new));
+        self.steps.push_front(Step::Put { id, content, index });
+        Ok(None)
+    }
+
+    pub(super) fn handle_result(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        operation: BlobOperation,
+        result: BlobResult,
+    ) -> Result<(), SyncError> {
+        use BlobOperation::{Certify, Check, Finish, Put, Redact};
+        self.unanswered_count -= 1;
+        let (kind, id) = match operation {
+            Redact { .. } if result == BlobResult::Done => return Ok(()),
+            Check { id, kind } => (kind, id),
+            Put { id, .. } | Finish { id, .. } => (BlobKind::File, id),
+            Certify { id, .. } => (BlobKind::ManifestPart, id),
+            _ => return Err(create_result_error()),
+        };
+        let state = self.blobs.entry((kind, id)).or_default();
+        match result {
+            BlobResult::Stored(receipt) => state.receipt = Some(receipt),
+            BlobResult::Done if state.unanswered_piece_count > 0 => {
+                state.unanswered_piece_count -= 1;
+                if let Some(finish) = state.finish.take_if(|_| state.unanswered_piece_count == 0) {
+                    self.steps.push_front(Step::Send(*finish));
+                }
+            }
+            BlobResult::Missing { .. } if state.attempt_count == MAX_ATTEMPT_COUNT => {
+                return Err(SyncError::Unavailable(format!(
+                    "the cluster has rejected {MAX_ATTEMPT_COUNT} uploads of blob {id}"
+                )));
+            }
+            BlobResult::Missing { stored_piece_count } => {
+                state.attempt_count += 1;
+                let read = Step::Read {
+                    id,
+                    start_index: Some(stored_piece_count),
+                };
+                match (kind, operation) {
+                    (BlobKind::ManifestPart, _) => self.add_manifest_files(store, id)?,
+                    (BlobKind::File, Check { .. }) => self.steps.push_back(read),
+                    // The cluster accepts redacted content only when it has the redactions.
+                    (BlobKind::File, _) => {
+                        self.add_redactions(BlobRedaction::from_ranges(
+                            &store.list_blob_ranges(&id)?,
+                        ));
+                        self.retries.push_back(read);
+                    }
+                }
+            }
+            _ => return Err(create_result_error()),
+        }
+        Ok(())
+    }
+
+    fn add_manifest_files(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+        id: BlobId,
+    ) -> Result<(), SyncError> {
+        let mut files = Vec::from_iter(
+            read_manifest_part(store, &id)?
+                .iter()
+                .map(|entry| entry.blob),
+        );
+        files.sort_unstable();
+        files.dedup();
+        files
+            .iter()
+            .for_each(|&file| self.add_blob(BlobKind::File, file, false));
+        self.add_blob(BlobKind::File, id, true);
+        self.certifications.push_back(Step::Certify { id, files });
+        Ok(())
+    }
+}

@@ -1,0 +1,521 @@
+//! The blobs of one project in one shard.
+//!
+//! ```text
+//! 'A' project 0 blob index        the chaining value of a piece of an unfinished blob
+//! 'B' project 0 'k' blob          the timeline on which all files of this manifest part were stored
+//! 'B' project 0 'm' blob          record = state varint(piece count, or 0 while unfinished)
+//! 'B' project 0 'p' blob index    a compressed piece; the index has two bytes, big-endian
+//! 'B' project 0 'r' blob hash     a redaction; every shard holds those of all blobs
+//! ```
+//!
+//! Chaining values and records sort before their pieces, so a backup that scans a changing shard in
+//! ascending order never holds one without them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::{BlobId, BlobRange, DecodeError, decode_manifest_part, redact_blob};
+
+use super::format1;
+use crate::ShardId;
+use crate::store::{ReadError, ShardReader, WriteBatch};
+use crate::wire::blobs::{
+    REDACTION_PAGE_BYTES, compress_piece, decompress_piece, merge_piece_hashes,
+};
+use crate::wire::{
+    BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult, MAX_PIECE_BYTES,
+};
+
+pub const UNFINISHED_BOUNDS: (&[u8], &[u8]) = (b"A", b"B");
+/// Above the 4,096 entries of the longest paths. A larger blob is not a manifest part.
+const MAX_MANIFEST_PIECE_COUNT: u32 = 272;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Intact,
+    HasRedactedRanges,
+    Erased,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    state: State,
+    piece_count: u32,
+}
+
+impl Record {
+    /// Returns whether the blob needs no upload.
+    fn is_final(self) -> bool {
+        self.piece_count > 0 || self.state == State::Erased
+    }
+}
+
+/// What the operations of a job have in common.
+pub struct BlobScope {
+    pub shard: ShardId,
+    pub shard_count: u32,
+    pub project: Arc<str>,
+    pub receipt_key: [u8; 32],
+    pub timeline: u64,
+}
+
+impl BlobScope {
+    /// The results hold once the batch is committed. No operation sees the writes of another.
+    pub fn execute_operations(
+        &self,
+        reader: &mut dyn ShardReader,
+        operations: Vec<BlobOperation>,
+    ) -> Result<(Vec<BlobResult>, WriteBatch), ReadError> {
+        let mut storage = BlobStorage {
+            scope: self,
+            reader,
+            batch: WriteBatch::default(),
+        };
+        let results = operations
+            .into_iter()
+            .map(|operation| storage.execute_operation(operation));
+        Ok((results.collect::<Result<_, _>>()?, storage.batch))
+    }
+
+    fn build_key(&self, kind: u8, suffix: &[u8]) -> Vec<u8> {
+        [b"B", self.project.as_bytes(), &[0, kind], suffix].concat()
+    }
+
+    fn build_piece_key(&self, id: BlobId, index: u32) -> Vec<u8> {
+        self.build_key(b'p', &[&id.0[..], &(index as u16).to_be_bytes()].concat())
+    }
+
+    fn build_hash_key(&self, id: BlobId, index: u32) -> Vec<u8> {
+        [
+            b"A",
+            self.project.as_bytes(),
+            &[0],
+            &id.0,
+            &(index as u16).to_be_bytes(),
+        ]
+        .concat()
+    }
+
+    fn compute_receipt(&self, kind: BlobKind, id: BlobId) -> BlobReceipt {
+        BlobReceipt::compute(&self.receipt_key, &self.project, kind, id)
+    }
+}
+
+/// Returns whether `key` holds a redaction of a blob. Such keys are never deleted.
+pub fn is_blob_erasure_key(key: &[u8]) -> bool {
+    key.starts_with(b"B") && key.iter().skip_while(|&&byte| byte != 0).nth(1) == Some(&b'r')
+}
+
+/// Returns the project and the blob of a key within [`UNFINISHED_BOUNDS`].
+pub fn parse_hash_key(key: &[u8]) -> Option<(Arc<str>, BlobId)> {
+    let (prefix, id) = key.split_last_chunk::<2>()?.0.split_last_chunk()?;
+    let project = str::from_utf8(prefix.get(1..)?.strip_suffix(&[0])?).ok()?;
+    Some((project.into(), BlobId(*id)))
+}
+
+struct BlobStorage<'a> {
+    scope: &'a BlobScope,
+    reader: &'a mut dyn ShardReader,
+    batch: WriteBatch,
+}
+
+const MISSING: BlobResult = BlobResult::Missing {
+    stored_piece_count: 0,
+};
+
+impl BlobStorage<'_> {
+    fn execute_operation(&mut self, operation: BlobOperation) -> Result<BlobResult, ReadError> {
+        match operation {
+            BlobOperation::Check {
+                id,
+                kind: BlobKind::File,
+            } => Ok(match self.read_record(id)?.is_final() {
+                true => self.issue_receipt(BlobKind::File, id),
+                false => BlobResult::Missing {
+                    stored_piece_count: self.read_piece_hashes(id)?.len() as u32,
+                },
+            }),
+            BlobOperation::Check { id, kind } => {
+                let timeline = self.read_value(&self.scope.build_key(b'k', &id.0))?;
+                let is_certified = timeline.as_deref() == Some(&self.scope.timeline.to_le_bytes());
+                Ok(if is_certified {
+                    self.issue_receipt(kind, id)
+                } else {
+                    MISSING
+                })
+            }
+            BlobOperation::Put { id, piece } => self.put_piece(id, piece),
+            BlobOperation::Finish {
+                id,
+                piece_count,
+                content_hash,
+            } => self.finish_blob(id, piece_count, content_hash),
+            BlobOperation::Certify { id, files_receipt } => self.certify_part(id, files_receipt),
+            BlobOperation::Get {
+                id,
+                index,
+                max_bytes,
+            } => self.get_piece(id, index, max_bytes),
+            BlobOperation::Redact { redaction, .. } => self.apply_redaction(&redaction),
+            BlobOperation::ListRedactions { blob, after, .. } => {
+                let (redactions, next) =
+                    self.list_redactions(blob, &after, REDACTION_PAGE_BYTES)?;
+                Ok(BlobResult::Redactions { redactions, next })
+            }
+            BlobOperation::AwaitMigration => Ok(
+                match format1::has_blobs(self.reader, self.scope.shard, &self.scope.project)? {
+                    true => BlobResult::Unavailable(
+                        "the project's blobs are being migrated to format 2".into(),
+                    ),
+                    false => BlobResult::Done,
+                },
+            ),
+            BlobOperation::Discard { id } => {
+                if !self.read_record(id)?.is_final() {
+                    self.erase_pieces(id);
+                }
+                Ok(BlobResult::Done)
+            }
+        }
+    }
+
+    fn issue_receipt(&self, kind: BlobKind, id: BlobId) -> BlobResult {
+        BlobResult::Stored(self.scope.compute_receipt(kind, id))
+    }
+
+    fn read_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.reader.get(self.scope.shard, key)
+    }
+
+    fn read_record(&mut self, id: BlobId) -> Result<Record, ReadError> {
+        let Some(value) = self.read_value(&self.scope.build_key(b'm', &id.0))? else {
+            return Ok(Record::default());
+        };
+        let mut reader = Reader::new(&value);
+        let states = [State::Intact, State::HasRedactedRanges, State::Erased];
+        let state = states.get(usize::from(reader.read_u8()?));
+        Ok(Record {
+            state: *state.ok_or(DecodeError::Invalid("unknown blob state"))?,
+            piece_count: reader.read_u32()?,
+        })
+    }
+
+    fn write_record(&mut self, id: BlobId, state: State, piece_count: u32) {
+        let mut value = vec![state as u8];
+        write_varint(&mut value, piece_count.into());
+        self.batch.put(self.scope.build_key(b'm', &id.0), value);
+    }
+
+    fn read_piece(&mut self, id: BlobId, index: u32) -> Result<Bytes, ReadError> {
+        let piece = self.read_value(&self.scope.build_piece_key(id, index))?;
+        piece.ok_or_else(|| ReadError(format!("blob {id} lacks piece {index}")))
+    }
+
+    /// Reads the chaining values of an unfinished blob, up to its first missing piece.
+    fn read_piece_hashes(&mut self, id: BlobId) -> Result<Vec<[u8; 32]>, ReadError> {
+        let mut hashes = Vec::new();
+        while let Some(value) =
+            self.read_value(&self.scope.build_hash_key(id, hashes.len() as u32))?
+        {
+            hashes.push(Reader::new(&value).read_array()?);
+        }
+        Ok(hashes)
+    }
+
+    fn put_piece(&mut self, id: BlobId, mut piece: BlobPiece) -> Result<BlobResult, ReadError> {
+        let record = self.read_record(id)?;
+        match (piece.index, record.state) {
+            _ if record.is_final() => return Ok(self.issue_receipt(BlobKind::File, id)),
+            (Some(index), _) => {
+                self.batch
+                    .put(self.scope.build_hash_key(id, index), piece.hash.to_vec());
+                self.batch
+                    .put(self.scope.build_piece_key(id, index), piece.compressed);
+                return Ok(BlobResult::Done);
+            }
+            (None, State::HasRedactedRanges) => {
+                let content = decompress_piece(&piece.compressed)?;
+                if let Some(redacted) = redact_blob(id, &content, &self.read_ranges(id)?) {
+                    piece.compressed = compress_piece(&redacted);
+                }
+            }
+            (None, _) if piece.hash != id.0 => return Ok(MISSING),
+            (None, _) => {}
+        }
+        self.batch
+            .put(self.scope.build_piece_key(id, 0), piece.compressed);
+        self.write_record(id, record.state, 1);
+        Ok(self.issue_receipt(BlobKind::File, id))
+    }
+
+    fn finish_blob(
+        &mut self,
+        id: BlobId,
+        piece_count: u32,
+        content_hash: BlobId,
+    ) -> Result<BlobResult, ReadError> {
+        let record = self.read_record(id)?;
+        if record.is_final() {
+            return Ok(self.issue_receipt(BlobKind::File, id));
+        }
+        let hashes = self.read_piece_hashes(id)?;
+        match hashes.get(..piece_count as usize) {
+            Some(hashes) if piece_count < 2 || merge_piece_hashes(hashes) != content_hash => {
+                return Ok(MISSING);
+            }
+            Some(_) if content_hash == id || record.state == State::HasRedactedRanges => {}
+            _ => {
+                return Ok(BlobResult::Missing {
+                    stored_piece_count: hashes.len() as u32,
+                });
+            }
+        }
+        if record.state == State::HasRedactedRanges {
+            let ranges = self.read_ranges(id)?;
+            if !self.rewrite_pieces(id, piece_count, &ranges)? {
+                return Ok(BlobResult::Incomplete);
+            }
+        }
+        for index in 0..hashes.len() {
+            self.batch
+                .delete(self.scope.build_hash_key(id, index as u32));
+        }
+        self.write_record(id, record.state, piece_count);
+        Ok(self.issue_receipt(BlobKind::File, id))
+    }
+
+    /// A redacted or invalid part lists no files.
+    fn certify_part(
+        &mut self,
+        id: BlobId,
+        files_receipt: BlobReceipt,
+    ) -> Result<BlobResult, ReadError> {
+        let (record, mut content) = (self.read_record(id)?, Vec::new());
+        if record.state == State::Intact && record.piece_count <= MAX_MANIFEST_PIECE_COUNT {
+            for index in 0..record.piece_count {
+                content.extend(decompress_piece(&self.read_piece(id, index)?)?);
+            }
+        }
+        let entries = decode_manifest_part(&content).unwrap_or_default();
+        let mut files = Vec::from_iter(entries.iter().map(|entry| entry.blob));
+        files.sort_unstable();
+        files.dedup();
+        let receipts = files
+            .iter()
+            .map(|&file| self.scope.compute_receipt(BlobKind::File, file));
+        if !record.is_final() || !(files.is_empty() || files_receipt == receipts.collect()) {
+            return Ok(MISSING);
+        }
+        self.batch.put(
+            self.scope.build_key(b'k', &id.0),
+            self.scope.timeline.to_le_bytes().to_vec(),
+        );
+        Ok(self.issue_receipt(BlobKind::ManifestPart, id))
+    }
+
+    fn get_piece(
+        &mut self,
+        id: BlobId,
+        index: u32,
+        max_bytes: u32,
+    ) -> Result<BlobResult, ReadError> {
+        let Record { state, piece_count } = self.read_record(id)?;
+        if index >= piece_count {
+            return Ok(if state == State::Erased {
+                BlobResult::Erased
+            } else {
+                MISSING
+            });
+        }
+        let piece = self.read_piece(id, index)?;
+        Ok(BlobResult::Piece {
+            piece_count,
+            is_redacted: state == State::HasRedactedRanges,
+            // Copied, because a slice would keep its whole storage block in memory.
+            content: (piece.len() <= max_bytes as usize)
+                .then(|| Bytes::copy_from_slice(&piece))
+                .ok_or(piece.len() as u32),
+        })
+    }
+
+    fn apply_redaction(&mut self, redaction: &BlobRedaction) -> Result<BlobResult, ReadError> {
+        let (id, mut value) = (redaction.blob, Vec::new());
+        redaction.encode(&mut value);
+        let key = self.scope.build_key(
+            b'r',
+            &[&id.0, &blake3::hash(&value).as_bytes()[..16]].concat(),
+        );
+        let is_new = self.read_value(&key)?.is_none();
+        if is_new {
+            self.batch.put(key, value);
+        }
+        if super::get_blob_shard(&id, self.scope.shard_count) != self.scope.shard {
+            return Ok(BlobResult::Done);
+        }
+        let record = self.read_record(id)?;
+        if record.state == State::Erased {
+            return Ok(BlobResult::Done);
+        }
+        if redaction.ranges.is_empty() {
+            self.erase_pieces(id);
+            self.write_record(id, State::Erased, 0);
+            return Ok(BlobResult::Done);
+        }
+        // The offsets in the pieces after a gap are unknown, so an unfinished upload starts again.
+        if record.piece_count == 0 && is_new {
+            self.erase_pieces(id);
+        }
+        self.write_record(id, State::HasRedactedRanges, record.piece_count);
+        Ok(
+            match self.rewrite_pieces(id, record.piece_count, &redaction.ranges)? {
+                true => BlobResult::Done,
+                false => BlobResult::Incomplete,
+            },
+        )
+    }
+
+    fn erase_pieces(&mut self, id: BlobId) {
+        for build_key in [BlobScope::build_hash_key, BlobScope::build_piece_key] {
+            self.batch.delete_range(
+                build_key(self.scope, id, 0),
+                build_key(self.scope, id, u16::MAX.into()),
+            );
+        }
+        self.batch.purge = true;
+    }
+
+    /// Applies `ranges` to a bounded number of pieces. Returns whether that has covered all of them.
+    fn rewrite_pieces(
+        &mut self,
+        id: BlobId,
+        piece_count: u32,
+        ranges: &[BlobRange],
+    ) -> Result<bool, ReadError> {
+        let mut offsets = PieceOffsets::default();
+        for index in 0..piece_count {
+            let content = decompress_piece(&self.read_piece(id, index)?)?;
+            if let Some(redacted) = offsets.redact_next_piece(id, &content, ranges) {
+                if self.batch.get_byte_count() >= MAX_PIECE_BYTES {
+                    return Ok(false);
+                }
+                self.batch.put(
+                    self.scope.build_piece_key(id, index),
+                    compress_piece(&redacted),
+                );
+                self.batch.purge = true;
+            }
+        }
+        Ok(true)
+    }
+
+    fn read_ranges(&mut self, id: BlobId) -> Result<Vec<BlobRange>, ReadError> {
+        let (redactions, _) = self.list_redactions(Some(id), &[], usize::MAX)?;
+        Ok(redactions
+            .iter()
+            .flat_map(|redaction| redaction.ranges.iter().copied())
+            .collect())
+    }
+
+    /// Returns one page, and the cursor of the next.
+    fn list_redactions(
+        &mut self,
+        blob: Option<BlobId>,
+        after: &[u8],
+        page_bytes: usize,
+    ) -> Result<(Vec<BlobRedaction>, Bytes), ReadError> {
+        let prefix = blob.as_ref().map_or(&[][..], |blob| &blob.0);
+        let start = self
+            .scope
+            .build_key(b'r', prefix.max(&[after, &[0]].concat()));
+        let end = self
+            .scope
+            .build_key(b'r', &[prefix, &[u8::MAX; 49]].concat());
+        let prefix_bytes = self.scope.build_key(b'r', &[]).len();
+        let (mut redactions, mut byte_count, mut next) = (Vec::new(), 0, Bytes::new());
+        self.reader
+            .scan(self.scope.shard, &start, &end, &mut |key, value| {
+                redactions.push(BlobRedaction::decode(&mut Reader::new(&value)));
+                byte_count += value.len();
+                if byte_count >= page_bytes {
+                    next = Bytes::copy_from_slice(&key[prefix_bytes..]);
+                }
+                next.is_empty()
+            })?;
+        Ok((redactions.into_iter().collect::<Result<_, _>>()?, next))
+    }
+}
+
+/// The position in a blob at which its next piece starts.
+#[derive(Default)]
+struct PieceOffsets {
+    byte_count: u64,
+    scalar_count: u64,
+}
+
+impl PieceOffsets {
+    /// As [`redact_blob`], for one piece, which may start and end inside a character.
+    fn redact_next_piece(
+        &mut self,
+        id: BlobId,
+        piece: &[u8],
+        ranges: &[BlobRange],
+    ) -> Option<Vec<u8>> {
+        // One prepended byte stands for the character that the previous piece has started.
+        let shifted_ranges = Vec::from_iter(ranges.iter().filter_map(|range| {
+            let base = if range.is_text {
+                self.scalar_count
+            } else {
+                self.byte_count
+            };
+            let [start, end] = [0, range.length].map(|length| {
+                let offset = (u64::from(range.offset) + u64::from(length) + 1).saturating_sub(base);
+                offset.min(piece.len() as u64 + 1) as u32
+            });
+            (start < end).then_some(BlobRange {
+                offset: start,
+                length: end - start,
+                ..*range
+            })
+        }));
+        self.byte_count += piece.len() as u64;
+        self.scalar_count += piece.iter().filter(|&&byte| byte & 0xc0 != 0x80).count() as u64;
+        shifted_ranges.first()?;
+        Some(redact_blob(id, &[b"*", piece].concat(), &shifted_ranges)?.split_off(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn redaction_by_pieces_equals_redaction_of_the_whole() {
+        let (blob, content) = (BlobId([0; 32]), "aé漢😀b😀漢éc".as_bytes());
+        for (is_text, piece_bytes) in (1..8).flat_map(|size| [(false, size), (true, size)]) {
+            for (offset, length) in
+                (0..22).flat_map(|offset| [0, 1, 2, 5, u32::MAX].map(|length| (offset, length)))
+            {
+                let ranges = [BlobRange {
+                    blob,
+                    is_text,
+                    offset,
+                    length,
+                }];
+                let mut offsets = PieceOffsets::default();
+                let pieces = content.chunks(piece_bytes).flat_map(|piece| {
+                    offsets
+                        .redact_next_piece(blob, piece, &ranges)
+                        .unwrap_or(piece.to_vec())
+                });
+                let expected = redact_blob(blob, content, &ranges).unwrap_or(content.to_vec());
+                assert_eq!(
+                    Vec::from_iter(pieces),
+                    expected,
+                    "{ranges:?} in pieces of {piece_bytes}"
+                );
+            }
+        }
+    }
+}
