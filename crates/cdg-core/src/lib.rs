@@ -34,7 +34,7 @@ pub use memory::MemorySource;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
     Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
-    MarkedText, Message, OriginSpan, Redaction, StateHash,
+    MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, StateHash,
 };
 pub use source::{Source, SourceError};
 pub use tree::FileEntry;

@@ -130,6 +130,33 @@ impl<S: Source> Document<S> {
         })
     }
 
+    /// As [`Self::blame_file`], for the first `limit` spans from `offset` on. The next page starts at
+    /// the end of the last span.
+    pub fn blame_page(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        limit: usize,
+        unit: Unit,
+    ) -> Result<Vec<BlameSpan>> {
+        let offsets = self.map_file(version, path, |reader| reader.build_offset_map(unit))?;
+        let start = offsets.convert_to_scalars(offset, 0)?.start;
+        let mut scalar_count = (limit as u64).saturating_add(1);
+        loop {
+            let end = offsets
+                .get_scalar_count()
+                .min(scalar_count.saturating_add(start.into()));
+            let (_, length) = offsets.convert_to_units(start..end as u32);
+            let mut spans = self.blame_file(version, path, offset, Some(length), unit)?;
+            if spans.len() > limit || end == offsets.get_scalar_count() {
+                spans.truncate(limit);
+                return Ok(spans);
+            }
+            scalar_count *= 4;
+        }
+    }
+
     /// Lists the text that `message` caused and that is visible at `version`, by path and offset.
     pub fn list_changes(
         &mut self,

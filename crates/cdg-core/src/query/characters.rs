@@ -119,6 +119,10 @@ fn collect_character_spans(
 }
 
 impl<S: Source> Document<S> {
+    pub(super) fn is_import(&self, id: DeltaId) -> bool {
+        self.index.imports.iter().any(|import| import.id == id)
+    }
+
     /// Identifies the characters of a range, in scalars. Without `length`, it runs to the end.
     pub fn list_characters(
         &mut self,
@@ -180,7 +184,7 @@ impl<S: Source> Document<S> {
             return Ok(vec![None; characters.len()]);
         };
         // Concurrent imports of one file share its base text, which has no delta in the weave.
-        let is_splice = |id: &DeltaId| self.index.imports.iter().all(|import| import.id != *id);
+        let is_splice = |id: &DeltaId| !self.is_import(*id);
         let keys = characters
             .iter()
             .map(|character| (Some(character.delta).filter(is_splice), character.offset));

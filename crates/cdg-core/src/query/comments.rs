@@ -1,124 +1,243 @@
 //! Comments, anchored to characters.
 //!
-//! A comment covers the text from its first character to its last, wherever those have moved. A
-//! comment on an empty range stays after the character before it.
+//! A comment covers the text from its first character to its last, wherever those have moved. Once
+//! that text is deleted or replaced, the comment has the length 0 and carries its original text.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_graph::{Clock, DeltaId};
-use serde::Serialize;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
+use super::anchors::AnchoredRange;
+use super::lines::Lines;
 use crate::cache::ChunkPart;
-use crate::index::{CommentRecord, RunNumber};
-use crate::{Document, FileReader, Result, Source, Unit};
+use crate::index::Index;
+use crate::tree::FileState;
+use crate::{Document, Error, FileReader, Result, Source, Unit};
+
+const COMMENT_INDEX_NAME: &str = "comments-1";
+/// A diff keeps the punctuation and the common words of text that is replaced by unrelated text.
+/// Text counts as replaced if less than one in this many of its characters remain in words.
+const MAX_LENGTH_PER_KEPT_CHARACTER: u64 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Comment {
     pub comment: DeltaId,
+    /// The path of the file, or its last path if it is removed.
     pub path: Arc<str>,
     pub offset: u64,
     pub length: u64,
     pub text: String,
     pub author: Arc<str>,
+    /// The text that was commented on, if it is deleted or its file is removed or binary.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deleted_text: Option<String>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct CommentLocation {
-    run: RunNumber,
-    path: Arc<str>,
-    offset: u64,
-    length: u64,
+    range: Range<u32>,
+    deleted_text: Option<String>,
 }
 
-impl CommentRecord {
-    /// Returns the first and the last anchor character.
-    fn list_anchors(self, parents: Clock) -> [(Clock, u32); 2] {
-        let last = self.offset.saturating_add(self.length).saturating_sub(1);
-        [(parents, self.offset.min(last)), (parents, last)]
-    }
+type CommentLocations = FxHashMap<DeltaId, CommentLocation>;
 
-    /// Returns the current range, given the offset and visibility of both anchors.
-    fn compute_range(self, anchors: &[Option<(u32, bool)>]) -> Range<u32> {
-        let &[Some((start, _)), Some((last, is_last_visible))] = anchors else {
-            return 0..0;
-        };
-        let end = last + u32::from(is_last_visible);
-        match (self.offset, self.length) {
-            (0, 0) => 0..0,
-            (_, 0) => end..end,
-            _ => start..end,
-        }
-    }
+fn list_comment_ranges<'a>(
+    index: &'a Index,
+    state: &FileState,
+    clock: Clock,
+) -> impl Iterator<Item = AnchoredRange> + use<'a> {
+    let comments = index.comments[&state.entry.file].iter();
+    comments
+        .map(|comment| AnchoredRange {
+            delta: index.runs[comment.run].get_id(),
+            offset: comment.offset,
+            length: comment.length,
+        })
+        .filter(move |range| index.graph.includes(clock, range.delta))
 }
 
 impl FileReader<'_> {
-    fn locate_comments(&mut self, unit: Unit) -> Result<Vec<CommentLocation>> {
-        let (index, graph) = (self.index, &self.index.graph);
-        let get_id = |comment: &CommentRecord| index.runs[comment.run].get_id();
-        let comments = index.comments[&self.state.entry.file].iter();
-        let comments: Vec<_> = comments
-            .filter(|comment| graph.includes(self.clock, get_id(comment)))
-            .collect();
-        let list_anchors = |comment: &&CommentRecord| {
-            comment.list_anchors(
-                graph
-                    .get_parent_clock(get_id(comment))
-                    .expect("the comment was ingested"),
-            )
-        };
-        let anchors: Vec<_> = comments.iter().flat_map(list_anchors).collect();
-        let clock = self.clock;
-        let anchors = self.get_weave().map_anchors(graph, &anchors, clock)?;
-        let offsets = self.build_offset_map(unit)?;
-        let locations = comments
-            .iter()
-            .zip(anchors.chunks(2))
-            .map(|(comment, anchors)| {
-                let (offset, length) = offsets.convert_to_units(comment.compute_range(anchors));
+    /// Returns whether the text of `comment`, which now has `range`, is deleted or replaced.
+    fn is_text_deleted(
+        &mut self,
+        comment: &AnchoredRange,
+        range: Range<u32>,
+        lines: &Lines<'_>,
+    ) -> Result<bool> {
+        if range.is_empty() {
+            return Ok(comment.length > 0);
+        }
+        let (graph, clock, mut characters) = (
+            &self.index.graph,
+            self.clock,
+            lines.get_text(range.clone()).chars(),
+        );
+        let (mut kept_length, mut kept_count, mut new_count) = (0, 0, 0);
+        self.get_weave().visit_spans(graph, clock, range, |span| {
+            for (index, character) in (0..span.length).zip(&mut characters) {
+                let origin = span
+                    .origin
+                    .map(|origin| origin.advance_by(index * u32::from(span.is_typed)));
+                let is_kept = origin.is_none_or(|origin| graph.is_ancestor(origin, comment.delta));
+                kept_length += u32::from(is_kept);
+                *(if is_kept {
+                    &mut kept_count
+                } else {
+                    &mut new_count
+                }) += u64::from(character.is_alphanumeric());
+            }
+        })?;
+        Ok(kept_length == 0
+            || (kept_length < comment.length
+                && new_count > kept_count
+                && kept_count * MAX_LENGTH_PER_KEPT_CHARACTER < comment.length.into()))
+    }
+
+    fn locate_comments(&mut self, is_file_hidden: bool) -> Result<CommentLocations> {
+        let (graph, clock) = (&self.index.graph, self.clock);
+        let comments = Vec::from_iter(list_comment_ranges(self.index, self.state, clock));
+        let ranges = AnchoredRange::map_ranges(&comments, self.get_weave(), graph, clock)?;
+        let text = self.read_text()?;
+        let (lines, mut locations, mut deleted) =
+            (Lines::new(&text), CommentLocations::default(), Vec::new());
+        for (comment, range) in comments.iter().zip(ranges) {
+            if is_file_hidden || self.is_text_deleted(comment, range.clone(), &lines)? {
+                deleted.push((comment, if is_file_hidden { 0 } else { range.start }));
+            } else {
+                locations.insert(
+                    comment.delta,
+                    CommentLocation {
+                        range,
+                        deleted_text: None,
+                    },
+                );
+            }
+        }
+        for (comment, offset) in deleted {
+            let parents = graph
+                .get_parent_clock(comment.delta)
+                .expect("the comment was ingested");
+            let old_text = self.get_weave().read_text(graph, parents)?;
+            let characters = old_text
+                .chars()
+                .skip(comment.offset as usize)
+                .take(comment.length as usize);
+            locations.insert(
+                comment.delta,
                 CommentLocation {
-                    run: comment.run,
-                    path: self.state.entry.path.clone(),
-                    offset,
-                    length,
-                }
-            });
-        Ok(locations.collect())
+                    range: offset..offset,
+                    deleted_text: Some(characters.collect()),
+                },
+            );
+        }
+        Ok(locations)
     }
 }
 
 impl<S: Source> Document<S> {
-    /// Lists the comments on the file at `path`, or on all text files, by causal depth and ID.
+    /// Lists the comments on the file at `path`, or on all files, by causal depth and ID. A removed
+    /// file has its last path, unless another file has that now.
     pub fn list_comments(
         &mut self,
         version: &[DeltaId],
         path: Option<&str>,
         unit: Unit,
     ) -> Result<Vec<Comment>> {
-        let clock = self.check_out(version)?;
-        let mut states = match path {
-            Some(path) => vec![self.tree.get_file(path)?],
-            None => self.tree.select_states(self.index.comments.keys().copied()),
-        };
-        states.retain(|state| self.index.comments.contains_key(&state.entry.file));
-        let locations =
-            self.map_text_files(states, clock, |reader| reader.locate_comments(unit))?;
-        let mut locations: Vec<_> = locations.into_iter().flatten().collect();
-        let index = &self.index;
-        locations
-            .sort_by_cached_key(|location| index.get_order_key(index.runs[location.run].get_id()));
+        self.list_comments_since(version, &[], path, unit)
+    }
 
-        let comments = locations.into_iter().map(|location| {
-            let comment = index.runs[location.run].get_id();
-            let run = self.loader.load_run(index, comment, ChunkPart::Files)?;
-            Ok(Comment {
-                comment,
-                path: location.path,
-                offset: location.offset,
-                length: location.length,
-                text: run.body.get_text().to_owned(),
-                author: run.header.author,
-            })
-        });
-        comments.collect()
+    /// As [`Self::list_comments`], without the comments of the version `since`.
+    pub fn list_comments_since(
+        &mut self,
+        version: &[DeltaId],
+        since: &[DeltaId],
+        path: Option<&str>,
+        unit: Unit,
+    ) -> Result<Vec<Comment>> {
+        let (since, clock) = (self.get_clock(since)?, self.check_out(version)?);
+        let files = self.index.comments.keys();
+        let mut states =
+            Vec::from_iter(files.filter_map(|&file| self.tree.find_last_state(file, &self.index)));
+        if let Some(path) = path {
+            let visible_file = self.tree.paths.find_file(path);
+            states.retain(|state| {
+                *state.entry.path == *path
+                    && visible_file.is_none_or(|file| file == state.entry.file)
+            });
+            if visible_file.is_none() && states.is_empty() {
+                return Err(Error::FileNotFound(path.to_owned()));
+            }
+        }
+        let list_new_ids = |index: &Index, state: &FileState| {
+            let ids = list_comment_ranges(index, state, clock).map(|range| range.delta);
+            Vec::from_iter(ids.filter(|&id| !index.graph.includes(since, id)))
+        };
+        states.retain(|state| !list_new_ids(&self.index, state).is_empty());
+        if states.is_empty() {
+            return Ok(Vec::new());
+        }
+
+        let mut stored = self.load_file_index::<CommentLocations>(COMMENT_INDEX_NAME, clock);
+        let (mut outdated_states, mut is_hidden) = (Vec::new(), FxHashMap::default());
+        for mut state in states.iter().cloned() {
+            let file = state.entry.file;
+            let is_complete = |locations: &CommentLocations| {
+                list_new_ids(&self.index, &state)
+                    .iter()
+                    .all(|id| locations.contains_key(id))
+            };
+            if !stored.get_entry(file).is_some_and(is_complete) {
+                is_hidden.insert(
+                    file,
+                    state.entry.blob.take().is_some() || self.tree.find_claim(file).is_none(),
+                );
+                outdated_states.push(state);
+            }
+        }
+        let entries = self.map_text_files(outdated_states, clock, |reader| {
+            let file = reader.state.entry.file;
+            Ok((file, reader.locate_comments(is_hidden[&file])?))
+        })?;
+        for (file, locations) in entries {
+            stored.insert_entry(file, locations);
+        }
+        self.save_file_index(&stored, version);
+
+        let mut comments = Vec::new();
+        for state in &states {
+            let offsets = self.build_result_offset_map(state, clock, unit)?;
+            let locations = stored
+                .get_entry(state.entry.file)
+                .expect("the file was scanned");
+            for comment in list_new_ids(&self.index, state) {
+                let (offset, length) = offsets.convert_to_units(locations[&comment].range.clone());
+                let (path, deleted_text) = (
+                    state.entry.path.clone(),
+                    locations[&comment].deleted_text.clone(),
+                );
+                comments.push(Comment {
+                    comment,
+                    path,
+                    offset,
+                    length,
+                    text: String::new(),
+                    author: Arc::default(),
+                    deleted_text,
+                });
+            }
+        }
+        // The comments of one actor share chunks.
+        comments.sort_unstable_by_key(|comment| comment.comment);
+        for comment in &mut comments {
+            let run = self
+                .loader
+                .load_run(&self.index, comment.comment, ChunkPart::Files)?;
+            (comment.text, comment.author) = (run.body.get_text().to_owned(), run.header.author);
+        }
+        comments.sort_by_cached_key(|comment| self.index.get_order_key(comment.comment));
+        Ok(comments)
     }
 }

@@ -320,8 +320,16 @@ impl Tree {
         }
     }
 
-    /// Lists the blobs of the imported files, removed ones included.
-    pub fn list_imported_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.imported_files.values().map(|(_, entry)| entry.blob)
+    /// Returns the state of `file`, which for a removed file has the path that it last claimed.
+    pub fn find_last_state(&self, file: FileId, index: &Index) -> Option<FileState> {
+        self.find_state(file)
+            .or_else(|| self.compute_state(file, index))
+    }
+
+    /// Lists the imported files, removed ones included.
+    pub fn list_imported_files(&self) -> impl Iterator<Item = (FileId, &ManifestEntry)> {
+        self.imported_files
+            .iter()
+            .map(|(&file, (_, entry))| (file, entry))
     }
 }

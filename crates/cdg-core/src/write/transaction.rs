@@ -18,9 +18,6 @@ use super::files::{PendingText, TreeStatus};
 use crate::query::MergeCheck;
 use crate::{Document, Error, Redaction, Result, Source, Writer};
 
-/// The most ranges in one [`Transaction::redact`]. Their deltas fit in a frame beside any chunk.
-const MAX_TOTAL_RANGE_COUNT: usize = 1 << 18;
-
 /// The result of a transaction. The caller saves the blobs and runs, and then ingests the runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
@@ -289,12 +286,6 @@ impl<'a, S: Source> Transaction<'a, S> {
     /// Erases text and blobs from every version on every branch, and returns the redaction deltas.
     /// They have no parents, so they become further tips of `main`.
     pub fn redact(&mut self, redaction: Redaction) -> Result<Frontier> {
-        check_limit(
-            "redacted range count",
-            redaction.ranges.len(),
-            MAX_TOTAL_RANGE_COUNT,
-        )
-        .map_err(Error::InvalidWrite)?;
         let index = &self.document.index;
         for range in &redaction.ranges {
             index.check_delta(range.delta)?;
@@ -304,23 +295,31 @@ impl<'a, S: Source> Transaction<'a, S> {
             .iter()
             .flat_map(|import| &import.manifest)
             .collect();
-        if let Some(&blob) = redaction
+        let mut blobs = redaction
             .blobs
             .iter()
-            .find(|blob| manifest_parts.contains(blob))
-        {
+            .chain(redaction.blob_ranges.iter().map(|range| &range.blob));
+        if let Some(&blob) = blobs.find(|blob| manifest_parts.contains(blob)) {
             return Err(Error::ManifestRedaction(blob));
         }
         let range_batches = redaction.ranges.chunks(MAX_REDACTED_RANGE_COUNT);
         let blob_batches = redaction.blobs.chunks(MAX_REFERENCE_COUNT);
         let mut runs = Vec::new();
-        for (ranges, blobs) in range_batches
-            .map(|ranges| (ranges, &[][..]))
-            .chain(blob_batches.map(|blobs| (&[][..], blobs)))
+        let blob_range_batches = redaction.blob_ranges.chunks(MAX_REDACTED_RANGE_COUNT);
+        for (ranges, blobs, blob_ranges) in range_batches
+            .map(|ranges| (ranges, &[][..], &[][..]))
+            .chain(blob_batches.map(|blobs| (&[][..], blobs, &[][..])))
+            .chain(blob_range_batches.map(|ranges| (&[][..], &[][..], ranges)))
         {
             let actor = self.writer.create_redaction_actor();
-            let run =
-                Run::new_redaction(actor, self.author.clone(), self.time_ms, ranges, blobs, &[]);
+            let run = Run::new_redaction(
+                actor,
+                self.author.clone(),
+                self.time_ms,
+                ranges,
+                blobs,
+                blob_ranges,
+            );
             run.validate().map_err(Error::InvalidWrite)?;
             runs.push(run);
         }

@@ -1,10 +1,12 @@
 //! Examples of the documented behavior, with expected values written out.
 
 mod chunk_reads;
+mod comments;
 mod conflicts;
 mod files;
 mod history_limit;
 mod ingestion;
+mod provenance;
 mod redaction;
 mod snapshots;
 mod transcript;

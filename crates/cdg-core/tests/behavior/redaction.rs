@@ -1,7 +1,8 @@
-use cdg_core::{Document, Options};
-use cdg_delta::Role;
+use cdg_core::{Document, Options, SearchGap, Unit};
+use cdg_delta::{FileMode, Role};
 
 use crate::Fixture;
+use crate::provenance::copy_text;
 
 #[test]
 fn range_is_erased_from_past_versions_and_snapshots() {
@@ -66,10 +67,131 @@ fn search_finds_text_that_spans_runs() {
         "******"
     );
     assert_eq!(fixture.read_text("a"), "(******)");
-    assert_eq!(fixture.read_text("imported"), "********");
+    assert_eq!(fixture.read_text("imported"), "a ******");
     assert_eq!(
         fixture.document.get_message(message).unwrap().text,
         "the ******!"
     );
     assert!(fixture.document.locate_text("secret").unwrap().is_empty());
+}
+
+/// Applies `splices` to `base`, redacts `secret`, and returns the text after each splice.
+fn redact_history(base: &str, splices: &[(u64, u64, &str)], secret: &str) -> Vec<String> {
+    let mut fixture = Fixture::with_text(base);
+    let versions = Vec::from_iter(splices.iter().map(|&splice| {
+        fixture.writer.rotate_actor();
+        fixture.edit_head(splice).advance_by(1)
+    }));
+    let redaction = fixture.document.locate_text(secret).unwrap();
+    fixture.write(|writes| writes.redact(redaction)).unwrap();
+    versions
+        .iter()
+        .map(|&id| fixture.document.read_file(&[id], "a").unwrap())
+        .collect()
+}
+
+#[test]
+fn search_finds_what_only_a_past_version_showed() {
+    let splices = [(5, 4, "42"), (2, 5, "none")];
+    assert_eq!(
+        redact_history("k=sk-todo;", &splices, "sk-42"),
+        ["k=*****;", "k=none;"]
+    );
+    assert_eq!(
+        redact_history("sec-ret", &[(3, 1, ""), (1, 0, "+")], "secret"),
+        ["******", "*+*****"]
+    );
+}
+
+#[test]
+fn search_finds_typed_prefixes_but_not_other_words_with_that_prefix() {
+    let splices = [
+        (2, 0, "token_abX"),
+        (0, 0, "#"),
+        (3, 9, "token_abcd"),
+        (3, 10, "token_abcdef"),
+        (3, 12, "token_abcde"),
+        (3, 11, "token_abXYZ"),
+    ];
+    let expected = [
+        "k=********X",
+        "#k=********X",
+        "#k=**********",
+        "#k=************",
+        "#k=***********",
+        "#k=token_abXYZ",
+    ];
+    assert_eq!(
+        redact_history("k= token_abc", &splices, "token_abcdef"),
+        expected.map(|line| format!("{line} token_abc"))
+    );
+}
+
+#[test]
+fn redaction_follows_origins_in_both_directions() {
+    let mut fixture = Fixture::new();
+    fixture.import_files(&[("a", "abcdef ")]);
+    copy_text(&mut fixture, 1, (7, 0, "bcde"));
+    copy_text(&mut fixture, 3, (11, 0, "def"));
+    let head = fixture.get_head();
+    let redaction = fixture
+        .document
+        .locate_file_range(&head, "a", 8, 2)
+        .unwrap();
+    fixture.write(|writes| writes.redact(redaction)).unwrap();
+    fixture.edit_head((0, 0, "é*"));
+    assert_eq!(fixture.read_text("a"), "é*ab**ef b**e*ef");
+    let head = fixture.get_head();
+    assert_eq!(
+        fixture.document.list_redacted_ranges(&head, "a").unwrap(),
+        [5..7, 11..13, 14..15]
+    );
+}
+
+#[test]
+fn search_erases_only_a_range_of_other_encodings_and_names_what_it_cannot() {
+    let files: [(&str, &[u8], &[u8]); 4] = [
+        ("latin1", b"\xe9 cl\xe9!", b"\xe9 ***!"),
+        ("utf16", b"\xff\xfec\0l\0\xe9\0!\0", b"\xff\xfe*\0*\0*\0!\0"),
+        ("archive", b"\x1f\x8b", b"\x1f\x8b"),
+        ("clé", b"\xff", b"\xff"),
+    ];
+    let mut fixture = Fixture::new();
+    for (path, content, _) in files {
+        fixture
+            .write(|writes| writes.create_binary_file(path, content.into(), FileMode::Regular))
+            .unwrap();
+    }
+    let found = fixture.document.search_text("clé").unwrap();
+    assert_eq!(found.paths, ["latin1".into(), "utf16".into()].into());
+    assert_eq!(
+        found.gaps,
+        [
+            SearchGap::CompressedFile("archive".into()),
+            SearchGap::Name("clé".into())
+        ]
+        .into()
+    );
+    fixture
+        .write(|writes| writes.redact(found.redaction))
+        .unwrap();
+    let head = fixture.get_head();
+    for (path, _, expected) in files {
+        assert_eq!(
+            fixture.document.read_file_bytes(&head, path).unwrap(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn redaction_has_any_number_of_ranges() {
+    let mut fixture = Fixture::with_text("");
+    let splices = [(0, 0, "ab ".repeat(300_000))];
+    fixture
+        .write(|writes| writes.edit_file("a", &splices, Unit::Scalar))
+        .unwrap();
+    let redaction = fixture.document.locate_text("ab").unwrap();
+    fixture.write(|writes| writes.redact(redaction)).unwrap();
+    assert!(fixture.read_text("a") == "** ".repeat(300_000));
 }

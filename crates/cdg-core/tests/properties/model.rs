@@ -29,6 +29,7 @@ pub struct Model {
     pub deltas: BTreeMap<DeltaId, Delta>,
     pub blobs: HashMap<BlobId, Bytes>,
     redacted_blobs: BTreeSet<BlobId>,
+    redacted_blob_ranges: Vec<cdg_delta::BlobRange>,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +46,7 @@ pub struct Character {
 
 pub struct File {
     pub id: FileId,
+    is_removed: bool,
     pub claimed_path: String,
     pub path_write: DeltaId,
     pub mode: FileMode,
@@ -99,8 +101,14 @@ impl Model {
             );
             (parents, id) = (id.into(), id.advance_by(1));
         }
-        if let Operation::Redact { ranges, blobs, .. } = &run.header.operation {
+        if let Operation::Redact {
+            ranges,
+            blobs,
+            blob_ranges,
+        } = &run.header.operation
+        {
             self.redacted_blobs.extend(blobs);
+            self.redacted_blob_ranges.extend(blob_ranges);
             let ranges = Vec::from_iter(ranges.iter().map(|range| {
                 let target = &self.deltas[&range.delta];
                 cdg_delta::TextRange {
@@ -370,16 +378,15 @@ impl Version<'_> {
             .collect()
     }
 
-    fn build_file(&self, id: FileId, imported: Option<(DeltaId, ManifestEntry)>) -> Option<File> {
+    fn build_file(&self, id: FileId, imported: Option<(DeltaId, ManifestEntry)>) -> File {
         let removals = self.list_file_deltas(id, is_removal);
         let is_covered = |&change: &DeltaId| {
             removals
                 .iter()
                 .any(|&removal| self.model.is_ancestor(change, removal))
         };
-        if !removals.is_empty() && self.list_file_deltas(id, is_change).iter().all(is_covered) {
-            return None;
-        }
+        let is_removed =
+            !removals.is_empty() && self.list_file_deltas(id, is_change).iter().all(is_covered);
         let mut path = self.list_writes(id, get_written_path).pop();
         let mut mode = self.list_writes(id, get_written_mode).pop();
         let mut blob = self.list_writes(id, get_written_blob).pop();
@@ -396,6 +403,14 @@ impl Version<'_> {
                 if self.model.redacted_blobs.contains(&entry.blob) {
                     text.fill('*');
                 }
+                for range in self
+                    .model
+                    .redacted_blob_ranges
+                    .iter()
+                    .filter(|range| range.blob == entry.blob)
+                {
+                    text[range.offset as usize..][..range.length as usize].fill('*');
+                }
                 tree.insert_text(0, RIGHT, None, &text);
             }
         }
@@ -403,8 +418,9 @@ impl Version<'_> {
             tree.apply_splice(&self.model.deltas[&splice]);
         }
         let (path_write, path) = path.unwrap();
-        Some(File {
+        File {
             id,
+            is_removed,
             claimed_path: path.to_string(),
             path_write,
             mode: mode.unwrap().1,
@@ -414,11 +430,11 @@ impl Version<'_> {
                 .iter()
                 .map(|&node| tree.0[node].clone())
                 .collect(),
-        })
+        }
     }
 
-    /// Returns the visible files by path.
-    pub fn list_files(&self) -> BTreeMap<String, File> {
+    /// Lists the files, removed ones included.
+    fn list_all_files(&self) -> Vec<File> {
         let mut origins = BTreeMap::new();
         for id in BTreeSet::from_iter(self.deltas.iter().map(|delta| delta.id)) {
             match &self.model.deltas[&id].header.operation {
@@ -436,10 +452,16 @@ impl Version<'_> {
                 _ => {}
             }
         }
-        let files: Vec<_> = origins
+        origins
             .into_iter()
-            .filter_map(|(id, imported)| self.build_file(id, imported))
-            .collect();
+            .map(|(id, imported)| self.build_file(id, imported))
+            .collect()
+    }
+
+    /// Returns the visible files by path.
+    pub fn list_files(&self) -> BTreeMap<String, File> {
+        let mut files = self.list_all_files();
+        files.retain(|file| !file.is_removed);
         let claims: Vec<_> = files.iter().map(|file| file.claimed_path.clone()).collect();
         let is_directory = |path: &str| {
             claims
@@ -515,7 +537,7 @@ impl Version<'_> {
     }
 
     pub fn list_comments(&self, files: &BTreeMap<String, File>) -> Vec<Comment> {
-        let mut comments = Vec::new();
+        let (mut comments, all_files) = (Vec::new(), self.list_all_files());
         for delta in &self.deltas {
             let Operation::Comment {
                 file: id,
@@ -525,14 +547,46 @@ impl Version<'_> {
             else {
                 continue;
             };
-            let Some((path, file)) = files
-                .iter()
-                .find(|(_, file)| file.id == id && file.blob.is_none())
-            else {
+            let Some(file) = all_files.iter().find(|file| file.id == id) else {
                 continue;
             };
-            let (start, end) = file.map_range(delta, offset, length);
+            let path = files
+                .iter()
+                .find(|(_, file)| file.id == id)
+                .map_or(&file.claimed_path, |(path, _)| path);
+            let is_hidden = file.is_removed || file.blob.is_some();
+            let (start, end) = if is_hidden {
+                (0, 0)
+            } else {
+                file.map_range(delta, offset, length)
+            };
+            let covered = file.list_visible().take(end as usize).skip(start as usize);
+            let (kept, new): (Vec<_>, Vec<_>) =
+                covered.partition(|character| character.is_inserted_before(delta));
+            let [kept_count, new_count] = [&kept, &new].map(|part| {
+                part.iter()
+                    .filter(|character| character.value.is_alphanumeric())
+                    .count()
+            });
+            let is_deleted = is_hidden
+                || (length > 0 && kept.is_empty())
+                || (kept.len() < length as usize
+                    && new_count > kept_count
+                    && 4 * kept_count < length as usize);
+            let old_text = file
+                .characters
+                .iter()
+                .filter(|character| character.is_visible_before(delta))
+                .map(|character| character.value);
+            let deleted_text = is_deleted.then(|| {
+                old_text
+                    .skip(offset as usize)
+                    .take(length as usize)
+                    .collect()
+            });
+            let end = if is_deleted { start } else { end };
             comments.push(Comment {
+                deleted_text,
                 comment: delta.id,
                 path: path.as_str().into(),
                 offset: start,

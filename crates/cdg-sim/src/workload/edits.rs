@@ -62,8 +62,8 @@ pub(super) fn create_random_commit(
     {
         let mut transaction = document.begin_transaction(writer, None, TIME_MS)?;
         transaction.redact(Redaction {
-            ranges: Vec::new(),
             blobs: vec![blob],
+            ..Redaction::default()
         })?;
         model.redacted_blobs.insert(blob);
         return Ok(transaction.finish());

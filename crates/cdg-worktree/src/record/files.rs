@@ -10,7 +10,6 @@ use cdg_delta::Origin;
 use cdg_graph::DeltaId;
 
 use super::Cause;
-use super::redactions::reapply_redactions;
 use super::renames::match_renames;
 use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
@@ -125,17 +124,11 @@ pub fn plan_updates(
     document: &mut Document,
     base: &[DeltaId],
     changes: &[FileChange],
-    has_new_redactions: bool,
 ) -> Result<Vec<FileUpdate>> {
     let (mut removals, mut updates) = (Vec::new(), Vec::new());
     for FileChange { path, content } in changes {
         let new = content.clone().map(|content| (path.clone(), content));
-        let mut update = FileUpdate::read(document, base, path, new)?;
-        if let (true, Some((_, old)), Some((_, new))) =
-            (has_new_redactions, &update.old, &mut update.new)
-        {
-            reapply_redactions(old, new);
-        }
+        let update = FileUpdate::read(document, base, path, new)?;
         match &update.new {
             new if *new == update.old => {}
             Some(_) => updates.push(update),

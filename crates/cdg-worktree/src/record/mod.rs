@@ -224,22 +224,16 @@ impl<'a> Recorder<'a> {
             BaseKind::Directory => self.state.redaction_count,
             BaseKind::Paths | BaseKind::Displaced(_) => 0,
         };
-        let has_new_redactions = document.get_redaction_count() != applied_count;
-        let (mut accepted, mut refusals) = (Vec::new(), Vec::new());
-        for change in changes {
-            if has_new_redactions && redactions::hides_redacted_text(document, base, change)? {
-                refusals.push((change.path.clone(), REDACTED_TEXT_REASON));
-            } else {
-                accepted.push(change.clone());
-            }
+        if document.get_redaction_count() == applied_count {
+            return files::plan_updates(document, base, changes);
         }
-        self.report_refusals(&refusals)?;
-        files::plan_updates(
-            self.replica.get_document(),
-            base,
-            &accepted,
-            has_new_redactions,
-        )
+        let (masked, refused_paths) = redactions::mask_redacted_text(document, base, changes)?;
+        self.report_refusals(&Vec::from_iter(
+            refused_paths
+                .into_iter()
+                .map(|path| (path, REDACTED_TEXT_REASON)),
+        ))?;
+        files::plan_updates(self.replica.get_document(), base, &masked)
     }
 
     /// Records changes to files that all showed `base`.

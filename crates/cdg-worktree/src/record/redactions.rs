@@ -1,85 +1,327 @@
 //! Keeps redacted text that is still on disk from being recorded again.
+//!
+//! The store no longer knows the text, only its length and its surroundings. Before a changed file
+//! is recorded, the placeholders of its base version are therefore aligned with it: first by whole
+//! lines, which finds them in renamed, copied and reordered files, and then through a diff.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use cdg_client::Document;
-use cdg_core::Unit;
-use cdg_delta::{Operation, REDACTION_PLACEHOLDER};
+use cdg_delta::REDACTION_PLACEHOLDER;
 use cdg_graph::DeltaId;
 
+use super::read_content;
+use super::renames::match_renames;
 use crate::diff::diff_text;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 
-/// Fewer adjacent placeholders are taken for ordinary text, as in `**bold**` or `char ***`.
-const MIN_SECRET_LENGTH: usize = 4;
+/// A longer redacted text is more than a token, and may have been edited within.
+const MAX_TOKEN_LENGTH: usize = 256;
 
-/// Returns whether `change` may hold redacted text that [`reapply_redactions`] cannot tell from its edits.
-pub fn hides_redacted_text(
+/// The scalars of a text file, or the bytes of a binary file as if it were Latin-1.
+fn decode_content(bytes: &[u8], is_text: bool) -> Vec<char> {
+    match str::from_utf8(bytes) {
+        Ok(text) if is_text => text.chars().collect(),
+        _ => bytes.iter().map(|&byte| byte.into()).collect(),
+    }
+}
+
+/// Calls `mask` with the characters of `content`, and stores them again.
+fn edit_content<T>(
+    content: &mut FileContent,
+    is_text: bool,
+    mask: impl FnOnce(&mut [char]) -> T,
+) -> T {
+    let is_text = is_text && str::from_utf8(&content.bytes).is_ok();
+    let mut characters = decode_content(&content.bytes, is_text);
+    let result = mask(&mut characters);
+    content.bytes = match is_text {
+        true => String::from_iter(characters).into(),
+        false => characters
+            .into_iter()
+            .map(|character| character as u8)
+            .collect(),
+    };
+    result
+}
+
+fn mask_characters(characters: &mut [char]) {
+    characters
+        .iter_mut()
+        .filter(|character| **character != '\0')
+        .for_each(|character| *character = REDACTION_PLACEHOLDER);
+}
+
+fn is_token_character(character: char) -> bool {
+    character.is_alphanumeric() || "-_+/\0".contains(character)
+}
+
+/// A file at the base version that has placeholders.
+struct RedactedFile {
+    content: FileContent,
+    is_text: bool,
+    characters: Vec<char>,
+    /// The ranges of `characters` that are redacted.
+    ranges: Vec<Range<usize>>,
+}
+
+impl RedactedFile {
+    fn new(content: FileContent, is_text: bool, byte_ranges: &[Range<usize>]) -> Self {
+        let characters = decode_content(&content.bytes, is_text);
+        let (mut ranges, mut byte_offset, mut offset) = (Vec::<Range<usize>>::new(), 0, 0);
+        for range in byte_ranges {
+            let gap = decode_content(&content.bytes[byte_offset..range.start], is_text);
+            (byte_offset, offset) = (range.end, offset + gap.len() + range.len());
+            match ranges.last_mut() {
+                // A redaction keeps the zero bytes of UTF-16.
+                Some(last) if gap.iter().all(|&character| character == '\0') => last.end = offset,
+                _ => ranges.push(offset - range.len()..offset),
+            }
+        }
+        Self {
+            content,
+            is_text,
+            characters,
+            ranges,
+        }
+    }
+
+    fn load(document: &mut Document, base: &[DeltaId], path: &str) -> Result<Option<Self>> {
+        let Some(entry) = document.find_file(base, path)? else {
+            return Ok(None);
+        };
+        let ranges = document.list_redacted_ranges(base, path)?;
+        if ranges.is_empty() {
+            return Ok(None);
+        }
+        Ok(read_content(document, base, path)?
+            .map(|content| Self::new(content, entry.blob.is_none(), &ranges)))
+    }
+
+    fn is_redacted(&self, offset: usize) -> bool {
+        let index = self.ranges.partition_point(|range| range.end <= offset);
+        self.ranges
+            .get(index)
+            .is_some_and(|range| range.contains(&offset))
+    }
+
+    /// Masks each changed line of `new` that equals a redacted line, apart from the placeholders.
+    fn mask_equal_lines(&self, new: &mut [char]) {
+        let mut start = 0;
+        let (mut patterns, mut old_lines) = (BTreeSet::new(), BTreeSet::new());
+        for line in self
+            .characters
+            .split_inclusive(|&character| character == '\n')
+        {
+            let pattern = Vec::from_iter(
+                line.iter()
+                    .zip(start..)
+                    .map(|(&character, offset)| (!self.is_redacted(offset)).then_some(character)),
+            );
+            // A line without a word would match every line of its length.
+            let is_specific = pattern
+                .iter()
+                .flatten()
+                .any(|character| character.is_alphanumeric());
+            patterns.extend((pattern.contains(&None) && is_specific).then_some(pattern));
+            old_lines.insert(line);
+            start += line.len();
+        }
+        for start in 0..new.len() {
+            if start > 0 && new[start - 1] != '\n' {
+                continue;
+            }
+            for pattern in &patterns {
+                let is_line_end = pattern.last() == Some(&Some('\n'))
+                    || new
+                        .get(start + pattern.len())
+                        .is_none_or(|next| next.is_whitespace());
+                if let Some(line) = new
+                    .get_mut(start..start + pattern.len())
+                    .filter(|_| is_line_end)
+                    && line.iter().zip(pattern).all(|(&actual, expected)| {
+                        expected.is_none_or(|expected| expected == actual)
+                    })
+                    && !old_lines.contains(&*line)
+                {
+                    for (actual, expected) in line.iter_mut().zip(pattern) {
+                        *actual = expected.unwrap_or(REDACTION_PLACEHOLDER);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Masks the redacted text in `new`, an edited state of this file. Returns `false` if that text
+    /// cannot be told from an edit.
+    fn mask_aligned_text(&self, new: &mut [char]) -> bool {
+        let texts = [&self.characters[..], &*new].map(String::from_iter);
+        let (mut replacements, mut byte_offsets, mut offsets) = (Vec::new(), [0; 2], [0; 2]);
+        for replacement in diff_text(&texts[0], &texts[1]) {
+            replacements.push(
+                [(0, replacement.old), (1, replacement.new)].map(|(side, range)| {
+                    let start = offsets[side]
+                        + texts[side][byte_offsets[side]..range.start].chars().count();
+                    (byte_offsets[side], offsets[side]) =
+                        (range.end, start + texts[side][range].chars().count());
+                    start..offsets[side]
+                }),
+            );
+        }
+        self.ranges.iter().all(|range| {
+            let touching =
+                &replacements[replacements.partition_point(|[old, _]| old.end <= range.start)..];
+            let touching = &touching[..touching.partition_point(|[old, _]| old.start < range.end)];
+            let (Some([first_old, first_new]), Some([last_old, last_new])) =
+                (touching.first(), touching.last())
+            else {
+                return true;
+            };
+            let start = first_new
+                .start
+                .saturating_sub(first_old.start.saturating_sub(range.start));
+            let end = new
+                .len()
+                .min(last_new.end + range.end.saturating_sub(last_old.end));
+            let is_token = range.len() <= MAX_TOKEN_LENGTH && range.len() < self.characters.len();
+            mask_replacement(&mut new[start..end], range.len(), is_token)
+        })
+    }
+}
+
+/// Masks each part of `replacement` that can be a redacted text of `length` characters. Returns
+/// `false` if there is none, although `replacement` may hold some of that text.
+fn mask_replacement(replacement: &mut [char], length: usize, is_token: bool) -> bool {
+    if replacement.len() == length && is_token {
+        mask_characters(replacement);
+        return true;
+    }
+    let is_in_token = |offset: usize| {
+        replacement
+            .get(offset)
+            .copied()
+            .is_some_and(is_token_character)
+    };
+    let is_candidate = |&start: &usize| {
+        !is_in_token(start.wrapping_sub(1))
+            && is_in_token(start)
+            && !is_in_token(start + length)
+            && !replacement[start..start + length]
+                .iter()
+                .any(|character| character.is_whitespace())
+    };
+    let starts =
+        Vec::from_iter((0..(replacement.len() + 1).saturating_sub(length)).filter(is_candidate));
+    for &start in &starts {
+        mask_characters(&mut replacement[start..start + length]);
+    }
+    match is_token {
+        true => replacement
+            .split(|&character| !is_token_character(character))
+            .all(|token| token.len() < length - length / 4),
+        false => !starts.is_empty() || replacement.len() < length / 2,
+    }
+}
+
+/// Returns `changes` with placeholders for the text that is redacted at `base`. Also returns the
+/// paths that are left out, because their edits cannot be told from that text.
+pub fn mask_redacted_text(
     document: &mut Document,
     base: &[DeltaId],
-    change: &FileChange,
-) -> Result<bool> {
-    let path = &change.path;
-    let entry = document
-        .find_file(base, path)?
-        .filter(|entry| entry.blob.is_none());
-    let (Some(_), Some(new)) = (entry, &change.content) else {
-        return Ok(false);
-    };
-    let (old_text, new_text) = (
-        document.read_file(base, path)?,
-        String::from_utf8_lossy(&new.bytes),
+    changes: &[FileChange],
+) -> Result<(Vec<FileChange>, Vec<String>)> {
+    let mut paths = BTreeSet::from_iter(
+        document
+            .list_redacted_paths(base)?
+            .iter()
+            .map(ToString::to_string),
     );
-    let marker = String::from_iter([REDACTION_PLACEHOLDER; MIN_SECRET_LENGTH]);
-    let mut replacements = diff_text(&old_text, &new_text);
-    replacements.retain(|replacement| {
-        !replacement.new.is_empty() && old_text[replacement.old.clone()].contains(&marker)
-    });
-    if replacements.is_empty() {
-        return Ok(false);
+    paths.extend(changes.iter().map(|change| change.path.clone()));
+    let mut files = BTreeMap::new();
+    for path in paths {
+        files.extend(RedactedFile::load(document, base, &path)?.map(|file| (path, file)));
     }
-    // An erased blob turns all imported text into placeholders, so nothing aligns with the disk.
-    for span in document.blame_file(base, path, 0, None, Unit::Scalar)? {
-        let mut characters = old_text
-            .chars()
-            .skip(span.offset as usize)
-            .take(span.length as usize);
-        if matches!(
-            document.get_run_header(span.delta)?.operation,
-            Operation::Import { .. }
-        ) && characters.all(|character| character == REDACTION_PLACEHOLDER)
+    let mut changes = changes.to_vec();
+    let (mut removed, mut created) = (Vec::new(), Vec::new());
+    for FileChange { path, content } in changes.iter_mut().filter(|_| !files.is_empty()) {
+        let Some(content) = content else {
+            removed.extend(
+                files
+                    .get(path)
+                    .map(|file| (path.clone(), file.content.clone())),
+            );
+            continue;
+        };
+        let is_created = document.find_file(base, path)?.is_none();
+        for (_, file) in files
+            .iter()
+            .filter(|(redacted_path, _)| is_created || *redacted_path == path)
         {
-            return Ok(true);
+            edit_content(content, file.is_text, |new| file.mask_equal_lines(new));
         }
+        created.extend(is_created.then(|| (path.clone(), content.clone())));
     }
-    Ok(!replacements.into_iter().all(|replacement| {
-        is_redacted_form(&old_text[replacement.old], &new_text[replacement.new])
-    }))
-}
-
-fn is_redacted_form(redacted: &str, text: &str) -> bool {
-    let mut pairs = redacted.chars().zip(text.chars());
-    redacted.chars().count() == text.chars().count()
-        && pairs
-            .all(|(redacted, character)| redacted == character || redacted == REDACTION_PLACEHOLDER)
-}
-
-/// The disk still has the text that a redaction erased from `old`. Replaces it in `new` too, so
-/// that it is not recorded again as an edit.
-pub fn reapply_redactions(old: &FileContent, new: &mut FileContent) {
-    let (Some(old_text), Some(new_text)) = (old.as_text(), new.as_text()) else {
-        return;
-    };
-    let (mut result, mut offset) = (String::new(), 0);
-    for replacement in diff_text(old_text, new_text) {
-        let (before, after) = (
-            &old_text[replacement.old],
-            &new_text[replacement.new.clone()],
+    let mut old_paths = BTreeMap::new();
+    for (path, content) in &created {
+        // A file that is mostly redacted text resembles its old state only in its length.
+        let has_equal_length =
+            |(_, old): &&(String, FileContent)| old.bytes.len() == content.bytes.len();
+        old_paths.extend(
+            removed
+                .iter()
+                .find(has_equal_length)
+                .map(|(old_path, _)| (path, old_path)),
         );
-        if is_redacted_form(before, after) {
-            result.extend([&new_text[offset..replacement.new.start], before]);
-            offset = replacement.new.end;
+    }
+    let renames = match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created));
+    old_paths.extend(
+        renames
+            .into_iter()
+            .map(|(old, new)| (&created[new].0, &removed[old].0)),
+    );
+    let mut refused_paths = Vec::new();
+    changes.retain_mut(|FileChange { path, content }| {
+        let file = files.get(old_paths.get(&*path).copied().unwrap_or(path));
+        let is_masked = file.zip(content.as_mut()).is_none_or(|(file, content)| {
+            edit_content(content, file.is_text, |new| file.mask_aligned_text(new))
+        });
+        refused_paths.extend((!is_masked).then(|| path.clone()));
+        is_masked
+    });
+    Ok((changes, refused_paths))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn masks_the_redacted_range_and_keeps_the_edits_around_it() {
+        let content = FileContent {
+            mode: Default::default(),
+            bytes: "é = a * b\nkey = ************\n".into(),
+        };
+        let file = RedactedFile::new(content, true, std::slice::from_ref(&(17..29)));
+        for (edited, is_recorded) in [
+            ("é = a + b\nkey = SECRET\n", true),
+            ("key = SECRET\né = a * b\nkey = SECRET\n", true),
+            ("é = a * b\napi_key = SECRET # prod\n", true),
+            ("é = a * b\nkey = \"SECRET\"\n", true),
+            ("é = a * b\nkey = env(\"KEY\")\n", true),
+            ("é = a * b\n", true),
+            ("é = a * b\nkey = SECRET2\n", false),
+        ] {
+            let mut new = Vec::from_iter(edited.replace("SECRET", "sk-123-45678").chars());
+            file.mask_equal_lines(&mut new);
+            let actual = file
+                .mask_aligned_text(&mut new)
+                .then(|| String::from_iter(new));
+            assert_eq!(
+                actual,
+                is_recorded.then(|| edited.replace("SECRET", "************"))
+            );
         }
     }
-    result.push_str(&new_text[offset..]);
-    new.bytes = result.into();
 }

@@ -1,7 +1,6 @@
 //! The commands that work directly on a local store: `rpc`, `verify` and `redact`.
 
 mod redact;
-mod retained_text;
 mod rpc;
 mod verify;
 

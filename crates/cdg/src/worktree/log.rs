@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use cdg_client::Document;
-use cdg_delta::{FileId, Operation, RunHeader};
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::DeltaId;
+use cdg_worktree::Worktree;
 use serde::Serialize;
 
-use super::arguments::{PathFilter, split_revisions};
+use super::arguments::split_revisions;
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style, format_count};
 
+const MAX_PAGE_LENGTH: usize = 4096;
 const MAX_PRINTED_PATH_COUNT: usize = 10;
 
 #[derive(clap::Args)]
@@ -63,28 +63,64 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
             .flat_map(|version| version.iter().copied())
             .collect()
     };
-    let mut paths_by_cause = list_paths_by_cause(worktree.get_document(), &version, &filter)?;
-    let mut entries = Vec::new();
-    for id in worktree
-        .get_document()
-        .list_message_ids(&version)?
-        .into_iter()
-        .rev()
-    {
-        if Some(entries.len()) == arguments.max_count {
+    let list_paths = |worktree: &mut Worktree, selected: Option<BTreeSet<DeltaId>>| -> Result<_> {
+        let is_selected = |id| {
+            selected
+                .as_ref()
+                .is_none_or(|selected| selected.contains(&id))
+        };
+        let mut paths_by_cause = worktree
+            .get_document()
+            .list_changed_paths(&version, is_selected)?;
+        paths_by_cause.retain(|_, paths| {
+            paths.retain(|path| filter.matches_path(path));
+            !paths.is_empty()
+        });
+        Ok(paths_by_cause)
+    };
+    let filtered_paths = (!filter.prefixes.is_empty())
+        .then(|| list_paths(&mut worktree, None))
+        .transpose()?;
+    let (mut messages, mut before) = (Vec::new(), None);
+    let max_count = arguments.max_count.unwrap_or(usize::MAX);
+    let mut page_length = max_count.min(MAX_PAGE_LENGTH);
+    while messages.len() < max_count {
+        let mut ids =
+            worktree
+                .get_document()
+                .list_recent_message_ids(&version, before, page_length)?;
+        if ids.is_empty() {
             break;
         }
-        let paths = paths_by_cause.remove(&id).unwrap_or_default();
-        if filter.prefixes.is_empty() || !paths.is_empty() {
-            let message = MessageView::load(&mut worktree, id)?;
-            if arguments
+        (before, page_length) = (ids.last().copied(), MAX_PAGE_LENGTH.min(2 * page_length));
+        ids.retain(|id| {
+            filtered_paths
+                .as_ref()
+                .is_none_or(|paths| paths.contains_key(id))
+        });
+        let mut page = worktree.get_document().select_messages(&version, &ids)?;
+        page.retain(|message| {
+            arguments
                 .grep
                 .as_ref()
                 .is_none_or(|pattern| message.text.contains(pattern))
-            {
-                entries.push(LogEntry { message, paths });
-            }
-        }
+        });
+        messages.extend(
+            page.iter()
+                .map(|message| message.message)
+                .take(max_count - messages.len()),
+        );
+    }
+    let mut paths_by_cause = match filtered_paths {
+        Some(paths) => paths,
+        None => list_paths(&mut worktree, Some(messages.iter().copied().collect()))?,
+    };
+    let mut entries = Vec::new();
+    for id in messages {
+        entries.push(LogEntry {
+            message: MessageView::load(&mut worktree, id)?,
+            paths: paths_by_cause.remove(&id).unwrap_or_default(),
+        });
     }
     if arguments.reverse {
         entries.reverse();
@@ -109,53 +145,4 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
             }
             Ok(())
         })
-}
-
-pub fn list_headers(document: &mut Document, version: &Frontier) -> Result<Vec<RunHeader>> {
-    let deltas = document.list_history(version, cdg_core::HistoryFilter::All)?;
-    deltas
-        .into_iter()
-        .map(|delta| Ok(document.get_run_header(delta)?))
-        .collect()
-}
-
-/// Maps each message to the files that it changed, under their last paths.
-fn list_paths_by_cause(
-    document: &mut Document,
-    version: &Frontier,
-    filter: &PathFilter,
-) -> Result<HashMap<DeltaId, BTreeSet<Arc<str>>>> {
-    let headers = list_headers(document, version)?;
-    let mut paths: HashMap<FileId, Arc<str>> = HashMap::new();
-    for header in &headers {
-        match &header.operation {
-            Operation::CreateFile { path, .. } => {
-                paths.extend([(FileId::Created(header.id), path.clone())])
-            }
-            Operation::RenameFile { file, path } => paths.extend([(*file, path.clone())]),
-            Operation::Import { manifest, .. } if !manifest.is_empty() => {
-                paths.extend(
-                    document
-                        .list_files(&[header.id])?
-                        .into_iter()
-                        .map(|entry| (entry.file, entry.path)),
-                );
-            }
-            _ => {}
-        }
-    }
-    let mut paths_by_cause: HashMap<_, BTreeSet<_>> = HashMap::new();
-    for header in &headers {
-        let file = header
-            .operation
-            .get_file()
-            .unwrap_or(FileId::Created(header.id));
-        if let Some(path) = paths.get(&file).filter(|path| filter.matches_path(path)) {
-            paths_by_cause
-                .entry(header.cause)
-                .or_default()
-                .insert(path.clone());
-        }
-    }
-    Ok(paths_by_cause)
 }

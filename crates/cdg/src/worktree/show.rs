@@ -1,11 +1,10 @@
 //! `cdg show`: a message with the edits that it caused, or a file at a version.
 
-use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use cdg_client::Document;
-use cdg_delta::Operation;
+use cdg_core::Unit;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
 use cdg_worktree::Worktree;
@@ -13,7 +12,6 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{LinkArguments, PathFilter, resolve_revision};
-use super::log::list_headers;
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style};
 use super::patch::{FilePatch, build_patches};
@@ -56,12 +54,7 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
         .last()
         .context("the thread has no deltas")?;
     let document = worktree.get_document();
-    let header = document.get_run_header(delta)?;
-    let message = if matches!(header.operation, Operation::Message { .. }) {
-        delta
-    } else {
-        header.cause
-    };
+    let (message, ..) = document.get_cause(delta)?;
     let edits = list_edits(document, message)?;
     let messages = MessageView::load_chain(&mut worktree, message)?;
     let link = Link {
@@ -96,41 +89,21 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
 
 /// Lists the edits, on any branch, of `message` and of the messages that it led to.
 fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
-    let mut causes = HashSet::from([message]);
-    let mut edits: Vec<Edit> = Vec::new();
-    let all_deltas = document.get_graph().get_frontier();
-    for header in list_headers(document, &all_deltas)? {
-        if !causes.contains(&header.cause) {
-            continue;
-        }
-        match header.operation {
-            Operation::Message { .. } => drop(causes.insert(header.id)),
-            Operation::Fork | Operation::Merge { .. } | Operation::Import { .. } => {}
-            _ => {
-                let to = header.get_last_id().into();
-                match edits.last_mut() {
-                    Some(edit) if edit.message == header.cause && edit.to == header.parents => {
-                        edit.to = to
-                    }
-                    _ => edits.push(Edit {
-                        message: header.cause,
-                        from: header.parents,
-                        to,
-                        files: Vec::new(),
-                    }),
-                }
-            }
-        }
-    }
-    for edit in &mut edits {
-        edit.files = build_patches(
-            document,
-            &edit.from,
-            &edit.to,
-            &PathFilter {
-                prefixes: Vec::new(),
-            },
-        )?;
+    let (all_deltas, filter) = (
+        document.get_graph().get_frontier(),
+        PathFilter {
+            prefixes: Vec::new(),
+        },
+    );
+    let mut edits = Vec::new();
+    for edit in document.list_message_edits(&all_deltas, message, Unit::Scalar)? {
+        let files = build_patches(document, &edit.from, &edit.to, &filter)?;
+        edits.push(Edit {
+            message: edit.message,
+            from: edit.from,
+            to: edit.to,
+            files,
+        });
     }
     edits.retain(|edit| !edit.files.is_empty());
     Ok(edits)

@@ -80,7 +80,8 @@ fn write_fixture() {
     let cluster = start_cluster(&directory);
     let mut replica = start_replica(&store, Some(&cluster.get_endpoint()));
     let prompt = replica.append_prompt("The password is hunter2");
-    run_command(create_command("redact", &store).arg("--text=hunter2")).unwrap();
+    run_command(create_command("redact", &store).args(["--text=hunter2", "--thread-only"]))
+        .unwrap();
     replica.create_file("\u{feff}n=1 😀\r\n");
     let keystrokes: Value = (0..2000).map(|offset| json!([offset, 0, "k"])).collect();
     for (method, parameters) in [

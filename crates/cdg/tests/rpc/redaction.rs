@@ -208,3 +208,29 @@ fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
     assert_eq!(holder.get_state_hash(), new_replica.get_state_hash());
     assert!(!is_secret_stored(directory.path()));
 }
+
+#[test]
+fn text_is_redacted_in_the_other_threads_of_the_project() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = Some(&cluster.get_endpoint());
+    let (_directory, mut holder) = create_replica(endpoint);
+    holder.create_file(&format!("key={SECRET}"));
+    holder.sync();
+    let other_directory = TempDir::new().unwrap();
+    Replica::open(other_directory.path(), &format!("{THREAD}/other"), "joelle").unwrap();
+
+    let report = run_redact(
+        other_directory.path(),
+        endpoint,
+        &["--text", SECRET, "--resume-from", THREAD],
+    );
+    assert_eq!(
+        report["threads"],
+        json!([{"thread": THREAD, "paths": [PATH], "messages": []}])
+    );
+    holder.sync();
+    assert_eq!(
+        holder.read_text(),
+        format!("key={}", "*".repeat(SECRET.len()))
+    );
+}

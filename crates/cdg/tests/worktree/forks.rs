@@ -51,7 +51,9 @@ fn a_conflict_lists_the_messages_of_both_sides_until_it_is_resolved() {
         }
         let output = checkout.run_failing("merge subagent --dry-run");
         for expected in [
-            "CONFLICT (overlapping edits): tax.py:1:8",
+            "CONFLICT (overlapping edits): tax.py:1:1",
+            "base\n    | RATE = 7",
+            "on subagent, line 1\n    | RATE = 9",
             "Use 8 percent",
             "Use 9 percent",
         ] {

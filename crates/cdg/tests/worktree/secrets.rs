@@ -115,7 +115,7 @@ fn redacted_text_on_disk_is_not_recorded_again() {
 #[test]
 fn redacting_part_of_an_imported_file_keeps_the_rest() {
     let range = format!("--path config.py --offset 6 --length {}", SECRET.len());
-    for target in [format!("--text {SECRET}"), range] {
+    for target in [format!("--thread-only --text {SECRET}"), range] {
         let checkout = Checkout::create_repository();
         checkout.write_file("config.py", format!("CLÉ = {SECRET}\nPORT = 1\nHOST = a\n"));
         checkout.commit_all();
@@ -138,33 +138,52 @@ fn redacting_part_of_an_imported_file_keeps_the_rest() {
 }
 
 #[test]
-fn an_unrecorded_edit_does_not_record_a_redacted_secret_again() {
-    for port in ["2", "22"] {
+fn unrecorded_changes_are_kept_without_recording_a_redacted_secret_again() {
+    let placeholder = "*".repeat(SECRET.len());
+    for (path, edited) in [
+        ("config.py", "KEY = SECRET\nPORT = 2 + 3\n"),
+        ("config.py", "API_KEY = 'SECRET' # rotate\nPORT = 2 * 3\n"),
+        ("renamed.py", "KEY = SECRET\nPORT = 2 * 3\n"),
+    ] {
         let checkout = Checkout::create_repository();
-        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 1\n"));
+        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 2 * 3\n"));
         checkout.commit_all();
         checkout.init_thread();
         let status = checkout.run_json("status");
         checkout.run_cdg(&format!(
-            "redact --store {} --text {SECRET}",
+            "redact --thread-only --store {} --text {SECRET}",
             status["store"].as_str().unwrap()
         ));
-        let edited = format!("KEY = {SECRET}\nPORT = {port}\n");
-        checkout.write_file("config.py", &edited);
-        for _ in 0..2 {
-            checkout.run_cdg("merge main");
-        }
-        assert_eq!(checkout.read_file("config.py"), edited);
-        assert_not_stored(&checkout, SECRET);
-        assert!(checkout.run_cdg("status").contains("held redacted text"));
-
         checkout.remove_file("config.py");
+        checkout.write_file(path, edited.replace("SECRET", SECRET));
         checkout.run_cdg("merge main");
+        let expected = edited.replace("SECRET", &placeholder);
+        assert_eq!(checkout.read_file(path), expected);
         assert_eq!(
-            checkout.read_file("config.py"),
-            format!("KEY = {}\nPORT = 1\n", "*".repeat(SECRET.len()))
+            checkout.run_json(&format!("show HEAD:{path}"))["text"],
+            expected
         );
+        assert_not_stored(&checkout, SECRET);
     }
+}
+
+#[test]
+fn offline_redaction_keeps_the_rest_of_a_latin1_file_and_names_the_unsearched_threads() {
+    let checkout = Checkout::create_thread();
+    let build_content = |key: &str| [b"caf\xe9\n", key.as_bytes(), b"\nend\n"].concat();
+    checkout.write_file("app.properties", build_content(SECRET));
+    let report = checkout.run_json(&format!("redact --thread-only --dry-run --text {SECRET}"));
+    assert_eq!(report["threads"][0]["paths"], json!(["app.properties"]));
+    assert!(
+        checkout
+            .run_failing(&format!("redact --text {SECRET}"))
+            .contains("were not searched")
+    );
+    assert_eq!(
+        fs::read(checkout.root.join("app.properties")).unwrap(),
+        build_content(&"*".repeat(SECRET.len()))
+    );
+    assert_not_stored(&checkout, SECRET);
 }
 
 #[test]

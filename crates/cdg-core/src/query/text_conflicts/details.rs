@@ -7,7 +7,7 @@ use cdg_graph::DeltaId;
 use cdg_text::TextChange;
 use serde::Serialize;
 
-use super::lines::Lines;
+use crate::query::lines::Lines;
 use crate::query::merge_sides::intersect_clocks;
 use crate::{Conflict, Document, Result, Source, Unit};
 

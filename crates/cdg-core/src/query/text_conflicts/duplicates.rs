@@ -10,8 +10,8 @@ use std::ops::Range;
 use cdg_graph::DeltaId;
 use cdg_text::TextChange;
 
-use super::lines::Lines;
 use crate::Result;
+use crate::query::lines::Lines;
 
 /// In repetitive text, equal changes can be recorded at different lines. Up to this many groups of
 /// changed lines are therefore compared together.

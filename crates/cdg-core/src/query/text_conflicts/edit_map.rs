@@ -8,8 +8,8 @@ use std::ops::{Range, RangeInclusive};
 use cdg_graph::{Clock, DeltaId, Graph};
 use cdg_text::{Span, Weave};
 
-use super::lines::Lines;
 use crate::Result;
+use crate::query::lines::Lines;
 
 /// Adjacent characters of one slot that consecutive deltas inserted or deleted.
 pub(super) struct EditSpan {

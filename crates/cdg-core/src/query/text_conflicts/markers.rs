@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::lines::Lines;
+use crate::query::lines::Lines;
 use crate::{ConflictSide, Document, Result, Source, Unit};
 
 const MIN_MARKER_LENGTH: usize = 7;

@@ -6,9 +6,9 @@ use cdg_graph::{Clock, DeltaId, Frontier};
 
 use super::duplicates::find_duplicates;
 use super::edit_map::EditMap;
-use super::lines::Lines;
 use super::overlaps::{Overlap, find_merge_edits};
 use super::three_way::find_conflicting_lines;
+use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
 use crate::tree::FileState;
 use crate::{Document, FileReader, Result, Source};

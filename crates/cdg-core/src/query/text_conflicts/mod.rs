@@ -3,7 +3,6 @@
 mod details;
 mod duplicates;
 mod edit_map;
-mod lines;
 mod markers;
 mod merge_check;
 mod overlaps;

@@ -12,9 +12,9 @@ use cdg_text::Weave;
 use rustc_hash::FxHashMap;
 
 use super::edit_map::{EditMap, EditSpan, Effect};
-use super::lines::Lines;
 use crate::index::FileRecord;
 use crate::query::anchors::AnchoredRange;
+use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, has_common_descendant};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};

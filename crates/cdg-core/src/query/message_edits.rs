@@ -1,0 +1,116 @@
+//! What messages changed, including the changes that left no text.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cdg_graph::{DeltaId, Frontier};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use crate::index::RunNumber;
+use crate::{Document, FileDiff, Result, Source, Unit};
+
+/// Consecutive file changes with one cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MessageEdit {
+    pub message: DeltaId,
+    pub from: Frontier,
+    pub to: Frontier,
+    /// The difference between `from` and `to`.
+    pub files: Vec<FileDiff>,
+}
+
+impl<S: Source> Document<S> {
+    /// Lists the edits in `version` of `message` and of its descendants, by causal depth and ID.
+    pub fn list_message_edits(
+        &mut self,
+        version: &[DeltaId],
+        message: DeltaId,
+        unit: Unit,
+    ) -> Result<Vec<MessageEdit>> {
+        self.index.check_message(message)?;
+        let clock = self.get_clock(version)?;
+        let records = self
+            .index
+            .runs
+            .list_records(RunNumber::default())
+            .map(|(_, run)| run);
+        let records = records.filter(|run| run.file.is_some());
+        let runs = Vec::from_iter(records.filter_map(|run| {
+            Some((
+                run.get_id(),
+                self.index.get_last_included_id(run, clock)?,
+                run.message,
+            ))
+        }));
+        let (mut is_descendant, mut selected_runs) =
+            (FxHashMap::from_iter([(message, true)]), Vec::new());
+        for run @ (_, _, cause) in runs {
+            let (mut chain, mut ancestor) = (Vec::new(), Some(cause));
+            while let Some(id) = ancestor.filter(|id| !is_descendant.contains_key(id)) {
+                chain.push(id);
+                ancestor = self.get_message_parent(id)?;
+            }
+            let is_selected = ancestor.is_some_and(|id| is_descendant[&id]);
+            is_descendant.extend(chain.into_iter().map(|id| (id, is_selected)));
+            selected_runs.extend(is_selected.then_some(run));
+        }
+        selected_runs.sort_unstable();
+        let mut edits = Vec::<MessageEdit>::new();
+        for (id, last_id, message) in selected_runs {
+            let from = self
+                .get_run_structure(id)?
+                .slice(id.sequence..id.sequence + 1)
+                .parents;
+            match edits.last_mut() {
+                Some(edit) if edit.message == message && edit.to == from => {
+                    edit.to = last_id.into()
+                }
+                _ => edits.push(MessageEdit {
+                    message,
+                    from,
+                    to: last_id.into(),
+                    files: Vec::new(),
+                }),
+            }
+        }
+        for edit in &mut edits {
+            edit.files = self.diff_versions(&edit.from, &edit.to, unit)?;
+        }
+        edits.retain(|edit| !edit.files.is_empty());
+        edits.sort_by_cached_key(|edit| self.index.get_order_key(edit.to[0]));
+        Ok(edits)
+    }
+
+    /// Maps each message that `is_selected` to the files that it changed in `version`. A file has its
+    /// path in `version`, or its last path if it is removed.
+    pub fn list_changed_paths(
+        &mut self,
+        version: &[DeltaId],
+        is_selected: impl Fn(DeltaId) -> bool,
+    ) -> Result<FxHashMap<DeltaId, BTreeSet<Arc<str>>>> {
+        let clock = self.check_out(version)?;
+        let (index, mut file_paths) = (&self.index, FxHashMap::default());
+        let mut paths = FxHashMap::<_, BTreeSet<_>>::default();
+        for (_, run) in index.runs.list_records(RunNumber::default()) {
+            if let Some(file) = run
+                .file
+                .filter(|_| is_selected(run.message) && index.graph.includes(clock, run.get_id()))
+            {
+                let find_path = || {
+                    Some(
+                        self.tree
+                            .find_last_state(index.files[file].id, index)?
+                            .entry
+                            .path,
+                    )
+                };
+                paths
+                    .entry(run.message)
+                    .or_default()
+                    .extend(file_paths.entry(file).or_insert_with(find_path).clone());
+            }
+        }
+        Ok(paths)
+    }
+}

@@ -1,0 +1,182 @@
+//! Tells the placeholders of redactions from equal characters that somebody wrote.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
+use cdg_graph::DeltaId;
+
+use super::blob_search::convert_to_scalars;
+use super::clip_ranges;
+use super::selection::Selection;
+use crate::cache::ChunkPart;
+use crate::query::characters::visit_indexed_fragments;
+use crate::query::join_ranges;
+use crate::tree::FileState;
+use crate::{Document, Result, Source};
+
+/// In a blob that another thread redacted, fewer adjacent placeholders are taken for ordinary text.
+const MIN_FOREIGN_RANGE_LENGTH: usize = 4;
+
+fn get_shown_blob(state: &FileState) -> Option<BlobId> {
+    state.entry.blob.or(state.base.map(|base| base.blob))
+}
+
+impl<S: Source> Document<S> {
+    /// Lists the files at `version` that a redaction of this thread names.
+    pub fn list_redacted_paths(&mut self, version: &[DeltaId]) -> Result<Vec<Arc<str>>> {
+        self.check_out(version)?;
+        let (index, redactions) = (&self.index, &self.index.redactions);
+        let edited_files = redactions
+            .ranges
+            .keys()
+            .filter(|&&id| index.graph.contains(id))
+            .filter_map(|&id| Some(index.files[index.runs.find_record(id)?.file?].id));
+        let has_redacted_blob = |state: &&FileState| {
+            get_shown_blob(state).is_some_and(|blob| {
+                redactions.blobs.contains(&blob) || redactions.blob_ranges.contains_key(&blob)
+            })
+        };
+        let files = self
+            .tree
+            .list_claims()
+            .filter(has_redacted_blob)
+            .map(|state| state.entry.file);
+        Ok(self
+            .tree
+            .select_states(files.chain(edited_files))
+            .into_iter()
+            .map(|state| state.entry.path)
+            .collect())
+    }
+
+    /// Lists the placeholders of a file as sorted, maximal ranges of its bytes.
+    pub fn list_redacted_ranges(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+    ) -> Result<Vec<Range<usize>>> {
+        let clock = self.check_out(version)?;
+        let state = self.tree.get_file(path)?;
+        let (file, blob_ranges) = (state.entry.file, self.list_erased_blob_ranges(&state)?);
+        if state.entry.blob.is_some() {
+            return Ok(blob_ranges
+                .into_iter()
+                .map(|range| range.start as usize..range.end as usize)
+                .collect());
+        }
+        let (index, mut erased) = (&self.index, Selection::default());
+        blob_ranges
+            .into_iter()
+            .for_each(|range| erased.add_range((file, None), range));
+        for (&id, ranges) in &index.redactions.ranges {
+            let record = index
+                .graph
+                .contains(id)
+                .then(|| index.runs.find_record(id))
+                .flatten();
+            if record
+                .and_then(|run| run.file)
+                .is_some_and(|number| index.files[number].id == file)
+            {
+                // A range may continue into the later deltas of its save.
+                let run = self.loader.load_run(index, id, ChunkPart::Files)?;
+                let run = run.slice(id.sequence..run.header.get_end_sequence());
+                for range in run.locate_text(
+                    ranges
+                        .iter()
+                        .map(|range| range.offset..range.offset.saturating_add(range.length)),
+                ) {
+                    erased.add_range(
+                        (file, Some(range.delta)),
+                        range.offset..range.offset + range.length,
+                    );
+                }
+            }
+        }
+        if erased.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        erased.0.values_mut().for_each(join_ranges);
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let mut ranges = Vec::new();
+            visit_indexed_fragments(weave, &index.graph, clock, |fragment, first_index| {
+                let span = fragment.span;
+                let last_origin = span.origin.map(|origin| {
+                    origin.advance_by(if span.is_typed { span.length - 1 } else { 0 })
+                });
+                let texts = erased.0.range((file, span.origin)..=(file, last_origin));
+                for ((_, splice), erased_ranges) in texts.filter(|_| fragment.deleters.is_empty()) {
+                    let offset = fragment.offset
+                        + splice
+                            .zip(span.origin)
+                            .map_or(0, |(splice, origin)| splice.sequence - origin.sequence);
+                    let clipped =
+                        clip_ranges(erased_ranges, first_index..first_index + span.length);
+                    ranges.extend(clipped.map(|range| offset + range.start..offset + range.end));
+                }
+            })?;
+            join_ranges(&mut ranges);
+            let offsets = offsets.get_map(weave, &index.graph, clock, crate::Unit::Utf8)?;
+            let ranges = ranges
+                .into_iter()
+                .map(|range| offsets.convert_to_units(range));
+            Ok(ranges
+                .map(|(offset, length)| offset as usize..(offset + length) as usize)
+                .collect())
+        })
+    }
+
+    /// Lists the erased bytes of a binary file, or the erased scalars of a file's imported text.
+    fn list_erased_blob_ranges(&mut self, state: &FileState) -> Result<Vec<Range<u32>>> {
+        let (Some(blob), is_text) = (get_shown_blob(state), state.entry.blob.is_none()) else {
+            return Ok(Vec::new());
+        };
+        let Some(content) = self.loader.read_blob(&self.index, blob)? else {
+            return Ok(Vec::from_iter(is_text.then_some(0..u32::MAX)));
+        };
+        if let Some(known_ranges) = self.index.redactions.blob_ranges.get(&blob) {
+            let mut ranges = Vec::from_iter(
+                known_ranges
+                    .iter()
+                    .map(|range| range.offset..range.offset.saturating_add(range.length)),
+            );
+            join_ranges(&mut ranges);
+            return Ok(clip_ranges(&ranges, 0..content.len() as u32).collect());
+        }
+        if BlobId::compute(&content) == blob {
+            return Ok(Vec::new());
+        }
+        let mut ranges = Vec::from_iter(
+            memchr::memchr_iter(REDACTION_PLACEHOLDER as u8, &content)
+                .map(|index| index..index + 1),
+        );
+        join_ranges(&mut ranges);
+        ranges.retain(|range| range.len() >= MIN_FOREIGN_RANGE_LENGTH);
+        Ok(match str::from_utf8(&content) {
+            Ok(text) if is_text => convert_to_scalars(text, ranges).collect(),
+            _ => ranges
+                .into_iter()
+                .map(|range| range.start as u32..range.end as u32)
+                .collect(),
+        })
+    }
+
+    /// Returns whether the file shows content of a blob that only another thread has erased as a whole.
+    pub fn has_foreign_erasure(&mut self, version: &[DeltaId], path: &str) -> Result<bool> {
+        self.check_out(version)?;
+        let Ok(state) = self.tree.get_file(path) else {
+            return Ok(false);
+        };
+        match get_shown_blob(&state) {
+            Some(blob)
+                if !self.index.redactions.blobs.contains(&blob)
+                    && self.loader.source.is_blob_erased(blob)? =>
+            {
+                Ok(state.entry.blob.is_some()
+                    || !self.list_redacted_ranges(version, path)?.is_empty())
+            }
+            _ => Ok(false),
+        }
+    }
+}

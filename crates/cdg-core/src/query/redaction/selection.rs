@@ -1,0 +1,146 @@
+//! Characters of files by identity, and their closure over origins.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cdg_delta::{BlobRange, FileId, TextRange};
+use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::Weave;
+
+use super::{Occurrences, clip_ranges};
+use crate::query::characters::visit_indexed_fragments;
+use crate::query::join_ranges;
+use crate::{Document, Result, Source};
+
+/// A file, and one of its splices or `None` for its imported text.
+pub(super) type TextKey = (FileId, Option<DeltaId>);
+
+/// Ranges of inserted or imported texts.
+#[derive(Default)]
+pub(super) struct Selection(pub BTreeMap<TextKey, Vec<Range<u32>>>);
+
+impl Selection {
+    pub fn add_range(&mut self, key: TextKey, range: Range<u32>) {
+        self.0.entry(key).or_default().push(range);
+    }
+
+    /// Adds the characters in the sorted, disjoint `ranges` of the version `clock`.
+    pub fn add_visible_text(
+        &mut self,
+        weave: &mut Weave,
+        graph: &Graph,
+        clock: Clock,
+        file: FileId,
+        ranges: &[Range<u32>],
+    ) -> Result<()> {
+        visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+            let span = fragment.span;
+            let ranges = clip_ranges(ranges, fragment.offset..fragment.offset + span.length);
+            for range in ranges.filter(|_| fragment.deleters.is_empty()) {
+                match span.origin.filter(|_| span.is_typed) {
+                    Some(origin) => range.for_each(|index| {
+                        self.add_range((file, Some(origin.advance_by(index))), 0..1)
+                    }),
+                    None => self.add_range(
+                        (file, span.origin),
+                        first_index + range.start..first_index + range.end,
+                    ),
+                }
+            }
+        })
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Adds `selection`, and the text that origins connect to it, to `occurrences`. Moves the file
+    /// tree to the version of all deltas.
+    pub(super) fn resolve_selection(
+        &mut self,
+        mut selection: Selection,
+        occurrences: &mut Occurrences,
+    ) -> Result<()> {
+        selection.0.values_mut().for_each(join_ranges);
+        self.follow_origins(&mut selection)?;
+        self.check_out(&self.index.graph.get_frontier())?;
+        for ((file, splice), ranges) in selection.0 {
+            let state = self.tree.find_last_state(file, &self.index);
+            let base = state.as_ref().and_then(|state| state.base);
+            occurrences
+                .paths
+                .extend(state.map(|state| state.entry.path));
+            let origin =
+                splice.and_then(|splice| self.index.get_attribution(splice)?.origin.as_ref());
+            occurrences
+                .origin_threads
+                .extend(origin.and_then(|origin| origin.thread.clone()));
+            let redaction = &mut occurrences.redaction;
+            for range in ranges {
+                let (offset, length) = (range.start, range.len() as u32);
+                match splice {
+                    Some(delta) => redaction.ranges.push(TextRange {
+                        delta,
+                        offset,
+                        length,
+                    }),
+                    None => redaction.blob_ranges.extend(base.map(|base| BlobRange {
+                        blob: base.blob,
+                        is_text: true,
+                        offset,
+                        length,
+                    })),
+                }
+            }
+        }
+        occurrences.redaction.blob_ranges.sort_unstable();
+        occurrences.redaction.blob_ranges.dedup();
+        Ok(())
+    }
+
+    /// Adds the origins of the selected characters and the characters that have them as origins,
+    /// until there are no more.
+    fn follow_origins(&mut self, selection: &mut Selection) -> Result<()> {
+        // For each text: a connected text, the offsets at which they correspond, and the later splice.
+        let mut edges = BTreeMap::<TextKey, Vec<(TextKey, u32, u32, DeltaId)>>::new();
+        let index = &self.index;
+        for (&id, attribution) in &index.attributions {
+            if let Some(origin) = attribution
+                .origin
+                .as_ref()
+                .filter(|origin| origin.thread.is_none())
+                && let Some(file) = index.runs.find_record(id).and_then(|run| run.file)
+            {
+                let (copy, offset) = ((index.files[file].id, Some(id)), origin.character.offset);
+                let source = (
+                    origin.file,
+                    Some(origin.character.delta).filter(|&delta| !self.is_import(delta)),
+                );
+                edges.entry(copy).or_default().push((source, 0, offset, id));
+                edges.entry(source).or_default().push((copy, offset, 0, id));
+            }
+        }
+        let mut pending_keys = Vec::from_iter(selection.0.keys().copied());
+        while let Some(key) = pending_keys.pop() {
+            for &(other_key, offset, other_offset, copy) in edges.get(&key).into_iter().flatten() {
+                let length = self
+                    .loader
+                    .load_splices(index, copy, copy.sequence + 1)?
+                    .body
+                    .get_text()
+                    .chars()
+                    .count() as u32;
+                let ranges = clip_ranges(&selection.0[&key], offset..offset.saturating_add(length));
+                let known_ranges = selection.0.get(&other_key).cloned().unwrap_or_default();
+                let mut joined_ranges = known_ranges.clone();
+                joined_ranges.extend(ranges.map(|range| {
+                    other_offset.saturating_add(range.start)..other_offset.saturating_add(range.end)
+                }));
+                join_ranges(&mut joined_ranges);
+                if joined_ranges != known_ranges {
+                    selection.0.insert(other_key, joined_ranges);
+                    pending_keys.push(other_key);
+                }
+            }
+        }
+        Ok(())
+    }
+}
