@@ -218,6 +218,13 @@ impl Checkout {
         );
     }
 
+    pub fn get_branch(&self) -> String {
+        self.run_json("status")["branch"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    }
+
     pub fn get_delta_count(&self) -> u64 {
         self.run_json("status")["delta_count"].as_u64().unwrap()
     }

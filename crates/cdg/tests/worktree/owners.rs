@@ -1,0 +1,340 @@
+//! Nobody's git command, or choice of a thread name, changes another person's checkout.
+
+use cdg_testkit::Cluster;
+use serde_json::json;
+
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
+use crate::syncing::start_host;
+
+/// Each runs in a checkout that has an uncommitted edit and a new file from the thread.
+const GIT_COMMANDS: [&str; 14] = [
+    "git stash -qu",
+    "git stash push -q -- tax.py",
+    "git restore tax.py",
+    "git restore --source origin/topic notes.txt",
+    "git checkout -q origin/topic -- notes.txt",
+    "git add -A; git reset -q --hard",
+    "git switch -q topic",
+    "git switch -q --detach origin/topic",
+    "git merge -q origin/topic",
+    "git merge -q --squash origin/topic; git commit -qm squash",
+    "git cherry-pick -n origin/topic",
+    "git commit -qam edit; git rebase -q origin/topic",
+    "git commit -qam edit; ! git merge -q origin/conflicting",
+    "git commit -qam edit; ! git rebase -q origin/conflicting",
+];
+
+fn create_origin() -> (Cluster, Checkout) {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let mut origin = Checkout::create_repository();
+    origin.endpoint = Some(cluster.get_endpoint());
+    origin.run_shell(
+        "echo first > notes.txt; git add .; git commit -qm notes
+         git switch -qc topic; echo topic >> notes.txt; git commit -qam topic
+         git switch -qc conflicting main; echo 'RATE = 1' > tax.py; git commit -qam rate; git switch -q main",
+    );
+    (cluster, origin)
+}
+
+/// Returns an owner with uncommitted work, and a guest that has received it.
+fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
+    let [owner, guest] =
+        ["owner", "guest"].map(|role| origin.clone_repository(&format!("{role}-{name}"), ""));
+    owner.run_cdg(&format!("init --thread shop/{name}"));
+    owner.replace_text("tax.py", "7", "9");
+    owner.write_file("new.py", "pass\n");
+    owner.run_cdg("sync");
+    guest.run_cdg(&format!("clone shop/{name} ."));
+    [owner, guest]
+}
+
+fn read_files(checkout: &Checkout) -> String {
+    checkout.run_shell("grep '' *.*")
+}
+
+fn sync_all(checkouts: &[Checkout]) {
+    checkouts
+        .iter()
+        .chain(checkouts)
+        .for_each(|checkout| drop(checkout.run_cdg("sync")));
+}
+
+fn check_git_commands(actor_index: usize, has_watcher: bool) {
+    let (_cluster, origin) = create_origin();
+    for (index, command) in GIT_COMMANDS.iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let watcher = has_watcher.then(|| checkouts[actor_index].start_watcher());
+        checkouts[actor_index].run_shell(command);
+        let expected = checkouts.each_ref().map(read_files);
+        if let Some(watcher) = &watcher {
+            watcher.wait_for_event(if command.contains("switch") {
+                "branch_changed"
+            } else {
+                "recorded"
+            });
+        }
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), expected, "{command}");
+        for checkout in &checkouts {
+            for path in ["tax.py", "notes.txt"] {
+                assert_eq!(
+                    checkout.run_cdg(&format!("show HEAD:{path}")),
+                    checkout.read_file(path),
+                    "{command}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn git_commands_of_the_owner_leave_a_guest_unchanged() {
+    check_git_commands(0, false);
+}
+
+#[test]
+fn git_commands_of_a_guest_leave_the_owner_unchanged() {
+    check_git_commands(1, false);
+}
+
+#[test]
+fn git_commands_beside_a_watcher_leave_the_other_checkout_unchanged() {
+    check_git_commands(1, true);
+}
+
+#[test]
+fn a_guest_keeps_earlier_edits_is_told_why_it_left_and_can_return() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "tax");
+    let (reader, writer) = (owner.clone_thread("reader"), owner.clone_thread("writer"));
+    writer.write_file("writer.txt", "text\n");
+    owner.write_file("new.py", "return\n");
+    owner.run_cdg("status");
+    owner.run_git("merge -q origin/topic");
+    owner.run_cdg("sync");
+    assert!(guest.run_cdg("sync").contains("cdg switch main"));
+    assert_eq!(guest.run_shell("cat new.py notes.txt"), "return\nfirst\n");
+    assert!(guest.run_cdg("status").contains("Left branch main"));
+    sync_all(&[reader.clone(), writer.clone()]);
+    assert_eq!(reader.read_file("notes.txt"), "first\ntopic\n");
+    assert_eq!(writer.read_file("notes.txt"), "first\n");
+
+    guest.write_file("private.txt", "text\n");
+    let own_branch = guest.get_branch();
+    guest.run_cdg("switch main");
+    guest.replace_text("tax.py", "9", "10");
+    sync_all(&[guest.clone(), owner.clone()]);
+    assert_eq!(read_files(&guest), read_files(&owner));
+    assert_eq!(owner.read_file("tax.py"), TAX_SOURCE.replace('7', "10"));
+    assert_eq!(
+        owner.run_cdg(&format!("show {own_branch}:private.txt")),
+        "text\n"
+    );
+}
+
+#[test]
+fn a_git_branch_gets_its_own_branch_at_its_first_edit() {
+    let (_cluster, checkout) = create_origin();
+    checkout.init_thread();
+    let delta_count = checkout.get_delta_count();
+    for branch in ["topic", "conflicting", "main", "topic"] {
+        checkout.run_git(&format!("switch -q {branch}"));
+        checkout.run_cdg("sync");
+        assert!(checkout.get_branch().starts_with(branch));
+        assert_eq!(checkout.get_delta_count(), delta_count);
+        assert_eq!(checkout.run_git("status --porcelain"), "");
+    }
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "notes.txt", "topic", "topic edited");
+    checkout.commit_all();
+    let delta_count = checkout.get_delta_count();
+    for branch in ["main", "topic"] {
+        checkout.run_git(&format!("switch -q {branch}"));
+        assert_eq!(
+            checkout.run_cdg("show HEAD:notes.txt"),
+            checkout.read_file("notes.txt")
+        );
+        assert_eq!(checkout.get_delta_count(), delta_count);
+    }
+    assert_eq!(checkout.list_causes("notes.txt:2:8"), ["tool: Edit"]);
+    assert_eq!(checkout.get_blame("notes.txt:2:1")["author"], "git");
+    assert_eq!(checkout.run_cdg("show main:notes.txt"), "first\n");
+}
+
+#[test]
+fn the_later_of_two_unrelated_threads_takes_a_free_name() {
+    for has_watcher in [false, true] {
+        let (_cluster, first) = start_host();
+        first.run_cdg("sync");
+        let second = first.clone_repository("second", "");
+        second.replace_text("tax.py", "7", "8");
+        second.commit_all();
+        second.init_thread();
+        second.write_file("new.py", "pass\n");
+        match has_watcher {
+            true => drop(second.start_watcher().wait_for_event("renamed")),
+            false => assert!(second.run_cdg("sync").contains("An unrelated thread")),
+        }
+        sync_all(&[second.clone(), first.clone()]);
+        assert_eq!(first.run_git("status --porcelain"), "");
+        assert_eq!(second.run_git("status --porcelain"), "?? new.py\n");
+        let name = second.run_json("status")["thread"].take();
+        second.run_cdg(&format!("clone {} ../reader", name.as_str().unwrap()));
+        assert_eq!(
+            read_files(&second.get_sibling("reader")),
+            read_files(&second)
+        );
+    }
+}
+
+#[test]
+fn the_later_of_two_starts_at_one_commit_is_a_guest() {
+    let (_cluster, first) = start_host();
+    let checkouts = [first.clone(), first.clone_repository("second", "")];
+    checkouts[1].init_thread();
+    checkouts
+        .iter()
+        .for_each(|checkout| drop(checkout.run_shell("echo shared >> tax.py; echo new > new.py")));
+    sync_all(&checkouts);
+    assert_eq!(
+        checkouts
+            .each_ref()
+            .map(|checkout| checkout.run_json("status")["owner"].take()),
+        [true, false]
+    );
+    for checkout in &checkouts {
+        assert_eq!(
+            checkout.read_file("tax.py"),
+            format!("{TAX_SOURCE}shared\n")
+        );
+        assert_eq!(
+            checkout.run_git("status --porcelain"),
+            " M tax.py\n?? new.py\n"
+        );
+    }
+}
+
+#[test]
+fn a_copied_or_rolled_back_directory_neither_repeats_nor_reverts_edits() {
+    let (_cluster, origin) = create_origin();
+    for (index, path) in [
+        "$PWD",
+        "$PWD/.git/cdg",
+        "$PWD/.git/cdg/stores",
+        "$PWD/.git/cdg/directories",
+    ]
+    .iter()
+    .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        owner
+            .start_agent("claude")
+            .run_edit("t1", "notes.txt", "\n", "\nagent\n");
+        owner.run_shell(&format!("cp -a {path} ../snapshot"));
+        sync_all(&checkouts);
+        guest.run_shell("echo guest >> notes.txt");
+        sync_all(&checkouts);
+        owner.run_shell(&format!(
+            "path={path}; cd ..; rm -rf $path; mv snapshot $path"
+        ));
+        owner.replace_text("notes.txt", "first", "owner\nfirst");
+        sync_all(&checkouts);
+        for checkout in &checkouts {
+            assert_eq!(
+                checkout.read_file("notes.txt"),
+                "owner\nfirst\nagent\nguest\n",
+                "{path}"
+            );
+        }
+        assert_eq!(owner.run_json("status")["owner"], false);
+    }
+}
+
+#[test]
+fn a_deleted_store_or_state_is_rebuilt_from_the_host() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    let [owner, guest] = &checkouts;
+    for (path, command) in [
+        (".git/cdg/stores/*/store", "sync"),
+        (".git/cdg", &format!("clone {THREAD} .")),
+    ] {
+        guest.run_shell(&format!("rm -r {path}; echo '# {command}' >> tax.py"));
+        let expected = read_files(guest);
+        guest.run_cdg(command);
+        sync_all(&checkouts);
+        assert_eq!(
+            [read_files(owner), read_files(guest)],
+            [expected.as_str(); 2]
+        );
+        assert_eq!(guest.run_json("status")["blocked_files"], json!([]));
+    }
+}
+
+#[test]
+fn an_export_merges_with_commits_that_the_thread_lacks() {
+    let (_cluster, origin) = create_origin();
+    let [owner, _] = create_pair(&origin, "tax");
+    origin.run_shell("echo '# end' >> tax.py; echo fix > fix.py; git rm -q notes.txt");
+    origin.commit_all();
+    for (old, new) in [("9", "10"), ("10", "7")] {
+        owner.replace_text("tax.py", old, new);
+        owner.run_cdg("export git -b exported --repository ../shop");
+        assert_eq!(
+            origin.run_git("show exported:tax.py"),
+            TAX_SOURCE.replace('7', new) + "# end\n"
+        );
+        assert_eq!(
+            origin.run_git("ls-tree --name-only exported"),
+            "fix.py\nnew.py\ntax.py\n"
+        );
+    }
+    owner.replace_text("tax.py", "7", "9");
+    let output = owner.run_failing("export git -b conflicting --repository ../shop");
+    assert!(output.contains("tax.py conflict"), "{output}");
+}
+
+#[test]
+fn a_remote_change_waits_for_a_call_that_names_the_file() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "tax");
+    owner
+        .start_agent("claude")
+        .with_edit("t1", "notes.txt", "first", "zero\nfirst")
+        .run_call(|| {
+            guest.run_shell("echo guest >> notes.txt; echo guest >> new.py");
+            sync_all(&[guest.clone(), owner.clone()]);
+            assert_eq!(
+                owner.run_shell("cat notes.txt new.py"),
+                "first\npass\nguest\n"
+            );
+            owner.write_file("notes.txt", "zero\nfirst\n");
+        });
+    owner.run_cdg("sync");
+    assert_eq!(owner.read_file("notes.txt"), "zero\nfirst\nguest\n");
+}
+
+#[test]
+fn a_save_of_older_text_keeps_a_remote_change_but_a_revision_or_deletion_of_it_stands() {
+    let (_cluster, origin) = create_origin();
+    for (index, (saved, expected)) in [
+        ("zero\nfirst\n", "zero\nfirst\nlimit = 10\n"),
+        ("first\n", "first\n"),
+        ("first\nlimit = 20\n", "first\nlimit = 20\n"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1].write_file("notes.txt", "first\nlimit = 10\n");
+        sync_all(&checkouts);
+        checkouts[0].write_file("notes.txt", saved);
+        sync_all(&checkouts);
+        assert_eq!(
+            checkouts.map(|checkout| checkout.read_file("notes.txt")),
+            [expected; 2]
+        );
+    }
+}
