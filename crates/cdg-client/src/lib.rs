@@ -25,6 +25,7 @@
 
 mod checkpoint;
 mod error;
+mod login;
 mod maintenance;
 mod replica;
 mod store;
@@ -33,6 +34,7 @@ mod verify;
 
 pub use cdg_core::ErrorKind;
 pub use error::Error;
+pub use login::{Login, get_config_directory};
 pub use maintenance::{Maintenance, StateHashReporter};
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{

@@ -31,6 +31,10 @@ pub enum Error {
     NotRecorded { path: String, reason: String },
     #[error("cannot convert {path:?}: {reason}")]
     Conversion { path: String, reason: String },
+    #[error("cannot find the home directory: HOME is not set")]
+    NoHomeDirectory,
+    #[error("invalid project name {0:?}: it must not contain a slash")]
+    InvalidProject(String),
     #[error("thread {0:?} does not exist or has no deltas")]
     EmptyThread(String),
     #[error(

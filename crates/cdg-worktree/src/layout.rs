@@ -128,7 +128,7 @@ impl Directory {
     }
 
     /// Follows the pointer in `root`.
-    fn find(root: &Path) -> Result<Option<Self>> {
+    pub fn find(root: &Path) -> Result<Option<Self>> {
         for directory in list_pointer_directories(root) {
             let path = directory.join(POINTER_FILE_NAME);
             let Some(pointer) = read_json_file::<Pointer>(&path)? else {

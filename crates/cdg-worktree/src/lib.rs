@@ -13,6 +13,7 @@
 //! Edits always come from the disk; hooks only name their cause. Recording never waits for the network.
 
 mod agent_trace;
+mod automatic;
 mod capture;
 mod clock;
 pub mod diff;
@@ -38,6 +39,9 @@ mod watch;
 mod worktree;
 
 pub use agent_trace::build_agent_trace;
+pub use automatic::{
+    disable_repository, enable_repository, find_enabled_project, find_project, list_setup_warnings,
+};
 pub use capture::Warning;
 pub use disk::content::encode_mode;
 pub use disk::is_within_path;

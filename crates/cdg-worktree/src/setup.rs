@@ -6,6 +6,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use cdg_client::sync::{SyncError, SyncReport};
 use cdg_client::{Batch, Store};
 use cdg_core::MAIN_BRANCH;
 use cdg_delta::ManifestEntry;
@@ -180,7 +181,7 @@ pub fn clone_thread(
     root: &Path,
     thread: &str,
     branch: &str,
-    download: impl Fn(&Store) -> Result<()>,
+    download: impl Fn(&Store) -> Result<SyncReport>,
 ) -> Result<(Worktree, CheckoutReport)> {
     parse_thread_name(thread)?;
     let root = resolve_path(root)?;
@@ -189,7 +190,7 @@ pub fn clone_thread(
     let is_new_directory = !root.exists();
     let directory = Directory::prepare(&root)?;
     let known = LocalThread::find(&directory.repository_directory, thread)?
-        .map(|known| known.claim_name(&download));
+        .map(|known| known.claim_name(|store| download(store).map(drop)));
     let local_thread = match known
         .transpose()?
         .filter(|known| known.get_name() == thread)
@@ -197,12 +198,9 @@ pub fn clone_thread(
         Some(known) => known,
         None => LocalThread::create(&directory.repository_directory, &generate_id(), thread)?,
     };
+    let (local_thread, result) = local_thread.sync(download);
     let store = local_thread.open_store()?;
-    let result = download(&store);
-    let is_unreachable = matches!(
-        result,
-        Err(Error::Sync(cdg_client::sync::SyncError::Unavailable { .. }))
-    );
+    let is_unreachable = matches!(result, Err(Error::Sync(SyncError::Unavailable { .. })));
     if !is_unreachable && store.get_counts()?.delta_count == 0 {
         // The first error is the one to report.
         fs::remove_dir_all(if is_new_directory {

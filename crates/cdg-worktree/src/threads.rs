@@ -1,25 +1,30 @@
 //! The threads that a repository has on disk.
 //!
 //! ```text
+//! host.json       the outcome of the last sync of any thread
 //! stores/KEY/
 //!   thread.json   its name
 //!   unclaimed     exists from `cdg init` until the host has confirmed that the name is free
+//!   timeline.json the cluster's timeline at its last sync
 //!   store/
 //! ```
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+use cdg_client::sync::{SyncError, SyncReport};
 use cdg_client::{Replica, Store};
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{IoContext, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{create_private_directory, generate_id, list_names, lock_file};
 use crate::record::{find_first_import, list_git_changes};
 
 const DESCRIPTION_FILE_NAME: &str = "thread.json";
+const HOST_FILE_NAME: &str = "host.json";
+const TIMELINE_FILE_NAME: &str = "timeline.json";
 const UNCLAIMED_FILE_NAME: &str = "unclaimed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -39,11 +44,25 @@ pub struct LocalThread {
     description: Description,
 }
 
-/// A thread of which the host may lack deltas.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HostStatus {
+    /// It changes when the cluster is restored, and may have lost acknowledged deltas.
+    timeline: u64,
+    /// Why the host refused the token.
+    pub refusal: Option<String>,
+}
+
+impl HostStatus {
+    pub fn load(repository_directory: &Path) -> Result<Self> {
+        Ok(read_json_file(&repository_directory.join(HOST_FILE_NAME))?.unwrap_or_default())
+    }
+}
+
+/// A thread of which the host may lack deltas: some are unacknowledged, its store cannot be read, or
+/// the cluster has been restored since its last sync.
 pub struct UnsyncedThread {
     pub thread: LocalThread,
-    /// `None` if the store cannot be read, or the cluster has been restored since its last sync.
-    pub unacknowledged_count: Option<u64>,
+    pub unacknowledged_count: u64,
 }
 
 impl LocalThread {
@@ -70,18 +89,72 @@ impl LocalThread {
     }
 
     pub fn list_unsynced(repository_directory: &Path) -> Result<Vec<UnsyncedThread>> {
-        let mut unsynced = Vec::new();
+        let (timeline, mut unsynced) =
+            (HostStatus::load(repository_directory)?.timeline, Vec::new());
         for thread in Self::list_all(repository_directory)? {
             let counts = thread
                 .open_store()
                 .and_then(|store| Ok(store.get_counts()?));
-            unsynced.push(UnsyncedThread {
-                thread,
-                unacknowledged_count: counts.ok().map(|counts| counts.unacknowledged_count),
-            });
+            let unacknowledged_count = counts
+                .as_ref()
+                .map_or(0, |counts| counts.unacknowledged_count);
+            if counts.is_err() || unacknowledged_count > 0 || thread.read_timeline()? != timeline {
+                unsynced.push(UnsyncedThread {
+                    thread,
+                    unacknowledged_count,
+                });
+            }
         }
-        unsynced.retain(|thread| thread.unacknowledged_count != Some(0));
         Ok(unsynced)
+    }
+
+    fn read_timeline(&self) -> Result<u64> {
+        Ok(read_json_file(&self.get_directory().join(TIMELINE_FILE_NAME))?.unwrap_or_default())
+    }
+
+    /// Claims the name, runs `sync_store` and notes its outcome. Returns the thread with its final name.
+    pub fn sync(
+        &self,
+        sync_store: impl Fn(&Store) -> Result<SyncReport>,
+    ) -> (Self, Result<SyncReport>) {
+        let mut thread = self.clone();
+        let result = self
+            .claim_name(|store| sync_store(store).map(drop))
+            .and_then(|claimed| {
+                thread = claimed;
+                sync_store(&thread.open_store()?)
+            });
+        let noted = match &result {
+            Ok(report) => thread.note_sync(Ok(report)),
+            Err(Error::Sync(error)) => thread.note_sync(Err(error)),
+            Err(_) => Ok(()),
+        };
+        (thread, result.and_then(|report| noted.and(Ok(report))))
+    }
+
+    pub(crate) fn note_sync(&self, result: Result<&SyncReport, &SyncError>) -> Result<()> {
+        let old_status = HostStatus::load(&self.repository_directory)?;
+        let status = match result {
+            Ok(report) => HostStatus {
+                timeline: report.timeline,
+                refusal: None,
+            },
+            Err(error @ SyncError::Unauthorized { .. }) => HostStatus {
+                refusal: Some(error.to_string()),
+                ..old_status
+            },
+            Err(_) => return Ok(()),
+        };
+        if status != old_status {
+            write_json_file(&self.repository_directory.join(HOST_FILE_NAME), &status)?;
+        }
+        if result.is_ok() && self.read_timeline()? != status.timeline {
+            write_json_file(
+                &self.get_directory().join(TIMELINE_FILE_NAME),
+                &status.timeline,
+            )?;
+        }
+        Ok(())
     }
 
     pub(crate) fn read_first_commit(&self) -> Result<Option<String>> {

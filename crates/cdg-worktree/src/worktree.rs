@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport};
 use cdg_client::{Document, Replica, Store, Transaction};
 use cdg_core::HistoryFilter;
 use cdg_delta::Operation;
@@ -125,15 +125,23 @@ impl Worktree {
     }
 
     /// Runs `sync` on the store, after the thread has a name that is its own on the host.
-    pub fn sync_thread<T>(&mut self, sync: impl Fn(&Store) -> Result<T>) -> Result<T> {
-        let thread = self
-            .get_layout()
-            .get_local_thread()
-            .claim_name(|store| sync(store).map(drop))?;
+    pub fn sync_thread(
+        &mut self,
+        sync: impl Fn(&Store) -> Result<SyncReport>,
+    ) -> Result<SyncReport> {
+        self.get_store().flush()?;
+        let (thread, result) = self.get_layout().get_local_thread().sync(sync);
         if thread != *self.get_layout().get_local_thread() {
             *self = Self::open(Layout::discover(self.get_layout().get_root())?)?;
         }
-        sync(self.get_store())
+        result
+    }
+
+    /// Writes both sides of the conflicts in the files at `paths` to disk, between conflict markers.
+    pub fn write_conflict_markers(&mut self, paths: &[String]) -> Result<CheckoutReport> {
+        self.open_recorder()?.request_markers(paths)?;
+        self.is_checkout_requested = true;
+        self.update_files()
     }
 
     /// Returns the version in which the recorded file at `path` has the content that is on disk.

@@ -4,6 +4,7 @@ use std::env;
 use std::path::PathBuf;
 
 use super::SyncError;
+use crate::Login;
 
 #[derive(Clone, Default)]
 pub struct ServerConfig {
@@ -33,28 +34,70 @@ impl ServerConfig {
         }
     }
 
-    /// Reads `CDG_SERVER` (unless `servers` is given), `CDG_TOKEN`, `CDG_CA_FILE`,
-    /// `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY` and `NO_PROXY`.
+    /// Reads `CDG_SERVER` (unless `servers` is given) and `CDG_TOKEN`, with the saved [`Login`] as
+    /// their default, and then calls [`Self::apply_environment`].
     pub fn from_environment(servers: Option<&str>) -> Result<Self, SyncError> {
-        let read_variable = |name| env::var(name).unwrap_or_default();
+        Self::find(servers)?.ok_or_else(|| {
+            SyncError::Unavailable(
+                "no server is configured: run `cdg login`, set CDG_SERVER or pass --server".into(),
+            )
+        })
+    }
+
+    /// As [`Self::from_environment`], but returns `None` if no server is configured.
+    pub fn find(servers: Option<&str>) -> Result<Option<Self>, SyncError> {
+        let servers = servers
+            .map(str::to_owned)
+            .or_else(|| env::var("CDG_SERVER").ok());
         let mut config = Self::new(
-            servers.unwrap_or(&read_variable("CDG_SERVER")),
+            servers.as_deref().unwrap_or_default(),
             &read_variable("CDG_TOKEN"),
         );
+        if servers.is_none() || config.token.is_empty() {
+            let login = Login::load().map_err(|error| {
+                SyncError::Invalid(format!("cannot read the saved login: {error}"))
+            })?;
+            login
+                .into_iter()
+                .for_each(|login| config.apply_login(login, servers.is_none()));
+        }
         if config.servers.is_empty() {
-            return Err(SyncError::Unavailable(
-                "no server is configured: set CDG_SERVER or pass --server".into(),
-            ));
+            return Ok(None);
         }
         if config.token.is_empty() {
             return Err(SyncError::Unauthorized(
-                "no token is configured: set CDG_TOKEN".into(),
+                "no token is configured: set CDG_TOKEN or run `cdg login`".into(),
             ));
         }
+        config.apply_environment().map(Some)
+    }
+
+    /// A saved token is never sent to other servers than its own.
+    fn apply_login(&mut self, login: Login, needs_servers: bool) {
+        let saved = Self::new(&login.servers, &login.token);
+        if needs_servers {
+            self.servers.clone_from(&saved.servers);
+        }
+        if self
+            .servers
+            .iter()
+            .all(|server| saved.servers.contains(server))
+        {
+            (self.ca_file, self.is_plaintext) = (login.ca_file, login.is_plaintext);
+            if self.token.is_empty() {
+                self.token = saved.token;
+            }
+        }
+    }
+
+    /// Reads `CDG_CA_FILE`, `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY` and `NO_PROXY`.
+    pub fn apply_environment(self) -> Result<Self, SyncError> {
+        let mut config = self;
         config.ca_file = env::var_os("CDG_CA_FILE")
             .filter(|path| !path.is_empty())
-            .map(PathBuf::from);
-        config.is_plaintext = read_variable("CDG_PLAINTEXT") == "1";
+            .map(PathBuf::from)
+            .or(config.ca_file);
+        config.is_plaintext |= read_variable("CDG_PLAINTEXT") == "1";
         let read_first = |names: [&'static str; 2]| {
             names
                 .map(read_variable)
@@ -83,6 +126,10 @@ impl ServerConfig {
             .find(|(address, _)| address == advertised);
         pair.map_or(advertised, |(_, reachable)| reachable)
     }
+}
+
+fn read_variable(name: &str) -> String {
+    env::var(name).unwrap_or_default()
 }
 
 fn split_list(list: &str) -> impl Iterator<Item = &str> {

@@ -183,6 +183,15 @@ impl<S: Source> Document<S> {
         self.map_file(version, path, |reader| reader.read_text())
     }
 
+    /// Reads the text files at `paths`, in parallel.
+    pub fn read_files(&mut self, version: &[DeltaId], paths: &[&str]) -> Result<Vec<String>> {
+        let clock = self.check_out(version)?;
+        let states = paths.iter().map(|path| self.tree.get_text_file(path));
+        self.map_text_files(states.collect::<Result<_>>()?, clock, |reader| {
+            reader.read_text()
+        })
+    }
+
     /// Reads a text file or a binary file. A redacted binary file is empty.
     pub fn read_file_bytes(&mut self, version: &[DeltaId], path: &str) -> Result<Bytes> {
         self.check_out(version)?;

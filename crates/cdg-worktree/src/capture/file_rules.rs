@@ -266,6 +266,7 @@ impl Capture {
             Conversion::CleanDetached,
             vec![(path, &mut content)],
         )?;
+        self.load_marked_files()?.remove_markers(path, &mut content);
         Ok(report.failures.is_empty().then_some(content))
     }
 

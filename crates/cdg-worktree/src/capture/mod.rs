@@ -10,6 +10,7 @@ mod file_rules;
 pub mod git_changes;
 pub mod index_editor;
 mod large_values;
+pub mod markers;
 mod migration;
 pub mod scanning;
 pub mod spool;

@@ -38,6 +38,8 @@ pub enum WriteError {
     ForeignErasure,
     #[error("a running tool call names the file, or may have changed it")]
     InUse,
+    #[error("it has conflict markers; remove them, or run `cdg resolve`")]
+    Marked,
     #[error("{0}")]
     Conversion(String),
     #[error(transparent)]

@@ -1,7 +1,7 @@
 //! The parts of git's configuration and index that decide which files are recorded, and how.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use cdg_delta::FileMode;
@@ -92,16 +92,12 @@ impl Settings {
     }
 }
 
-/// Returns `XDG_CONFIG_HOME`, or its default.
-pub fn get_config_directory() -> Option<PathBuf> {
-    let configured = std::env::var_os("XDG_CONFIG_HOME").filter(|path| !path.is_empty());
-    configured
-        .map(PathBuf::from)
-        .or_else(|| Some(std::env::home_dir()?.join(".config")))
-}
-
 fn get_user_file(name: &str) -> Option<PathBuf> {
-    Some(get_config_directory()?.join(Path::new("git").join(name)))
+    Some(
+        cdg_client::get_config_directory()?
+            .with_file_name("git")
+            .join(name),
+    )
 }
 
 /// The paths in git's index.
@@ -114,6 +110,10 @@ pub struct TrackedPaths {
 }
 
 impl Repository {
+    pub(crate) fn get_origin_url(&self) -> Result<Option<String>> {
+        self.query(&["config", "remote.origin.url"])
+    }
+
     pub(crate) fn list_tracked_paths(&self) -> Result<TrackedPaths> {
         let mut paths = TrackedPaths::default();
         for line in self.list_files(&["-v"])? {

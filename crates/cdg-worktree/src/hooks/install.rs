@@ -1,4 +1,4 @@
-//! Adds cdg's hooks to an agent's project settings, and keeps everything else in the file.
+//! Adds cdg's hooks to an agent's project or user settings, and keeps everything else in the file.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
@@ -23,13 +23,15 @@ const COMMON_EVENTS: [&str; 8] = [
 ];
 const CLAUDE_EVENTS: [&str; 2] = ["PostToolUseFailure", "StopFailure"];
 
+/// Marks the hooks in a user's settings, which run in every repository.
+pub const USER_HOOK_OPTION: &str = "--if-enabled";
+
 /// Makes `agent` run `program hook AGENT` in the project at `root`. Returns the settings file.
 pub fn install_hooks(root: &Path, agent: Agent, program: &Path) -> Result<PathBuf> {
-    let quoted = format!("'{}'", program.to_string_lossy().replace('\'', r"'\''"));
     let path = update_settings(
-        root,
+        root.join(get_settings_path(agent)),
         agent,
-        Some(&format!("{quoted} hook {}", agent.get_name())),
+        Some(&format_command(agent, program)),
     )?;
     if let Some(repository) = Repository::open(root) {
         add_exclude_rule(&repository, &format!("/{}", get_settings_path(agent)))?;
@@ -39,7 +41,43 @@ pub fn install_hooks(root: &Path, agent: Agent, program: &Path) -> Result<PathBu
 
 /// Removes what [`install_hooks`] added. Returns the settings file.
 pub fn uninstall_hooks(root: &Path, agent: Agent) -> Result<PathBuf> {
-    update_settings(root, agent, None)
+    update_settings(root.join(get_settings_path(agent)), agent, None)
+}
+
+/// Makes `agent` run `program` in every repository or, with `None`, removes those hooks.
+pub fn install_user_hooks(agent: Agent, program: Option<&Path>) -> Result<()> {
+    let command =
+        program.map(|program| format!("{} {USER_HOOK_OPTION}", format_command(agent, program)));
+    update_settings(get_user_settings_path(agent)?, agent, command.as_deref()).map(drop)
+}
+
+pub fn read_user_settings(agent: Agent) -> Result<Value> {
+    read_settings(&get_user_settings_path(agent)?)
+}
+
+/// Returns the directory of the agent's user settings and transcripts.
+pub fn get_user_directory(agent: Agent) -> Result<PathBuf> {
+    let (variable, name) = match agent {
+        Agent::Claude => ("CLAUDE_CONFIG_DIR", ".claude"),
+        Agent::Codex => ("CODEX_HOME", ".codex"),
+    };
+    let configured = std::env::var_os(variable).filter(|path| !path.is_empty());
+    configured
+        .map(PathBuf::from)
+        .or_else(|| Some(std::env::home_dir()?.join(name)))
+        .ok_or(Error::NoHomeDirectory)
+}
+
+fn get_user_settings_path(agent: Agent) -> Result<PathBuf> {
+    Ok(get_user_directory(agent)?.join(match agent {
+        Agent::Claude => "settings.json",
+        Agent::Codex => "hooks.json",
+    }))
+}
+
+fn format_command(agent: Agent, program: &Path) -> String {
+    let escaped = program.to_string_lossy().replace('\'', r"'\''");
+    format!("'{escaped}' hook {}", agent.get_name())
 }
 
 fn get_settings_path(agent: Agent) -> &'static str {
@@ -49,16 +87,19 @@ fn get_settings_path(agent: Agent) -> &'static str {
     }
 }
 
-fn update_settings(root: &Path, agent: Agent, command: Option<&str>) -> Result<PathBuf> {
-    let path = root.join(get_settings_path(agent));
-    let text = match fs::read_to_string(&path) {
+fn read_settings(path: &Path) -> Result<Value> {
+    let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        result => result.add_context("read", &path)?,
+        result => result.add_context("read", path)?,
     };
-    let original = match text.trim_start_matches('\u{feff}').trim() {
-        "" => json!({}),
-        text => decode_json(text.as_bytes(), path.display())?,
-    };
+    match text.trim_start_matches('\u{feff}').trim() {
+        "" => Ok(json!({})),
+        text => decode_json(text.as_bytes(), path.display()),
+    }
+}
+
+fn update_settings(path: PathBuf, agent: Agent, command: Option<&str>) -> Result<PathBuf> {
+    let original = read_settings(&path)?;
     let mut settings = original.clone();
     if replace_handlers(&mut settings, agent, command).is_none() {
         let reason = "\"hooks\" must be an object that maps each event to an array";
@@ -82,6 +123,8 @@ fn replace_handlers(settings: &mut Value, agent: Agent, command: Option<&str>) -
     let is_own_handler = |handler: &Value| {
         let line = handler["command"].as_str().unwrap_or_default();
         let program = line
+            .trim_end_matches(USER_HOOK_OPTION)
+            .trim_end()
             .strip_suffix(&suffix)
             .map(|program| program.trim_matches('\''));
         Some(line) == command || program.is_some_and(|program| Path::new(program).ends_with("cdg"))

@@ -16,8 +16,10 @@ use std::path::Path;
 use std::time::Duration;
 
 pub use event::Agent;
-pub use install::{install_hooks, uninstall_hooks};
+pub use install::{USER_HOOK_OPTION, install_hooks, uninstall_hooks};
+pub(crate) use install::{get_user_directory, install_user_hooks, read_user_settings};
 
+use crate::automatic::{HookContext, prepare_hook};
 use crate::capture::Capture;
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
@@ -33,11 +35,13 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Captures one hook payload. Outside a working directory it does nothing. A failure is logged for
 /// `cdg status`, and is returned only if that is impossible.
-pub fn handle_hook(agent: Agent, input: &[u8]) -> Result<()> {
-    run_with_timeout(LOCK_TIMEOUT, || capture_input(agent, input))
+///
+/// `is_user_hook` says that the user's settings ran it, so it records only in an enabled repository.
+pub fn handle_hook(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
+    run_with_timeout(LOCK_TIMEOUT, || capture_input(agent, is_user_hook, input))
 }
 
-fn capture_input(agent: Agent, input: &[u8]) -> Result<()> {
+fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
     let payload = Payload::parse(input);
     let directory = payload
         .as_ref()
@@ -49,9 +53,22 @@ fn capture_input(agent: Agent, input: &[u8]) -> Result<()> {
         project_directory.as_deref().map(Path::new),
         Some(Path::new(".")),
     ];
+    let context = HookContext {
+        agent,
+        is_user_hook,
+        event_name: payload
+            .as_ref()
+            .map_or("", |payload| &payload.hook_event_name),
+        session: payload
+            .iter()
+            .find_map(|payload| payload.session_id.as_deref())
+            .unwrap_or_default(),
+    };
+    let candidates = run_with_timeout(SETUP_TIMEOUT, || {
+        prepare_hook(&context, candidates.into_iter().flatten().collect())
+    })?;
     let found = candidates
         .into_iter()
-        .flatten()
         .map(Layout::discover)
         .find(|result| !matches!(result, Err(Error::NotInitialized(_))));
     let Some(layout) = found.transpose()? else {

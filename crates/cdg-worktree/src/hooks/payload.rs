@@ -21,8 +21,8 @@ const MAX_ID_BYTES: usize = 200;
 
 #[derive(Deserialize)]
 pub struct Payload {
-    hook_event_name: String,
-    session_id: Option<String>,
+    pub hook_event_name: String,
+    pub session_id: Option<String>,
     pub cwd: Option<PathBuf>,
     transcript_path: Option<PathBuf>,
     prompt_id: Option<String>,

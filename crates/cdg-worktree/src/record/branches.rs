@@ -34,6 +34,8 @@ pub struct BranchState {
     left: BTreeMap<String, (String, Frontier)>,
     /// Set while the directory is on a git branch that has no branch in the thread yet.
     deferred: Option<DeferredBranch>,
+    /// The version at which a guest has stopped following its branch. Its own starts at its next change.
+    pinned_version: Option<Frontier>,
     /// The nonce of the spool entry of the last change of git branch.
     switch_nonce: Option<i64>,
     departure: Option<Departure>,
@@ -82,8 +84,9 @@ pub struct BranchStatus {
 type Files = BTreeMap<String, Option<FileContent>>;
 
 impl BranchState {
+    /// Returns whether the directory is on a branch that does not exist yet.
     pub fn is_deferred(&self) -> bool {
-        self.deferred.is_some()
+        self.deferred.is_some() || self.pinned_version.is_some()
     }
 
     /// Lists the files that git has changed, and whose change no branch has yet.
@@ -205,23 +208,18 @@ impl Recorder<'_> {
     }
 
     pub fn get_branch_status(&mut self) -> BranchStatus {
-        match self
-            .state
-            .branches
+        let (current, branches) = (self.replica.get_branch().to_owned(), &self.state.branches);
+        let git_branch_name = branches
             .deferred
             .as_ref()
-            .map(|deferred| self.format_git_branch_name(&deferred.record))
-        {
-            Some(name) => BranchStatus {
-                branch: self.find_free_name(&name),
-                owner: true,
-                departure: None,
-            },
-            None => BranchStatus {
-                branch: self.replica.get_branch().to_owned(),
-                owner: self.is_owner(),
-                departure: self.state.branches.departure.clone(),
-            },
+            .map(|deferred| self.format_git_branch_name(&deferred.record));
+        let future_name = git_branch_name.or(branches
+            .is_deferred()
+            .then(|| self.format_own_name(&current)));
+        BranchStatus {
+            owner: future_name.is_some() || self.is_owner(),
+            departure: branches.departure.clone(),
+            branch: future_name.map_or(current, |name| self.find_free_name(&name)),
         }
     }
 
@@ -339,7 +337,7 @@ impl Recorder<'_> {
                 record: record.clone(),
                 paths: BTreeMap::new(),
             });
-            branches.departure = None;
+            (branches.departure, branches.pinned_version) = (None, None);
         }
         self.state.older_bases.clear();
     }
@@ -383,8 +381,12 @@ impl Recorder<'_> {
         Ok(())
     }
 
-    /// Creates the branch for the current git branch, if it has none yet.
+    /// Creates the directory's branch, if it does not exist yet.
     pub fn create_deferred_branch(&mut self) -> Result<()> {
+        if let Some(version) = self.state.branches.pinned_version.take() {
+            self.leave_branch(&version, false)?;
+            return self.update_state(|_| {});
+        }
         let Some(record) = self
             .state
             .branches
@@ -425,22 +427,47 @@ impl Recorder<'_> {
 
     /// Returns the version that the disk should show, or `None` if it follows no branch.
     pub(super) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
-        if self.replica.get_document().get_redaction_count() != self.state.redaction_count {
+        if self.state.branches.deferred.is_some() {
+            if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
+                return Ok(None);
+            }
             self.create_deferred_branch()?;
         }
-        if self.state.branches.is_deferred() {
-            return Ok(None);
-        }
-        let head = self.replica.get_head()?;
+        let (head, base) = (self.replica.get_head()?, self.state.base.clone());
         let has_own_work = self.capture.get_checkout().is_some() || self.state.branches.has_edits;
-        if head != self.state.base
+        if head != base
             && has_own_work
+            && !self.state.branches.is_deferred()
             && let Some(version) = self.find_foreign_git_change(&head)?
         {
-            self.leave_branch(&version, false)?;
-            self.update_state(|_| {})?;
+            let left_branch = self.replica.get_branch().to_owned();
+            self.update_state(|state| {
+                state.branches.pinned_version = Some(version);
+                state.branches.departure = Some(Departure {
+                    left_branch,
+                    is_local: false,
+                });
+            })?;
         }
-        Ok(Some(self.replica.get_head()?))
+        let path_bases = self
+            .state
+            .path_bases
+            .values()
+            .cloned()
+            .collect::<BTreeSet<_>>()
+            .into_iter();
+        let bases = path_bases
+            .map(|base| self.restrict_to_branch(base))
+            .collect::<Result<Vec<_>>>()?;
+        let local_version = self.join_versions(bases.iter().chain([&base]));
+        if let Some(version) = self.state.branches.pinned_version.clone() {
+            return Ok(Some(self.join_versions([&version, &local_version])));
+        }
+        // Deletes the second copy of a change that was made both here and elsewhere.
+        let (_, target) = self.replica.write_at(Some(&head), |transaction| {
+            transaction.reconcile_changes(&local_version)
+        })?;
+        Ok(Some(target))
     }
 
     /// If another directory's git has changed this branch, returns the version before that.
@@ -495,7 +522,12 @@ impl Recorder<'_> {
             self.state.path_bases.insert(path, base);
         }
         self.state.older_bases.clear();
-        (self.state.branches.deferred, self.state.branches.departure) = (None, None);
+        let branches = &mut self.state.branches;
+        (
+            branches.deferred,
+            branches.pinned_version,
+            branches.departure,
+        ) = (None, None, None);
         self.join_branch(branch, head, false)
     }
 

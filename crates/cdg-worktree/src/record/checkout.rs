@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_client::Document;
 use cdg_core::Unit;
 use cdg_delta::FileMode;
 use cdg_graph::Frontier;
@@ -22,7 +23,9 @@ use super::journal::{BatchFilter, JournalBatch};
 use super::state::PendingCheckout;
 use super::{Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
+use crate::capture::markers::MarkedFile;
 use crate::clock::get_time_ms;
+use crate::disk::content::FileContent;
 
 use crate::disk::handle::DirectoryHandle;
 
@@ -37,6 +40,8 @@ use crate::layout::LockKind;
 const RESULT_KEY: &str = "checkout";
 /// Bounds the file contents in memory.
 const MAX_BATCH_BYTES: usize = 256 << 20;
+/// The files that are merged and read together.
+const PARALLEL_READ_COUNT: usize = 256;
 /// For more files than this, one sync of the file system is faster than one for each file.
 const MAX_FSYNC_COUNT: usize = 1000;
 
@@ -87,6 +92,14 @@ struct CheckoutResult {
     blocked_files: Vec<BlockedFile>,
 }
 
+/// What a checkout does with the conflict markers of a file.
+enum MarkerAction {
+    Write(String),
+    /// The file is not updated while someone edits between its markers.
+    Keep,
+    Remove,
+}
+
 /// The effects of a running checkout.
 struct CheckoutProgress<'a> {
     checkout: &'a PendingCheckout,
@@ -94,6 +107,7 @@ struct CheckoutProgress<'a> {
     is_bulk: bool,
     index: IndexEditor<'a>,
     journal: Vec<JournalBatch>,
+    markers: BTreeMap<String, MarkerAction>,
     report: CheckoutReport,
 }
 
@@ -107,6 +121,8 @@ impl Recorder<'_> {
         };
         let mut redaction_count = self.replica.get_document().get_redaction_count();
         let mut paths = self.list_outdated_paths(&target)?;
+        let markers = self.plan_markers(&target)?;
+        paths.extend(markers.keys().cloned());
         if paths.is_empty() {
             if self.state.base != target {
                 self.update_state(|state| {
@@ -139,12 +155,14 @@ impl Recorder<'_> {
             is_bulk: paths.len() > MAX_FSYNC_COUNT,
             index: IndexEditor::new(database),
             journal: self.load_journal()?,
+            markers,
             report,
         };
         self.write_files(&paths, &mut progress)?;
         let CheckoutProgress {
             index,
             mut journal,
+            markers,
             mut report,
             ..
         } = progress;
@@ -163,7 +181,7 @@ impl Recorder<'_> {
         }
 
         let blocked_paths = report.blocked_files.iter().map(|file| &file.path);
-        if report.has_unrecorded_changes || !paths_in_use.is_empty() {
+        if report.has_unrecorded_changes || !paths_in_use.is_empty() || !markers.is_empty() {
             // A modified file may still hold redacted text.
             redaction_count = self.state.redaction_count;
         }
@@ -188,6 +206,62 @@ impl Recorder<'_> {
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
         Ok(report)
+    }
+
+    /// Makes the next checkout write conflict markers into the files at `paths`.
+    pub fn request_markers(&mut self, paths: &[String]) -> Result<()> {
+        let mut files = self.capture.load_marked_files()?;
+        for path in paths {
+            let is_marked = files
+                .0
+                .get(path)
+                .map_or(Ok(false), |file| self.capture.has_markers(path, &file.text))?;
+            // Markers in the stored form of a filtered file would not survive its filter.
+            if !is_marked && !self.capture.is_ignored(path)? {
+                let text = self
+                    .replica
+                    .get_document()
+                    .format_conflict_markers(self.state.get_base(path), path)?;
+                files.0.insert(
+                    path.clone(),
+                    MarkedFile {
+                        text,
+                        is_requested: true,
+                    },
+                );
+            }
+        }
+        self.capture.save_marked_files(&files)
+    }
+
+    fn plan_markers(&mut self, target: &Frontier) -> Result<BTreeMap<String, MarkerAction>> {
+        let (mut files, mut actions) = (self.capture.load_marked_files()?, BTreeMap::new());
+        if files.0.is_empty() {
+            return Ok(actions);
+        }
+        let conflicted_paths =
+            self.list_conflicted_paths(target, &Vec::from_iter(files.0.keys().cloned()))?;
+        let has_new_redactions =
+            self.replica.get_document().get_redaction_count() != self.state.redaction_count;
+        for (path, file) in &mut files.0 {
+            let (is_requested, is_needed) = (
+                std::mem::take(&mut file.is_requested),
+                conflicted_paths.contains(path) && !has_new_redactions,
+            );
+            let action = match self.capture.has_markers(path, &file.text)? {
+                true if is_needed => MarkerAction::Keep,
+                true => MarkerAction::Remove,
+                false if is_requested && is_needed => MarkerAction::Write(file.text.text.clone()),
+                false => continue,
+            };
+            actions.insert(path.clone(), action);
+        }
+        // The saved texts may hold redacted text.
+        files
+            .0
+            .retain(|path, _| !has_new_redactions || actions.contains_key(path));
+        self.capture.save_marked_files(&files)?;
+        Ok(actions)
     }
 
     fn list_conflicted_paths(
@@ -325,21 +399,30 @@ impl Recorder<'_> {
     ) -> Result<Vec<FileWrite<'a>>> {
         let (document, target) = (self.replica.get_document(), &progress.checkout.target);
         let (mut writes, mut byte_count) = (Vec::new(), 0);
-        while byte_count < MAX_BATCH_BYTES
-            && let Some(path) = paths.split_off_first()
-        {
-            let Some(content) = read_content(document, target, path)? else {
-                continue;
-            };
-            let write = FileWrite::new(path, progress.index.get_entry(path)?, content);
-            match write.expected {
-                Some(expected) if expected.has_same_content(&write.entry) => {}
-                Some(_) if document.has_foreign_erasure(target, path)? => progress
-                    .report
-                    .block_file(path, &WriteError::ForeignErasure),
-                _ => {
-                    byte_count += write.content.bytes.len();
-                    writes.push(write);
+        while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
+            let group = paths
+                .split_off(..paths.len().min(PARALLEL_READ_COUNT))
+                .unwrap_or_default();
+            for (path, content) in read_contents(document, target, group)? {
+                let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
+                let is_current = write
+                    .expected
+                    .is_some_and(|expected| expected.has_same_content(&write.entry));
+                let refusal = match progress.markers.get(path) {
+                    Some(MarkerAction::Write(text)) if is_current => {
+                        write.content.bytes = text.clone().into();
+                        None
+                    }
+                    Some(MarkerAction::Keep) | None if is_current => continue,
+                    Some(MarkerAction::Keep) => Some(WriteError::Marked),
+                    _ => (write.expected.is_some()
+                        && document.has_foreign_erasure(target, path)?)
+                    .then_some(WriteError::ForeignErasure),
+                };
+                byte_count += write.content.bytes.len();
+                match refusal {
+                    Some(error) => progress.report.block_file(path, &error),
+                    None => writes.push(write),
                 }
             }
         }
@@ -467,6 +550,39 @@ impl Recorder<'_> {
         }
         Ok(())
     }
+}
+
+/// Reads those of `paths` that are files in `version`.
+fn read_contents<'a>(
+    document: &mut Document,
+    version: &Frontier,
+    paths: &[&'a String],
+) -> Result<Vec<(&'a str, FileContent)>> {
+    let (mut contents, mut edited_paths, mut modes) = (Vec::new(), Vec::new(), Vec::new());
+    for &path in paths {
+        match document.find_file(version, path)? {
+            Some(entry) if entry.blob.or(entry.imported_blob).is_none() => {
+                edited_paths.push(path.as_str());
+                modes.push(entry.mode);
+            }
+            _ => contents.extend(
+                read_content(document, version, path)?.map(|content| (path.as_str(), content)),
+            ),
+        }
+    }
+    let texts = document
+        .read_files(version, &edited_paths)?
+        .into_iter()
+        .zip(modes);
+    contents.extend(
+        edited_paths
+            .into_iter()
+            .zip(texts.map(|(text, mode)| FileContent {
+                mode,
+                bytes: text.into(),
+            })),
+    );
+    Ok(contents)
 }
 
 fn sync_names(

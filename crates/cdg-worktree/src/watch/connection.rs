@@ -3,11 +3,11 @@
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, Until};
 use cdg_client::{StateHashReporter, Store};
 
 use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::threads::LocalThread;
 use crate::worktree::start_sync_driver;
 
@@ -35,14 +35,14 @@ struct LiveSync {
     hash_reporter: StateHashReporter,
     is_connected: bool,
     /// The result of the sync that follows each connection.
-    pending_sync: Option<Receiver<bool>>,
-    is_synced: bool,
+    pending_sync: Option<Receiver<Result<SyncReport, SyncError>>>,
+    has_finished_sync: bool,
+    has_succeeded: bool,
 }
 
 /// Syncs `store` once.
-pub fn sync_store(store: &Store, server: &ServerConfig) -> Result<()> {
-    start_sync_driver(store, server)?.sync(SYNC_TIMEOUT)?;
-    Ok(())
+pub fn sync_store(store: &Store, server: &ServerConfig) -> Result<SyncReport> {
+    Ok(start_sync_driver(store, server)?.sync_until(Until::Files, SYNC_TIMEOUT)?)
 }
 
 impl Connection {
@@ -72,7 +72,7 @@ impl Connection {
     pub fn is_uploading(&self) -> bool {
         match &self.state {
             State::Live(live) => {
-                !live.is_synced
+                !live.has_succeeded
                     || live
                         .store
                         .get_counts()
@@ -90,12 +90,16 @@ impl Connection {
                     (channel(), self.thread.clone(), self.server.clone());
                 std::thread::spawn(move || {
                     sender
-                        .send(thread.claim_name(|store| sync_store(store, &server)))
+                        .send(thread.claim_name(|store| sync_store(store, &server).map(drop)))
                         .ok()
                 });
                 self.state = State::Claiming(receiver);
             }
             State::Claiming(receiver) if let Ok(result) = receiver.try_recv() => {
+                if let Err(Error::Sync(error)) = &result {
+                    self.failure
+                        .check_result(self.thread.note_sync(Err(error)), report);
+                }
                 let result = result.and_then(|thread| self.start_live_sync(thread, report));
                 self.state = self
                     .failure
@@ -117,14 +121,15 @@ impl Connection {
         self.thread = thread;
         let store = self.thread.open_store()?;
         let driver = start_sync_driver(&store, &self.server)?;
-        driver.set_live(true);
+        driver.set_live_until(Some(Until::Files));
         Ok(State::Live(Box::new(LiveSync {
             hash_reporter: StateHashReporter::new(store.clone()),
             store,
             driver,
             is_connected: false,
             pending_sync: None,
-            is_synced: false,
+            has_finished_sync: false,
+            has_succeeded: false,
         })))
     }
 }
@@ -140,30 +145,30 @@ impl LiveSync {
         let status = self.driver.get_status();
         let was_connected = std::mem::replace(&mut self.is_connected, status.is_connected);
         if status.is_connected && !was_connected {
-            (failure.0, self.is_synced) = (None, false);
+            (failure.0, self.has_finished_sync) = (None, false);
             report(WatchEvent::Connected(thread));
         } else if let (false, Some(error), None) =
             (status.is_connected, status.last_error, &failure.0)
         {
+            failure.check_result(thread.note_sync(Err(&error)), report);
             failure.report_failure(format!("not connected: {error}"), report);
         }
         match &self.pending_sync {
-            None if self.is_connected && !self.is_synced => {
+            None if self.is_connected && !self.has_finished_sync => {
                 let (sender, receiver) = channel();
-                self.driver.start_sync(SYNC_TIMEOUT, move |result| {
-                    // A refused upload still tells the host's state.
-                    sender
-                        .send(!matches!(
-                            result,
-                            Err(cdg_client::sync::SyncError::Unavailable { .. })
-                        ))
-                        .ok();
-                });
+                self.driver
+                    .start_sync_until(Until::Files, SYNC_TIMEOUT, move |result| {
+                        drop(sender.send(result))
+                    });
                 self.pending_sync = Some(receiver);
             }
-            Some(receiver) if let Ok(is_synced) = receiver.try_recv() => {
-                (self.pending_sync, self.is_synced) = (None, is_synced);
-                return is_synced;
+            Some(receiver) if let Ok(result) = receiver.try_recv() => {
+                failure.check_result(thread.note_sync(result.as_ref()), report);
+                // Only a timeout is worth repeating on this connection.
+                (self.pending_sync, self.has_finished_sync) =
+                    (None, !matches!(result, Err(SyncError::Unavailable { .. })));
+                self.has_succeeded = result.is_ok();
+                return self.has_succeeded;
             }
             _ => {}
         }

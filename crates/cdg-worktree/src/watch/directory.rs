@@ -39,8 +39,8 @@ pub struct DirectoryWatcher {
 
     /// When a scan first found the unsettled state that is still not recorded.
     unsettled_since: Option<Instant>,
-    /// The store's end position when the disk last matched the head.
-    checked_out_position: Option<u64>,
+    /// The store's delta count when the disk last matched the head.
+    checked_out_delta_count: Option<u64>,
     blocked_files: Vec<BlockedFile>,
     branch: Option<BranchStatus>,
     /// No step runs before this time, because the last one failed.
@@ -77,7 +77,7 @@ impl DirectoryWatcher {
             next_full_scan_time: Instant::now(),
             watched_sequence: 0,
             unsettled_since: None,
-            checked_out_position: None,
+            checked_out_delta_count: None,
             blocked_files: Vec::new(),
             branch: None,
             retry_time: Instant::now(),
@@ -94,7 +94,7 @@ impl DirectoryWatcher {
         if Instant::now() < self.retry_time || !self.get_layout().get_root().exists() {
             return false;
         }
-        let old_position = self.checked_out_position;
+        let old_delta_count = self.checked_out_delta_count;
         let result = self
             .scan_disk(report)
             .and_then(|()| self.drain_spool(driver, report))
@@ -103,7 +103,7 @@ impl DirectoryWatcher {
             self.retry_time = Instant::now() + RETRY_DELAY;
             self.next_rescan_time = self.retry_time;
         }
-        self.checked_out_position != old_position
+        self.checked_out_delta_count != old_delta_count
     }
 
     fn scan_disk(&mut self, report: Reporter<'_>) -> Result<()> {
@@ -161,7 +161,7 @@ impl DirectoryWatcher {
         }
         // A checkout retries the blocked files and collects the displaced ones.
         if is_kept && is_rescan {
-            self.checked_out_position = None;
+            self.checked_out_delta_count = None;
         }
         Ok(())
     }
@@ -201,15 +201,15 @@ impl DirectoryWatcher {
         }
         // A closing hook or a change of branch can release files without adding a delta.
         if self.worktree.capture.get_database().get_entry_count()? != entry_count {
-            self.checked_out_position = None;
+            self.checked_out_delta_count = None;
         }
         Ok(())
     }
 
     fn check_out_head(&mut self, report: Reporter<'_>) -> Result<()> {
-        let position = Some(self.worktree.get_store().get_end_position()?);
+        let delta_count = Some(self.worktree.get_store().get_delta_count()?);
         // An unsettled scan may hold the files of an interrupted checkout, which come first.
-        if position == self.checked_out_position || self.unsettled_since.is_some() {
+        if delta_count == self.checked_out_delta_count || self.unsettled_since.is_some() {
             return Ok(());
         }
         let mut recorder = self.worktree.open_recorder()?;
@@ -240,7 +240,7 @@ impl DirectoryWatcher {
             report(WatchEvent::Blocked(layout, file));
         }
         let was_postponed = result.has_unrecorded_changes && result.blocked_files.is_empty();
-        self.checked_out_position = position.filter(|_| !was_postponed);
+        self.checked_out_delta_count = delta_count.filter(|_| !was_postponed);
         if result.has_unrecorded_changes {
             self.next_rescan_time = self.next_rescan_time.min(Instant::now() + RETRY_DELAY);
         }

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use cdg_client::sync::ServerConfig;
 
+use crate::automatic::Recording;
 use crate::error::{Error, Result};
 use crate::layout::{Layout, LockKind};
 use crate::record::{BlockedFile, BranchStatus};
@@ -51,7 +52,8 @@ type Reporter<'a> = &'a mut dyn FnMut(WatchEvent<'_>);
 
 /// Watches the repository of `layout` until the process ends or its last directory is removed.
 /// With `idle_timeout`, it also returns after that long with nothing to do, or at once if another
-/// watcher is running. Every step is crash-safe, so it needs no signal handler.
+/// watcher is running or the repository is disabled. Every step is crash-safe,
+/// so it needs no signal handler.
 pub fn watch_repository(
     layout: &Layout,
     server: Option<&ServerConfig>,
@@ -87,6 +89,14 @@ pub fn watch_repository(
             let mut layouts = Layout::list_active(watcher.repository_directory)?;
             if layouts.is_empty() {
                 return Err(Error::NotInitialized(layout.get_root().to_owned()));
+            }
+            if idle_timeout.is_some()
+                && matches!(
+                    Recording::load(watcher.repository_directory)?,
+                    Some(Recording::Disabled)
+                )
+            {
+                break;
             }
             layouts.sort_by_key(|other| other.get_root() != layout.get_root());
             watcher.update_directories(&layouts, report);

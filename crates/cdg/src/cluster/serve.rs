@@ -9,7 +9,7 @@ use cdg_server::WorkerCommandFactory;
 use cdg_server::config::{Config, LogConfig, LogFormat};
 use tracing_subscriber::EnvFilter;
 
-use super::allocator::{delay_memory_release, disable_huge_pages};
+use super::allocator::delay_memory_release;
 use super::signals::StopSignal;
 
 #[derive(clap::Args)]
@@ -21,7 +21,7 @@ pub struct Arguments {
 
 pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     #[cfg(target_os = "linux")]
-    disable_huge_pages();
+    super::allocator::disable_huge_pages();
     delay_memory_release();
     let mut stop_signal = StopSignal::install()?;
     let config = Config::load(&arguments.config)?;

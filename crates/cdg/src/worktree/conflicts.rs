@@ -23,6 +23,9 @@ pub struct ConflictsArguments {
     /// Only these files and directories
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// Write both sides into the files, between conflict markers
+    #[arg(long)]
+    markers: bool,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -67,11 +70,32 @@ struct Excerpt {
 
 pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
     let mut worktree = super::open_settled_worktree()?;
+    if arguments.markers {
+        write_markers(&mut worktree, &arguments.paths)?;
+    }
     let (head, conflicts) = list_conflicts(&mut worktree, &arguments.paths)?;
     let report = describe_conflicts(&mut worktree, &head, &conflicts)?;
     arguments
         .format
         .print_result(&report, |printer| print_conflicts(printer, &report))
+}
+
+pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
+    worktree.update_files()?;
+    let conflicts = list_conflicts(worktree, paths)?.1.into_iter();
+    let overlaps = conflicts.filter(|conflict| conflict.offset.is_some());
+    let paths = Vec::from_iter(BTreeSet::from_iter(
+        overlaps.map(|conflict| conflict.path.to_string()),
+    ));
+    let report = worktree.write_conflict_markers(&paths)?;
+    match report
+        .blocked_files
+        .iter()
+        .find(|file| paths.contains(&file.path))
+    {
+        Some(file) => anyhow::bail!("cannot write markers into {:?}: {}", file.path, file.reason),
+        None => Ok(()),
+    }
 }
 
 pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {

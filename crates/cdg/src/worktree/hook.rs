@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use anyhow::{Context, Result};
-use cdg_worktree::hooks::{Agent, handle_hook, install_hooks, uninstall_hooks};
+use cdg_worktree::hooks::{Agent, USER_HOOK_OPTION, handle_hook, install_hooks, uninstall_hooks};
 use serde_json::json;
 
 use super::output::FormatArguments;
@@ -17,9 +17,9 @@ pub enum HookCommand {
     /// Remove the hooks from this project's agent settings
     Uninstall(InstallArguments),
     /// Capture one Claude Code hook payload from standard input
-    Claude(IgnoredArguments),
+    Claude(CaptureArguments),
     /// Capture one Codex hook payload from standard input
-    Codex(IgnoredArguments),
+    Codex(CaptureArguments),
 }
 
 #[derive(clap::Args)]
@@ -33,26 +33,34 @@ pub struct InstallArguments {
 
 // A usage error exits with status 2, which would make the agent reject the prompt or tool call.
 #[derive(clap::Args)]
-pub struct IgnoredArguments {
+pub struct CaptureArguments {
     #[arg(hide = true, allow_hyphen_values = true)]
-    _arguments: Vec<std::ffi::OsString>,
+    options: Vec<std::ffi::OsString>,
 }
 
 pub fn run_hook(command: HookCommand) -> Result<()> {
-    let agent = match command {
+    let (agent, arguments) = match command {
         HookCommand::Install(arguments) => return update_settings(&arguments, true),
         HookCommand::Uninstall(arguments) => return update_settings(&arguments, false),
-        HookCommand::Claude(_) => Agent::Claude,
-        HookCommand::Codex(_) => Agent::Codex,
+        HookCommand::Claude(arguments) => (Agent::Claude, arguments),
+        HookCommand::Codex(arguments) => (Agent::Codex, arguments),
     };
     let mut input = Vec::new();
     // After a failed read, the truncated payload is reported as invalid.
     std::io::stdin().read_to_end(&mut input).ok();
-    handle_hook(agent, &input).context("the cdg hook failed")
+    handle_hook(
+        agent,
+        arguments.options.contains(&USER_HOOK_OPTION.into()),
+        &input,
+    )
+    .context("the cdg hook failed")
 }
 
 fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result<()> {
     let layout = super::discover_layout()?;
+    if should_install {
+        layout.resume_hooks()?;
+    }
     let program = std::env::current_exe().context("cannot find the path of this program")?;
     let (mut paths, mut lines) = (Vec::new(), Vec::new());
     for agent in AGENTS {

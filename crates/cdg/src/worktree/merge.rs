@@ -11,12 +11,12 @@ use cdg_core::Unit;
 use cdg_worktree::{Layout, Worktree};
 use serde_json::json;
 
-use super::conflicts::{describe_conflicts, print_conflicts};
+use super::conflicts::{describe_conflicts, print_conflicts, write_markers};
 use super::output::{FormatArguments, Printer, format_count};
 use super::sync::print_checkout;
 
-const CONFLICT_HINT: &str =
-    "The files hold both sides' edits. Correct them, or accept them with `cdg resolve PATH`.";
+const CONFLICT_HINT: &str = "The files hold both sides' edits. Correct them (`cdg conflicts --markers` separates the sides), \
+     or accept them with `cdg resolve PATH`.";
 
 #[derive(clap::Args)]
 pub struct MergeArguments {
@@ -25,6 +25,9 @@ pub struct MergeArguments {
     /// List the changed files and conflicts, but do not merge
     #[arg(short = 'n', long)]
     dry_run: bool,
+    /// Write both sides of each conflict into its file, between conflict markers
+    #[arg(long, conflicts_with = "dry_run")]
+    markers: bool,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -58,7 +61,15 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
                 transaction.get_version().clone(),
             ))
         })?;
-        (conflicts, merged, Some(worktree.update_files()?))
+        let mut report = worktree.update_files()?;
+        // The conflicts are printed in full.
+        report
+            .conflicted_paths
+            .retain(|path| conflicts.iter().all(|conflict| *conflict.path != **path));
+        if arguments.markers {
+            write_markers(&mut worktree, &[])?;
+        }
+        (conflicts, merged, Some(report))
     };
     let description = describe_conflicts(&mut worktree, &merged, &conflicts)?;
     let result = json!({

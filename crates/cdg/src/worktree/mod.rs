@@ -1,6 +1,7 @@
 //! The commands that run in a working directory. They follow git's conventions.
 
 mod arguments;
+mod automatic;
 mod blame;
 mod comment;
 mod conflicts;
@@ -26,6 +27,12 @@ use cdg_worktree::{Layout, Worktree};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Save the server and the token for this user
+    Login(automatic::LoginArguments),
+    /// Record each agent conversation in this repository, in a thread of its own
+    Enable(automatic::EnableArguments),
+    /// Stop recording agents in this repository
+    Disable(output::FormatArguments),
     /// Start a thread from HEAD of this git checkout
     Init(setup::InitArguments),
     /// Download a thread into a directory
@@ -80,6 +87,9 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Login(arguments) => automatic::run_login(arguments),
+        Command::Enable(arguments) => automatic::run_enable(arguments),
+        Command::Disable(format) => automatic::run_disable(format),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Clone(arguments) => setup::run_clone(arguments),
         Command::Hook(command) => hook::run_hook(command),

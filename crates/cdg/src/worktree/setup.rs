@@ -1,8 +1,10 @@
 //! `cdg init`, `cdg clone`, `cdg fork` and `cdg add`.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use cdg_client::sync::Until;
 use cdg_core::MAIN_BRANCH;
 use cdg_worktree::{CheckoutReport, Worktree, clone_thread, fork_worktree, init_worktree};
 use serde_json::json;
@@ -74,6 +76,7 @@ pub struct AddArguments {
 
 pub fn run_init(arguments: InitArguments) -> Result<()> {
     let (mut worktree, outcome) = init_worktree(Path::new("."), &arguments.thread)?;
+    worktree.get_layout().resume_hooks()?;
     let local_thread = worktree.get_layout().get_local_thread().clone();
     let (thread, unrecorded_count) = (
         local_thread.get_name(),
@@ -121,9 +124,21 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
         .directory
         .or(default_directory)
         .context("the thread name gives no directory name; pass one")?;
-    let download = |store: &_| arguments.transfer.sync_store(store).map(drop);
+    let transfer = RefCell::new(None);
+    let download = |store: &_| {
+        transfer
+            .borrow_mut()
+            .insert(arguments.transfer.start_transfer(store, false)?)
+            .wait_until(Until::Files)
+    };
     let (mut worktree, report) =
         clone_thread(&directory, &arguments.thread, &arguments.branch, download)?;
+    // Transcripts have been arriving while the files were written.
+    if let Some(transfer) = transfer.take() {
+        transfer
+            .wait_until(Until::Complete)
+            .context("the files are cloned, but not all messages; `cdg sync` continues")?;
+    }
     print_new_worktree("Cloned", &mut worktree, &report, arguments.format)?;
     Ok(worktree.save_snapshots()?)
 }

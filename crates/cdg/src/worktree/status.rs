@@ -6,12 +6,17 @@ use std::sync::Arc;
 use anyhow::Result;
 use cdg_core::Unit;
 use cdg_graph::Frontier;
-use cdg_worktree::{BlockedFile, BranchStatus, LocalThread, Warning};
+use cdg_worktree::{
+    BlockedFile, BranchStatus, Error, LocalThread, Warning, find_enabled_project,
+    list_setup_warnings,
+};
 use serde::Serialize;
+use serde_json::json;
 
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;
+const SETUP_TITLE: &str = "Set-up warnings";
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
@@ -47,10 +52,29 @@ struct Status {
     outdated_paths: Vec<String>,
     blocked_files: Vec<BlockedFile>,
     warnings: Vec<Warning>,
+    /// Set in an enabled repository.
+    project: Option<String>,
+    setup_warnings: Vec<String>,
 }
 
 pub fn run_status(arguments: StatusArguments) -> Result<()> {
-    let mut worktree = super::open_settled_worktree()?;
+    let (project, setup_warnings) = (
+        find_enabled_project(".".as_ref())?,
+        list_setup_warnings(".".as_ref())?,
+    );
+    let mut worktree = match (super::open_settled_worktree(), &project) {
+        (Err(Error::NotInitialized(_)), Some(project)) => {
+            let status =
+                json!({ "thread": null, "project": project, "setup_warnings": setup_warnings });
+            return arguments.format.print_result(&status, |printer| {
+                printer.print_line(format!(
+                    "The next agent conversation starts a thread in project {project}"
+                ))?;
+                print_section(printer, SETUP_TITLE, setup_warnings.iter())
+            });
+        }
+        (result, _) => result?,
+    };
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
     let conflicts = worktree
@@ -85,7 +109,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         delta_count: counts.delta_count,
         unacknowledged_count: unsynced
             .iter()
-            .filter_map(|thread| thread.unacknowledged_count)
+            .map(|thread| thread.unacknowledged_count)
             .sum(),
         unsynced_threads: unsynced_names
             .filter(|name| name != layout.get_thread())
@@ -98,6 +122,8 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         outdated_paths: worktree.list_outdated_paths()?,
         blocked_files: worktree.list_blocked_files()?,
         warnings: worktree.list_warnings()?,
+        project,
+        setup_warnings,
     };
     if arguments.clear_warnings {
         worktree.clear_warnings()?;
@@ -141,6 +167,7 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
             "not running"
         }
     ))?;
+    print_section(printer, SETUP_TITLE, status.setup_warnings.iter())?;
     print_section(
         printer,
         "Other threads that are not uploaded (use `cdg sync`)",

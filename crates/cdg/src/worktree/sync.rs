@@ -1,12 +1,12 @@
 //! `cdg sync`.
 
 use std::io;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::Store;
-use cdg_client::sync::{ServerConfig, SyncReport};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, Until};
 use cdg_worktree::{CheckoutReport, Layout, LocalThread, Worktree, start_sync_driver};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
@@ -17,7 +17,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ServerArguments {
-    /// Comma-separated HOST:PORT of any nodes. The token is read from CDG_TOKEN
+    /// Comma-separated HOST:PORT of any nodes [default: those of `cdg login`]
     #[arg(long, env = "CDG_SERVER")]
     pub server: Option<String>,
 }
@@ -36,28 +36,71 @@ pub struct SyncArguments {
     /// Delete the local copies of the threads that no directory is on, once the host has all of them
     #[arg(long)]
     prune: bool,
+    /// Move all of this repository's threads to another cluster than the one that they have synced with
+    #[arg(long)]
+    adopt_cluster: bool,
     #[command(flatten)]
     transfer: TransferArguments,
     #[command(flatten)]
     format: FormatArguments,
 }
 
+type SyncResult = Result<SyncReport, SyncError>;
+
+/// One sync of a store, in progress.
+pub struct Transfer {
+    driver: SyncDriver,
+    files: Receiver<SyncResult>,
+    complete: Receiver<SyncResult>,
+}
+
 impl TransferArguments {
-    /// Syncs `store` once, and shows progress if standard error is a terminal.
-    pub fn sync_store(&self, store: &Store) -> cdg_worktree::Result<SyncReport> {
+    pub fn start_transfer(
+        &self,
+        store: &Store,
+        adopts_cluster: bool,
+    ) -> cdg_worktree::Result<Transfer> {
         let server = ServerConfig::from_environment(self.server.server.as_deref())?;
         let driver = start_sync_driver(store, &server)?;
-        let (sender, receiver) = mpsc::channel();
-        driver.start_sync(Duration::from_secs(self.timeout.into()), move |result| {
-            drop(sender.send(result))
+        if adopts_cluster {
+            driver.adopt_cluster();
+        }
+        let timeout = Duration::from_secs(self.timeout.into());
+        let [files, complete] = [Until::Files, Until::Complete].map(|until| {
+            let (sender, receiver) = mpsc::channel();
+            driver.start_sync_until(until, timeout, move |result| drop(sender.send(result)));
+            receiver
         });
+        Ok(Transfer {
+            driver,
+            files,
+            complete,
+        })
+    }
+}
+
+impl SyncArguments {
+    fn sync_store(&self, store: &Store) -> cdg_worktree::Result<SyncReport> {
+        self.transfer
+            .start_transfer(store, self.adopt_cluster)?
+            .wait_until(Until::Complete)
+    }
+}
+
+impl Transfer {
+    /// Shows progress if standard error is a terminal. Call it at most once for each stage.
+    pub fn wait_until(&self, until: Until) -> cdg_worktree::Result<SyncReport> {
+        let receiver = match until {
+            Until::Files => &self.files,
+            Until::Complete => &self.complete,
+        };
         let progress = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
         loop {
             match receiver.recv_timeout(PROGRESS_INTERVAL) {
                 Err(RecvTimeoutError::Timeout) => {}
                 result => return Ok(result.expect("the driver answers every sync")?),
             }
-            let status = driver.get_status();
+            let status = self.driver.get_status();
             progress.set_message(match status.last_error.filter(|_| !status.is_connected) {
                 Some(error) => format!("Retrying: {}", escape_controls(&error.to_string())),
                 None => format!(
@@ -75,7 +118,7 @@ impl TransferArguments {
 
 pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     let mut worktree = Worktree::open(super::discover_layout()?)?;
-    let sync_store = |store: &Store| arguments.transfer.sync_store(store);
+    let sync_store = |store: &Store| arguments.sync_store(store);
     let (old_name, old_branch) = (
         worktree.get_layout().get_thread().to_owned(),
         worktree.get_branch_status()?,
@@ -107,10 +150,7 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     let mut report = result.context(context)?;
     if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
         // Updating the files has saved deltas, such as the deletion of a duplicate change.
-        let second = arguments
-            .transfer
-            .sync_store(worktree.get_store())
-            .context(context)?;
+        let second = worktree.sync_thread(sync_store).context(context)?;
         report.uploaded_count += second.uploaded_count;
         report.downloaded_count += second.downloaded_count;
         report.bytes_sent += second.bytes_sent;
@@ -183,7 +223,7 @@ fn sync_previous_threads(
     arguments: &SyncArguments,
 ) -> Result<Vec<PreviousThread>> {
     let unsynced = LocalThread::list_unsynced(current.get_repository_directory())?;
-    let sync_store = |store: &Store| arguments.transfer.sync_store(store).map(drop);
+
     let mut threads = Vec::new();
     for thread in current
         .list_threads()?
@@ -192,15 +232,14 @@ fn sync_previous_threads(
     {
         let should_prune = arguments.prune || current.is_thread_idle(thread)?;
         // Before pruning, a sync also confirms that a restored host has not lost any delta.
-        if should_prune || unsynced.iter().any(|unsynced| unsynced.thread == *thread) {
-            let mut name = thread.get_name().to_owned();
-            let result = thread.claim_name(sync_store).and_then(|thread| {
-                thread.get_name().clone_into(&mut name);
-                sync_store(&thread.open_store()?)?;
-                Ok(should_prune && current.prune_thread(&thread)?)
-            });
+        if should_prune
+            || arguments.adopt_cluster
+            || unsynced.iter().any(|unsynced| unsynced.thread == *thread)
+        {
+            let (thread, result) = thread.sync(|store| arguments.sync_store(store));
+            let result = result.and_then(|_| Ok(should_prune && current.prune_thread(&thread)?));
             threads.push(PreviousThread {
-                thread: name,
+                thread: thread.get_name().to_owned(),
                 pruned: matches!(result, Ok(true)),
                 error: result.err().map(|error| error.format_chain()),
             });

@@ -22,13 +22,7 @@ pub struct WatchArguments {
 }
 
 pub fn run_watch(arguments: WatchArguments) -> Result<()> {
-    let addresses = arguments
-        .server
-        .server
-        .filter(|addresses| !addresses.is_empty());
-    let server = addresses
-        .map(|addresses| ServerConfig::from_environment(Some(&addresses)))
-        .transpose()?;
+    let server = ServerConfig::find(arguments.server.server.as_deref())?;
     let layout = super::discover_layout()?;
     let mut report_event = |event: WatchEvent<'_>| {
         let (directory, mut value, mut line) = describe_event(event, server.is_some());

@@ -26,14 +26,9 @@ fn assert_not_stored(checkout: &Checkout) {
             .unwrap()
             .is_empty()
     );
-    let paths = search_files(&checkout.root.join(".git/cdg"), &[PLAINTEXT]);
     // A displaced file is the user's own, and is deleted after a few seconds.
-    assert!(
-        paths
-            .iter()
-            .all(|path| format!("{path:?}").contains("/displaced/")),
-        "{paths:?}"
-    );
+    checkout.run_shell("rm -rf .git/cdg/directories/*/threads/*/displaced");
+    assert!(search_files(&checkout.root.join(".git/cdg"), &[PLAINTEXT]).is_empty());
 }
 
 fn list_recorded_paths(checkout: &Checkout) -> Vec<String> {

@@ -1,5 +1,6 @@
 //! The working directory commands, through the real `cdg` and `git` programs.
 
+mod automatic;
 mod causes;
 mod commands;
 mod hook_faults;
@@ -12,8 +13,11 @@ mod git_imports;
 mod git_rules;
 mod hooks;
 mod interrupted_checkouts;
+mod markers;
+mod migration;
 mod nested_worktrees;
 mod owners;
 mod random_sessions;
+mod repository;
 mod secrets;
 mod syncing;

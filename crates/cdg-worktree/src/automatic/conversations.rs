@@ -1,0 +1,188 @@
+//! Gives each new conversation a thread, unless it overlaps another in the same directory.
+//!
+//! ```text
+//! directories/ID/conversations/AGENT-HASH   its thread and phase; modified by each of its hooks
+//! ```
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use super::{AutomaticSettings, Recording, find_recording, start_watcher};
+use crate::digest::compute_digest;
+use crate::error::{IoContext, Result};
+use crate::git::Repository;
+use crate::hooks::Agent;
+use crate::json::{read_json_file, write_json_file};
+use crate::layout::{
+    Layout, LockKind, generate_id, get_repository_directory, list_names, lock_file,
+};
+use crate::lock_timeout::run_with_timeout;
+use crate::setup::init_worktree;
+
+/// A conversation in the middle of a turn has ended, without a hook, after this long.
+const MAX_TURN_SILENCE: Duration = Duration::from_secs(2 * 60 * 60);
+/// One that waits for a prompt no longer overlaps a new conversation after this long.
+const MAX_PROMPT_DELAY: Duration = Duration::from_secs(10 * 60);
+const RETENTION: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+/// If the recorder is busy for longer, a new conversation shares the current thread.
+const RECORDER_TIMEOUT: Duration = Duration::from_millis(750);
+
+pub(crate) struct HookContext<'a> {
+    pub agent: Agent,
+    /// Whether the user's settings ran the hook, as they do in every repository.
+    pub is_user_hook: bool,
+    pub event_name: &'a str,
+    pub session: &'a str,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Phase {
+    InTurn,
+    AwaitingPrompt,
+    Ended,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Conversation {
+    thread_key: String,
+    phase: Phase,
+}
+
+/// Runs before a hook is captured. Returns those of the `candidates` in which it may look for a
+/// working directory.
+pub(crate) fn prepare_hook<'a>(
+    context: &HookContext<'_>,
+    candidates: Vec<&'a Path>,
+) -> Result<Vec<&'a Path>> {
+    for &directory in &candidates {
+        match find_recording(directory)? {
+            Some((root, Recording::Enabled(settings))) => {
+                join_conversation(context, &root, &settings)?;
+                return Ok(vec![directory]);
+            }
+            Some((_, Recording::Disabled)) => return Ok(Vec::new()),
+            None if context.is_user_hook => {}
+            None => return Ok(candidates),
+        }
+    }
+    Ok(Vec::new())
+}
+
+fn join_conversation(
+    context: &HookContext<'_>,
+    root: &Path,
+    settings: &AutomaticSettings,
+) -> Result<()> {
+    let name = format_conversation_name(context.agent, context.session);
+    let new_phase = match context.event_name {
+        "UserPromptSubmit" | "PreToolUse" => Some(Phase::InTurn),
+        "Stop" | "StopFailure" | "Interrupt" => Some(Phase::AwaitingPrompt),
+        "SessionEnd" => Some(Phase::Ended),
+        _ => None,
+    };
+    let (layout, phase) = match find_conversation(root, &name)? {
+        Some(found) => found,
+        None if new_phase == Some(Phase::InTurn) => {
+            (start_conversation(root, &name, settings)?, Phase::InTurn)
+        }
+        None => return Ok(()),
+    };
+    save_conversation(&layout, &name, new_phase.unwrap_or(phase))?;
+    start_watcher(&layout, settings)
+}
+
+pub(super) fn format_conversation_name(agent: Agent, session: &str) -> String {
+    format!("{}-{}", agent.get_name(), compute_digest(session))
+}
+
+pub(super) fn get_conversation_directory(layout: &Layout) -> PathBuf {
+    layout.get_state_directory().join("conversations")
+}
+
+/// Returns the directory at or around `root` whose current thread has the conversation `name`.
+fn find_conversation(root: &Path, name: &str) -> Result<Option<(Layout, Phase)>> {
+    let repository_directory = get_repository_directory(root)?;
+    for ancestor in root.ancestors() {
+        if let Some(layout) = Layout::load(ancestor)?
+            && (ancestor == root || layout.get_repository_directory() == repository_directory)
+            && let Some(conversation) = read_conversation(&layout, name)?
+        {
+            return Ok(Some((layout, conversation.phase)));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns `None` unless the conversation is on the current thread of `layout`.
+fn read_conversation(layout: &Layout, name: &str) -> Result<Option<Conversation>> {
+    let conversation: Option<Conversation> =
+        read_json_file(&get_conversation_directory(layout).join(name))?;
+    Ok(conversation
+        .filter(|conversation| conversation.thread_key == layout.get_local_thread().get_key()))
+}
+
+fn save_conversation(layout: &Layout, name: &str, phase: Phase) -> Result<()> {
+    let path = get_conversation_directory(layout).join(name);
+    let conversation = Conversation {
+        thread_key: layout.get_local_thread().get_key().to_owned(),
+        phase,
+    };
+    if read_conversation(layout, name)?.as_ref() != Some(&conversation) {
+        return write_json_file(&path, &conversation);
+    }
+    File::open(&path)
+        .and_then(|file| file.set_modified(SystemTime::now()))
+        .add_context("update", &path)
+}
+
+fn start_conversation(root: &Path, name: &str, settings: &AutomaticSettings) -> Result<Layout> {
+    let _lock = lock_file(&get_repository_directory(root)?.join("conversations.lock"))?;
+    let layout = match Layout::load(root)? {
+        Some(layout) if !needs_new_thread(&layout)? => layout,
+        _ => {
+            let time = jiff::Timestamp::now().strftime("%Y%m%d-%H%M");
+            let (worktree, _) = init_worktree(
+                root,
+                &format!("{}/{time}-{:.10}", settings.project, generate_id()),
+            )?;
+            worktree.get_layout().clone()
+        }
+    };
+    save_conversation(&layout, name, Phase::InTurn)?;
+    Ok(layout)
+}
+
+/// Returns whether the current thread has had conversations, and all of them are over. So the first
+/// conversation after `cdg init` or `cdg clone` uses that thread, and a fork never leaves its own.
+fn needs_new_thread(layout: &Layout) -> Result<bool> {
+    let (directory, mut is_used) = (get_conversation_directory(layout), false);
+    for name in list_names(&directory)?
+        .iter()
+        .filter(|name| !name.starts_with('.'))
+    {
+        let path = directory.join(name);
+        let modification_time = path
+            .metadata()
+            .and_then(|metadata| metadata.modified())
+            .add_context("inspect", &path)?;
+        let silence = modification_time.elapsed().unwrap_or_default();
+        match read_conversation(layout, name)?.map(|conversation| conversation.phase) {
+            Some(Phase::InTurn) if silence < MAX_TURN_SILENCE => return Ok(false),
+            Some(Phase::AwaitingPrompt) if silence < MAX_PROMPT_DELAY => return Ok(false),
+            Some(_) => is_used = true,
+            None if silence > RETENTION => fs::remove_file(&path).add_context("remove", &path)?,
+            None => {}
+        }
+    }
+    let is_recorder_free = || {
+        [LockKind::Record, LockKind::Scan]
+            .into_iter()
+            .all(|kind| layout.acquire_lock(kind).is_ok())
+    };
+    Ok(is_used
+        && Repository::open(layout.get_root()).is_some()
+        && run_with_timeout(RECORDER_TIMEOUT, is_recorder_free))
+}

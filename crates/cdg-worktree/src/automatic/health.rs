@@ -1,0 +1,131 @@
+//! Finds the reasons for which a repository's work is not being recorded or uploaded.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+
+use super::conversations::{format_conversation_name, get_conversation_directory};
+use super::{AGENTS, Recording, find_recording};
+
+use crate::error::Result;
+use crate::hooks::{Agent, get_user_directory, read_user_settings};
+use crate::layout::{Layout, list_names};
+use crate::threads::HostStatus;
+
+const MAX_HEADER_BYTES: u64 = 1 << 20;
+
+/// Lists what the user must fix for the repository that contains `start`.
+pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
+    let (layout, mut warnings) = (Layout::discover(start).ok(), Vec::new());
+    if let Some(layout) = &layout
+        && let Some(reason) = HostStatus::load(layout.get_repository_directory())?.refusal
+    {
+        warnings.push(format!(
+            "the last sync was refused: {reason} (use `cdg login` for another token)"
+        ));
+    }
+    let Some((root, Recording::Enabled(settings))) = find_recording(start)? else {
+        return Ok(warnings);
+    };
+    let enabled_time = UNIX_EPOCH + Duration::from_millis(settings.enabled_time_ms);
+    for agent in AGENTS {
+        let (name, user_settings) = (agent.get_name(), read_user_settings(agent)?);
+        let is_recorded = |session: &str| {
+            let file_name = format_conversation_name(agent, session);
+            layout
+                .as_ref()
+                .is_some_and(|layout| get_conversation_directory(layout).join(file_name).exists())
+        };
+        if !user_settings["hooks"]
+            .to_string()
+            .contains(&format!(" hook {name}"))
+        {
+            warnings.push(format!(
+                "the {name} hooks are not installed (use `cdg enable`)"
+            ));
+        } else if user_settings["disableAllHooks"] == true {
+            warnings.push(format!(
+                "the {name} hooks are not firing: its settings have disableAllHooks"
+            ));
+        } else if find_last_session(agent, &root, enabled_time)
+            .is_some_and(|session| !is_recorded(&session))
+        {
+            warnings.push(format!(
+                "the {name} hooks did not fire in its last conversation here: {}",
+                match agent {
+                    Agent::Claude =>
+                        "check that this directory is trusted, and that no setting disables hooks",
+                    Agent::Codex =>
+                        "Codex skips hooks that are not trusted with its /hooks command",
+                }
+            ));
+        }
+    }
+    Ok(warnings)
+}
+
+/// Returns the ID of the agent's latest conversation in `root` after `start_time`, from its transcripts.
+fn find_last_session(agent: Agent, root: &Path, start_time: SystemTime) -> Option<String> {
+    let mut directory = get_user_directory(agent).ok()?;
+    match agent {
+        Agent::Claude => {
+            directory.extend([
+                "projects",
+                &root
+                    .to_string_lossy()
+                    .replace(|character: char| !character.is_ascii_alphanumeric(), "-"),
+            ]);
+            Some(
+                list_transcripts(&directory, start_time)
+                    .first()?
+                    .file_stem()?
+                    .to_str()?
+                    .to_owned(),
+            )
+        }
+        Agent::Codex => {
+            directory.push("sessions");
+            for _level in ["year", "month", "day"] {
+                directory.push(list_names(&directory).ok()?.pop()?);
+            }
+            list_transcripts(&directory, start_time)
+                .iter()
+                .find_map(|path| read_codex_session(path, root))
+        }
+    }
+}
+
+/// Lists the transcripts that were written after `start_time`, newest first.
+fn list_transcripts(directory: &Path, start_time: SystemTime) -> Vec<PathBuf> {
+    let names = list_names(directory)
+        .unwrap_or_default()
+        .into_iter()
+        .filter(|name| name.ends_with(".jsonl"));
+    let get_time = |path: &PathBuf| {
+        path.metadata()
+            .and_then(|metadata| metadata.modified())
+            .ok()
+    };
+    let mut paths = Vec::from_iter(
+        names
+            .map(|name| directory.join(name))
+            .filter(|path| get_time(path) > Some(start_time)),
+    );
+    paths.sort_by_cached_key(|path| std::cmp::Reverse(get_time(path)));
+    paths
+}
+
+/// Returns the session ID of the transcript at `path`, if it is a main conversation in `root`.
+fn read_codex_session(path: &Path, root: &Path) -> Option<String> {
+    let line = BufReader::new(File::open(path).ok()?.take(MAX_HEADER_BYTES))
+        .lines()
+        .next()?
+        .ok()?;
+    let header = &line.parse::<Value>().ok()?["payload"];
+    let (session_root, _) = crate::setup::find_checkout(header["cwd"].as_str()?.as_ref()).ok()?;
+    (session_root == root && !header["source"].is_object())
+        .then(|| header["id"].as_str().map(str::to_owned))?
+}

@@ -1,0 +1,185 @@
+//! Recording with no set-up for each thread. In an enabled repository, each new conversation of an
+//! agent gets a thread, and the watcher runs while there is work.
+//!
+//! ```text
+//! REPOSITORY/automatic.json      written by `cdg enable` and `cdg disable`
+//! CONFIG/cdg/repositories.json   the enabled repositories; the last to be disabled removes the hooks
+//! ```
+
+mod conversations;
+mod health;
+
+use std::collections::BTreeSet;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use conversations::{HookContext, prepare_hook};
+pub use health::list_setup_warnings;
+
+use crate::clock::get_time_ms;
+use crate::error::{Error, IoContext, Result};
+use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
+use crate::json::{read_json_file, write_json_file};
+use crate::layout::{Layout, create_private_directory, get_repository_directory, lock_file};
+use crate::setup::find_checkout;
+use crate::worktree::parse_thread_name;
+
+const SETTINGS_FILE_NAME: &str = "automatic.json";
+const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Recording {
+    Enabled(AutomaticSettings),
+    /// No hook records anything, until `cdg enable`, `cdg init` or `cdg hook install`.
+    Disabled,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AutomaticSettings {
+    project: String,
+    idle_timeout_seconds: u64,
+    enabled_time_ms: u64,
+}
+
+impl Recording {
+    pub fn load(repository_directory: &Path) -> Result<Option<Self>> {
+        read_json_file(&repository_directory.join(SETTINGS_FILE_NAME))
+    }
+
+    /// Returns whether any repository is enabled afterwards.
+    fn save(&self, repository_directory: &Path) -> Result<bool> {
+        create_private_directory(repository_directory)?;
+        write_json_file(&repository_directory.join(SETTINGS_FILE_NAME), self)?;
+        let directory = cdg_client::get_config_directory().ok_or(Error::NoHomeDirectory)?;
+        create_private_directory(&directory)?;
+        let (_lock, path) = (
+            lock_file(&directory.join("repositories.lock"))?,
+            directory.join("repositories.json"),
+        );
+        let mut repositories: BTreeSet<PathBuf> = read_json_file(&path)?.unwrap_or_default();
+        repositories.insert(repository_directory.to_owned());
+        repositories
+            .retain(|directory| matches!(Self::load(directory), Ok(Some(Self::Enabled(_)))));
+        write_json_file(&path, &repositories)?;
+        Ok(!repositories.is_empty())
+    }
+}
+
+/// Enables the repository that contains `start`, and makes the user's agents run `program`.
+/// Returns the project, which defaults to [`find_project`].
+pub fn enable_repository(
+    start: &Path,
+    project: Option<String>,
+    idle_timeout_seconds: u64,
+    program: &Path,
+) -> Result<String> {
+    let (root, _) = find_checkout(start)?;
+    let project = project.map_or_else(|| find_project(start), Ok)?;
+    if project.contains('/') {
+        return Err(Error::InvalidProject(project));
+    }
+    parse_thread_name(&format!("{project}/thread"))?;
+    for agent in AGENTS {
+        install_user_hooks(agent, Some(program))?;
+        // An agent runs the hooks of both settings files.
+        uninstall_hooks(&root, agent)?;
+    }
+    let settings = AutomaticSettings {
+        project: project.clone(),
+        idle_timeout_seconds,
+        enabled_time_ms: get_time_ms(),
+    };
+    Recording::Enabled(settings).save(&get_repository_directory(&root)?)?;
+    Ok(project)
+}
+
+/// Undoes [`enable_repository`]. The recorded threads stay.
+pub fn disable_repository(start: &Path) -> Result<()> {
+    let (root, _) = find_checkout(start)?;
+    if !Recording::Disabled.save(&get_repository_directory(&root)?)? {
+        AGENTS
+            .into_iter()
+            .try_for_each(|agent| install_user_hooks(agent, None))?;
+    }
+    Ok(())
+}
+
+/// Returns the project that `cdg enable` chose for the repository that contains `start`, or else
+/// the name of its `origin` remote, or else that of its directory.
+pub fn find_project(start: &Path) -> Result<String> {
+    if let Some(project) = find_enabled_project(start)? {
+        return Ok(project);
+    }
+    let (root, repository) = find_checkout(start)?;
+    let location = repository
+        .get_origin_url()?
+        .unwrap_or_else(|| root.to_string_lossy().into_owned());
+    let name = location
+        .trim_end_matches('/')
+        .trim_end_matches(".git")
+        .trim_end_matches('/')
+        .rsplit(['/', ':'])
+        .next();
+    let is_invalid = |character: char| !character.is_alphanumeric() && !"._-".contains(character);
+    Ok(name.unwrap_or_default().replace(is_invalid, "-"))
+}
+
+/// Returns `None` unless `start` is in an enabled repository.
+pub fn find_enabled_project(start: &Path) -> Result<Option<String>> {
+    Ok(match find_recording(start)? {
+        Some((_, Recording::Enabled(settings))) => Some(settings.project),
+        _ => None,
+    })
+}
+
+/// Returns the root of the git checkout or fork that contains `start`, and its repository's setting.
+fn find_recording(start: &Path) -> Result<Option<(PathBuf, Recording)>> {
+    for root in crate::layout::resolve_path(start)?.ancestors() {
+        let repository_directory = match crate::layout::Directory::find(root)? {
+            Some(directory) => directory.repository_directory,
+            None if root.join(".git").exists() => get_repository_directory(root)?,
+            None => continue,
+        };
+        return Ok(
+            Recording::load(&repository_directory)?.map(|recording| (root.to_owned(), recording))
+        );
+    }
+    Ok(None)
+}
+
+impl Layout {
+    /// Lets this directory's own hooks record again after `cdg disable`.
+    pub fn resume_hooks(&self) -> Result<()> {
+        if let Some(Recording::Disabled) = Recording::load(self.get_repository_directory())? {
+            let path = self.get_repository_directory().join(SETTINGS_FILE_NAME);
+            std::fs::remove_file(&path).add_context("remove", &path)?;
+        }
+        Ok(())
+    }
+}
+
+/// Starts a watcher that outlives the hook and its agent, unless one is running.
+fn start_watcher(layout: &Layout, settings: &AutomaticSettings) -> Result<()> {
+    if layout.is_watched()? {
+        return Ok(());
+    }
+    let program = std::env::current_exe().add_context("find", "cdg")?;
+    Command::new(&program)
+        .args([
+            "watch",
+            "--idle-timeout",
+            &settings.idle_timeout_seconds.to_string(),
+        ])
+        .current_dir(layout.get_root())
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .process_group(0)
+        .spawn()
+        .map(drop)
+        .add_context("run", &program)
+}

@@ -1,0 +1,96 @@
+//! Working directories that release 0.1 created. `fixtures/checkouts/create.sh` describes them.
+
+use cdg_testkit::Cluster;
+use serde_json::json;
+
+use crate::fixture::{BINARY, Checkout};
+
+const ARCHIVE: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/tests/fixtures/checkouts/0.1.tar.gz"
+);
+
+/// Unpacks the fixture, and corrects the absolute paths in it.
+fn unpack_checkout() -> Checkout {
+    let checkout = Checkout::create_repository();
+    checkout.run_shell(&format!(
+        r#"cd ..; rm -rf shop; tar -xzf '{ARCHIVE}' --no-same-owner
+        for file in $(find . -type f \( -name config.json -o -name gitdir -o -name .git \)); do
+            sed "s|/srv|$PWD|" "$file" > rewritten; mv rewritten "$file"
+        done
+        link=shop/.git/worktrees/task/cdg; ln -sfn "$(readlink $link | sed "s|/srv|$PWD|")" $link"#
+    ));
+    checkout
+}
+
+fn assert_migrated(checkout: &Checkout) {
+    for (directory, line, prompt) in [
+        ("shop", 3, "spooled"),
+        ("fork", 3, "fork"),
+        ("linked", 3, "linked"),
+        ("shop/.claude/worktrees/task", 3, "task"),
+    ] {
+        let directory = checkout.get_sibling(directory);
+        assert_eq!(
+            directory.list_causes(&format!("notes.txt:{line}:1")),
+            ["tool: Bash", &format!("user: Add {prompt}")]
+        );
+        assert_eq!(directory.run_json("status")["warnings"], json!([]));
+        assert_eq!(directory.run_cdg("show HEAD:run.bat"), "rem\n");
+    }
+    assert_eq!(
+        checkout.run_cdg("show removed:notes.txt"),
+        "base\nearlier\nremoved\nlast\n"
+    );
+    assert_eq!(checkout.get_blame("pulled.txt:1:1")["author"], "git");
+    let status = checkout.run_json("status");
+    assert_eq!(
+        status["unmerged_branches"],
+        json!(["fork", "removed", "task"])
+    );
+    assert_eq!(
+        json!([status["branch"], status["owner"]]),
+        json!(["main", true])
+    );
+}
+
+#[test]
+fn every_directory_and_thread_is_migrated_whichever_is_used_first() {
+    for first_directory in ["shop", "fork", "linked", "shop/.claude/worktrees/task"] {
+        let (cluster, mut checkout) = (Cluster::start(BINARY, 1).unwrap(), unpack_checkout());
+        checkout.endpoint = Some(cluster.get_endpoint());
+        checkout.get_sibling(first_directory).run_cdg("sync");
+        for (name, expected) in [
+            ("earlier", ""),
+            ("linked", "linked\n"),
+            ("tax", "spooled\n"),
+        ] {
+            checkout.run_cdg(&format!("clone shop/{name} ../clone-{name}"));
+            assert_eq!(
+                checkout.read_file(&format!("../clone-{name}/notes.txt")),
+                format!("base\nearlier\n{expected}")
+            );
+        }
+        assert_migrated(&checkout);
+    }
+}
+
+#[test]
+fn an_interrupted_migration_is_completed() {
+    let checkout = unpack_checkout();
+    let count_directories = || {
+        checkout
+            .root
+            .join(".git/cdg/directories")
+            .read_dir()
+            .map_or(0, Iterator::count)
+    };
+    for directory_count in 1..=4 {
+        let mut command = checkout.create_command(BINARY, "status");
+        let mut process = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+        while count_directories() < directory_count && process.try_wait().unwrap().is_none() {}
+        process.kill().unwrap();
+        process.wait().unwrap();
+    }
+    assert_migrated(&checkout);
+}

@@ -1,0 +1,182 @@
+//! One sync or watcher covers all threads and directories of a repository.
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use serde_json::json;
+
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
+use crate::syncing::start_host;
+
+#[test]
+fn the_thread_of_a_removed_worktree_is_listed_until_it_is_uploaded() {
+    for has_watcher in [false, true] {
+        let (_cluster, checkout) = start_host();
+        checkout.run_cdg("sync");
+        checkout.run_git("worktree add -q ../feature");
+        let feature = checkout.get_sibling("feature");
+        feature.run_cdg("init --thread shop/feature");
+        feature
+            .start_agent("claude")
+            .run_edit("t1", "tax.py", "7", "9");
+        checkout.run_git("worktree remove --force ../feature");
+        assert_eq!(
+            checkout.run_json("status")["unsynced_threads"],
+            json!(["shop/feature"])
+        );
+        assert!(!checkout.run_cdg("status").contains("all acknowledged"));
+
+        let _watcher = has_watcher.then(|| checkout.start_watcher());
+        if !has_watcher {
+            checkout.run_cdg("sync");
+        }
+        checkout.wait_until_acknowledged();
+        checkout.run_cdg("clone shop/feature ../reader");
+        assert_eq!(
+            checkout.get_sibling("reader").list_causes("tax.py:1:8"),
+            ["tool: Edit"]
+        );
+    }
+}
+
+#[test]
+fn one_watcher_records_a_fork_and_a_second_takes_over() {
+    let checkout = Checkout::create_thread();
+    let first = checkout.start_watcher();
+    let fork = checkout.create_fork("fork");
+    let second = fork.start_watcher();
+    for (watcher, text) in [(first, "first"), (second, "second")] {
+        fork.write_file("tax.py", text);
+        assert_eq!(
+            watcher.wait_for_event("recorded")["directory"],
+            json!(fork.root)
+        );
+    }
+}
+
+#[test]
+fn a_checkout_and_its_fork_can_move_together() {
+    let origin = Checkout::create_repository();
+    let checkout = origin.clone_repository("before/shop", "");
+    checkout.init_thread();
+    checkout
+        .create_fork("fork")
+        .replace_text("tax.py", "7", "9");
+    origin.rename_file("../before", "../after");
+    let moved = origin.get_sibling("after/shop");
+    moved.run_cdg("merge fork");
+    assert_eq!(moved.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
+}
+
+#[test]
+fn a_further_thread_stores_no_blob_again_and_an_idle_one_leaves_the_disk() {
+    let (_cluster, checkout) = start_host();
+    checkout.write_file(
+        "random.bin",
+        Vec::from_iter((0..4_000_000).map(|_| rand::random::<u8>())),
+    );
+    checkout.commit_all();
+    let measure_kilobytes = |thread: &str| {
+        checkout.run_cdg(&format!("init --thread {thread}"));
+        checkout
+            .run_shell("du -sk .git/cdg | cut -f1")
+            .trim()
+            .parse::<i64>()
+            .unwrap()
+    };
+    let sizes = ["shop/second", "shop/third"].map(measure_kilobytes);
+    assert!(sizes[1] - sizes[0] < 1000, "{sizes:?}");
+
+    // The first sync retires the earlier threads, and the second finds them idle.
+    for expected_count in [3, 1] {
+        checkout.run_shell("cd .git/cdg; touch -t 202001010000 stores/* $(find directories -name membership.json -o -name retired)");
+        checkout.run_cdg("sync");
+        assert_eq!(
+            checkout
+                .root
+                .join(".git/cdg/stores")
+                .read_dir()
+                .unwrap()
+                .count(),
+            expected_count
+        );
+    }
+    assert!(
+        checkout
+            .create_fork("fork")
+            .root
+            .join("random.bin")
+            .exists()
+    );
+}
+
+#[test]
+fn returning_to_an_earlier_thread_records_what_has_changed_since() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("removed.txt", "text\n");
+    checkout.run_cdg("init --thread shop/second");
+    checkout.remove_file("removed.txt");
+    checkout.replace_text("tax.py", "7", "9");
+    assert_eq!(checkout.init_thread()["changed_count"], 2);
+    checkout.run_failing("show HEAD:removed.txt");
+}
+
+#[test]
+fn a_checkout_without_the_write_role_still_downloads() {
+    let (cluster, owner) = start_host();
+    owner.run_cdg("sync");
+    let token = owner.run_json("token create --user reader --role shop=read")["token"].take();
+    let mut reader = owner.clone_repository("reader", "");
+    reader.endpoint = Some(cluster.get_endpoint().with_token(token.as_str().unwrap()));
+    reader.run_cdg(&format!("clone {THREAD} ."));
+    reader.write_file("notes.txt", "local\n");
+    owner.replace_text("tax.py", "7", "9");
+    owner.run_cdg("sync");
+    assert!(reader.run_failing("sync").contains("write role"));
+    assert_eq!(reader.read_file("tax.py"), owner.read_file("tax.py"));
+
+    let _watcher = reader.start_watcher();
+    owner.write_file("tax.py", "live\n");
+    owner.run_cdg("sync");
+    reader.wait_for_content("tax.py", "live\n");
+}
+
+#[test]
+fn adopting_another_cluster_moves_every_thread() {
+    let (_cluster, mut checkout) = start_host();
+    checkout.run_cdg("init --thread shop/second");
+    checkout.run_cdg("sync");
+    let other_cluster = Cluster::start(BINARY, 1).unwrap();
+    checkout.endpoint = Some(other_cluster.get_endpoint());
+    assert!(checkout.run_failing("sync").contains("--adopt-cluster"));
+    checkout.run_cdg("sync --adopt-cluster");
+    assert_eq!(
+        checkout.clone_thread("reader").read_file("tax.py"),
+        TAX_SOURCE
+    );
+}
+
+#[test]
+fn a_clone_that_could_not_reach_the_host_can_be_repeated() {
+    let (cluster, checkout) = start_host();
+    checkout.run_cdg("sync");
+    cluster.stop_node(0).unwrap();
+    checkout.run_failing(&format!("clone {THREAD} ../reader --timeout 1"));
+    let stores = checkout.run_shell("ls ../reader/.cdg/stores");
+    cluster.restart_node(0).unwrap();
+    assert_eq!(
+        checkout.clone_thread("reader").read_file("tax.py"),
+        TAX_SOURCE
+    );
+    assert_eq!(checkout.run_shell("ls ../reader/.cdg/stores"), stores);
+}
+
+impl Checkout {
+    #[track_caller]
+    pub fn wait_until_acknowledged(&self) {
+        let probe = || {
+            self.run_cdg("status")
+                .contains("all acknowledged")
+                .then_some(())
+        };
+        wait_until("all threads to be acknowledged", DEFAULT_TIMEOUT, probe).unwrap();
+    }
+}
