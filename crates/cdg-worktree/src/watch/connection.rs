@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, Until};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
 use cdg_client::{StateHashReporter, Store};
 
 use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::threads::LocalThread;
 use crate::worktree::start_sync_driver;
 
-const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(15));
 
 pub struct Connection {
     thread: LocalThread,

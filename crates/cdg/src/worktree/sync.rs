@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::Store;
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, Until};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
 use cdg_worktree::{CheckoutReport, Layout, LocalThread, Worktree, start_sync_driver};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 
+const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -26,9 +27,9 @@ pub struct ServerArguments {
 pub struct TransferArguments {
     #[command(flatten)]
     server: ServerArguments,
-    /// Fail if the sync has not finished after this many seconds
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
-    timeout: u32,
+    /// Fail if the sync has not finished after this many seconds [default: after 30 without progress]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -65,7 +66,9 @@ impl TransferArguments {
         if adopts_cluster {
             driver.adopt_cluster();
         }
-        let timeout = Duration::from_secs(self.timeout.into());
+        let timeout = self.timeout.map_or(DEFAULT_TIMEOUT, |seconds| {
+            Duration::from_secs(seconds.into()).into()
+        });
         let [files, complete] = [Until::Files, Until::Complete].map(|until| {
             let (sender, receiver) = mpsc::channel();
             driver.start_sync_until(until, timeout, move |result| drop(sender.send(result)));
