@@ -34,7 +34,13 @@ def test_an_edit_traces_to_its_message(replica: Replica) -> None:
     assert replica.read_files() == {"a.txt": "\U0001f600 hello world"}
     assert replica.stat_file("a.txt") == edit
     assert replica.blame_file("a.txt", offset=2, length=6) == [
-        {"offset": 2, "length": 6, "delta": edit["version"][0], "message": prompt}
+        {
+            "offset": 2,
+            "length": 6,
+            "delta": edit["version"][0],
+            "message": prompt,
+            "certainty": "exact",
+        }
     ]
     assert replica.list_changes(prompt) == [{"path": "a.txt", "offset": 2, "length": 6}]
     message = replica.get_message(prompt)

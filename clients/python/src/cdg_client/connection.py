@@ -3,112 +3,143 @@
 import contextlib
 import itertools
 import json
+import os
 import queue
 import subprocess
 import threading
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
-from typing import Any, Literal
+from typing import Any
 
-ErrorKind = Literal[
-    "not_found",
-    "already_exists",
-    "out_of_range",
-    "invalid_argument",
-    "limit_exceeded",
-    "unavailable",
-    "unauthorized",
-    "corrupt",
-    "storage",
-]
+from .errors import CdgError, ProcessExitedError
+from .notifications import NotificationQueue
+
+UNACKNOWLEDGED_EXIT_STATUS = 3
+
+# A forked child closes these pipe ends, or else `cdg rpc` would never see the end of its input.
+_descriptors: set[int] = set()
+# It is held across a fork, and while `_descriptors` differs from the open pipes.
+fork_lock = threading.RLock()
 
 
-class CdgError(Exception):
-    """A refused request. A refused write has changed nothing."""
+def _disconnect_inherited_pipes() -> None:
+    # Inherited file objects may still close their descriptors, so those stay allocated.
+    with open(os.devnull, "rb") as null_device:
+        for descriptor in _descriptors:
+            os.dup2(null_device.fileno(), descriptor, inheritable=False)
+    _descriptors.clear()
+    fork_lock.release()
 
-    def __init__(self, kind: ErrorKind, message: str) -> None:
-        super().__init__(f"{kind}: {message}")
-        self.kind = kind
 
-
-class ProcessExitedError(Exception):
-    """The process ended before it responded, so a write may or may not have been saved."""
+os.register_at_fork(
+    before=fork_lock.acquire,
+    after_in_parent=fork_lock.release,
+    after_in_child=_disconnect_inherited_pipes,
+)
 
 
 class Connection:
-    """A child process that any number of threads may call concurrently."""
+    """A child process that any number of threads may call concurrently.
 
-    def __init__(self, command: Sequence[str], environment: Mapping[str, str]) -> None:
-        self._process = subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment
-        )
-        assert self._process.stdin is not None and self._process.stdout is not None
-        self._input, self._output = self._process.stdin, self._process.stdout
-        self._input_lock = threading.Lock()
+    Only two private threads use its pipes, so a `KeyboardInterrupt` never leaves a partial line.
+    """
+
+    def __init__(
+        self, command: Sequence[str], environment: Mapping[str, str], max_notification_bytes: int
+    ) -> None:
+        with fork_lock:
+            # In its own session, the process outlives a Ctrl-C, and ends with its input.
+            self._process = subprocess.Popen(
+                command,
+                bufsize=0,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                env=environment,
+                start_new_session=True,
+            )
+            assert self._process.stdin is not None and self._process.stdout is not None
+            self._input, self._output = self._process.stdin, self._process.stdout
+            _descriptors.update((self._input.fileno(), self._output.fileno()))
+        self.process_id = self._process.pid
+        self.notifications = NotificationQueue(max_notification_bytes)
+        self._owner_process_id = os.getpid()
         self._request_ids = itertools.count()
-        # The reader never takes `_input_lock`: a writer can hold it while both pipes are full.
-        self._state_lock = threading.Lock()
-        self._pending: dict[int, Future[Any]] = {}
-        self._has_exited = False
-        self._notifications: queue.SimpleQueue[Any] = queue.SimpleQueue()
+        self._lock = threading.RLock()
+        self._pending: dict[int, tuple[Future[Any], bool]] = {}
+        self._is_open = True
+        self._lines: queue.SimpleQueue[bytes] = queue.SimpleQueue()
         self._reader = threading.Thread(target=self._read_output, daemon=True)
         self._reader.start()
+        threading.Thread(target=self._write_input, daemon=True).start()
+
+    def is_inherited(self) -> bool:
+        """Return whether another process started the connection, and then forked this one."""
+        return os.getpid() != self._owner_process_id
 
     def call_method(self, method: str, **parameters: object) -> Any:
         """Send a request and wait for its result. A parameter that is `None` counts as absent."""
         request_id = next(self._request_ids)
         request = {"jsonrpc": "2.0", "id": request_id, "method": method, "params": parameters}
-        line = json.dumps(request, ensure_ascii=False, separators=(",", ":")).encode() + b"\n"
+        line = json.dumps(request, ensure_ascii=False, separators=(",", ":"), allow_nan=False)
+        encoded_line = line.encode() + b"\n"
+        restarts_notifications = method == "subscribe" and parameters.get("since") is not None
         future: Future[Any] = Future()
-        with self._state_lock:
-            if self._has_exited:
+        with self._lock:
+            if not self._is_open:
                 raise ProcessExitedError(f"cannot call {method}: cdg rpc has exited")
-            self._pending[request_id] = future
-        # After a broken pipe, the reader fails the future.
-        with self._input_lock, contextlib.suppress(BrokenPipeError):
-            self._input.write(line)
-            self._input.flush()
+            self._pending[request_id] = (future, restarts_notifications)
+            self._lines.put(encoded_line)
         return future.result()
-
-    def wait_for_notification(self, timeout_s: float | None) -> Any:
-        """Return the parameters of the oldest unread notification."""
-        try:
-            parameters = self._notifications.get(timeout=timeout_s)
-        except queue.Empty:
-            raise TimeoutError(f"no notification within {timeout_s} s") from None
-        if parameters is None:
-            self._notifications.put(None)
-            raise ProcessExitedError("cdg rpc has exited")
-        return parameters
 
     def close(self) -> None:
         """End the input, and wait for the process to answer pending requests and exit."""
-        with self._input_lock, contextlib.suppress(BrokenPipeError):
-            self._input.close()
+        if self.is_inherited() or self._process.returncode is not None:
+            return
+        self._end_input()
         self._reader.join()
-        self._output.close()
-        self._process.wait()
+        if self._process.wait() == UNACKNOWLEDGED_EXIT_STATUS:
+            raise CdgError("unavailable", "the store holds deltas that are not acknowledged")
+
+    def _end_input(self) -> None:
+        with self._lock:
+            self._is_open = False
+            self._lines.put(b"")
+
+    def _write_input(self) -> None:
+        # After a broken pipe, the reader fails the pending requests.
+        with contextlib.suppress(BrokenPipeError):
+            while remaining := memoryview(self._lines.get()):
+                while remaining:
+                    remaining = remaining[self._input.write(remaining) :]
+        with fork_lock:
+            _descriptors.remove(self._input.fileno())
+            self._input.close()
 
     def _read_output(self) -> None:
         try:
-            for line in self._output:
-                # A killed process can leave a partial line.
-                if line.endswith(b"\n"):
-                    self._dispatch_message(json.loads(line))
+            with open(self._output.fileno(), "rb", closefd=False) as lines:
+                for line in lines:
+                    # A killed process can leave a partial line.
+                    if line.endswith(b"\n"):
+                        self._dispatch_message(line)
         finally:
-            with self._state_lock:
-                self._has_exited = True
-                for future in self._pending.values():
-                    future.set_exception(ProcessExitedError("cdg rpc exited before it responded"))
-            self._notifications.put(None)
+            self._end_input()
+            for future, _ in self._pending.values():
+                future.set_exception(ProcessExitedError("cdg rpc exited before it responded"))
+            self.notifications.close()
+            with fork_lock:
+                _descriptors.remove(self._output.fileno())
+                self._output.close()
 
-    def _dispatch_message(self, message: dict[str, Any]) -> None:
+    def _dispatch_message(self, line: bytes) -> None:
+        message = json.loads(line)
         if "id" not in message:
-            self._notifications.put(message["params"])
+            self.notifications.add_notification(message["params"], len(line))
             return
-        with self._state_lock:
-            future = self._pending.pop(message["id"])
+        future, restarts_notifications = self._pending.pop(message["id"])
         if error := message.get("error"):
             future.set_exception(CdgError(error["data"]["kind"], error["message"]))
-        else:
-            future.set_result(message["result"])
+            return
+        if restarts_notifications:
+            self.notifications.clear()
+        future.set_result(message["result"])

@@ -1,24 +1,38 @@
 """One method for each method of `cdg rpc`."""
 
+import functools
 import os
 from collections.abc import Sequence
-from typing import Self, cast
+from typing import Any, Self, Unpack, cast, overload
 
-from .connection import Connection
+from .connection import Connection, fork_lock
+from .options import (
+    CallOptions,
+    CommentListOptions,
+    EditOptions,
+    MessageListOptions,
+    ReadOptions,
+    WriteOptions,
+)
 from .results import (
     BlameSpan,
     ChangeSpan,
     Comment,
+    CommentPage,
     Conflict,
     DeltaId,
     FileLength,
     FileText,
     MergeResult,
     Message,
+    MessagePage,
+    MessageResult,
     Role,
     Splice,
     Status,
     SyncReport,
+    Unit,
+    Until,
     Version,
     VersionChange,
 )
@@ -28,8 +42,8 @@ class Replica:
     """A `cdg rpc` process on branch `main` of a local store, which other replicas may share.
 
     `server`, `token` and `author` default to `CDG_SERVER`, `CDG_TOKEN` and `CDG_AUTHOR`. A write
-    returns after its fsync. `version` defaults to the head of the current branch, and `cause` is
-    the message that led to the write.
+    returns after its fsync. In a forked child, the first call starts another `cdg rpc` process, on
+    the same branch, disconnected and not subscribed.
     """
 
     def __init__(
@@ -41,12 +55,16 @@ class Replica:
         server: str | None = None,
         token: str | None = None,
         executable: str = "cdg",
+        max_notification_bytes: int = 16 << 20,
     ) -> None:
         settings = {"CDG_AUTHOR": author, "CDG_SERVER": server, "CDG_TOKEN": token}
         overrides = {name: value for name, value in settings.items() if value is not None}
-        command = [executable, "rpc", f"--store={os.fspath(store)}", f"--thread={thread}"]
-        self._connection = Connection(command, os.environ | overrides)
-        self._call = self._connection.call_method
+        command = [executable, "rpc", f"--store={os.path.realpath(store)}", f"--thread={thread}"]
+        self._start_connection = functools.partial(
+            Connection, command, os.environ | overrides, max_notification_bytes
+        )
+        self._connection = self._start_connection()
+        self._branch = "main"
 
     def __enter__(self) -> Self:
         return self
@@ -55,7 +73,16 @@ class Replica:
         self.close()
 
     def close(self) -> None:
+        """End the process. After `connect`, raise `unavailable` if deltas stay unacknowledged."""
         self._connection.close()
+
+    def get_process_id(self) -> int:
+        """Return the PID of the `cdg rpc` process."""
+        return self._get_connection().process_id
+
+    def call_method(self, method: str, /, **parameters: object) -> Any:
+        """Call any method of `cdg rpc`, and return its whole result."""
+        return self._get_connection().call_method(method, **parameters)
 
     def append_message(
         self,
@@ -64,62 +91,93 @@ class Replica:
         *,
         parent: DeltaId | None = None,
         external_id: str | None = None,
+        **options: Unpack[WriteOptions],
     ) -> DeltaId:
-        """Return the new message's ID, or that of an earlier message with `external_id`."""
-        result = self._call(
-            "append_message", role=role, text=text, parent=parent, external_id=external_id
+        """Return the new message's ID, or that of an ancestor with `external_id`."""
+        result = self.ensure_message(role, text, parent=parent, external_id=external_id, **options)
+        return result["message"]
+
+    def ensure_message(
+        self,
+        role: Role,
+        text: str,
+        *,
+        external_id: str | None,
+        parent: DeltaId | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> MessageResult:
+        """Do what `append_message` does, and also say whether the message was created."""
+        result = self.call_method(
+            "append_message",
+            role=role,
+            text=text,
+            parent=parent,
+            external_id=external_id,
+            **options,
         )
-        return DeltaId(result["message"])
+        return cast(MessageResult, result)
 
-    def extend_message(self, message: DeltaId, text: str) -> Version:
-        return self._call_for_version("extend_message", message=message, text=text)
+    def extend_message(
+        self, message: DeltaId, text: str, **options: Unpack[WriteOptions]
+    ) -> Version:
+        return self._call_for_version("extend_message", message=message, text=text, **options)
 
-    def get_message(self, message: DeltaId) -> Message:
-        return cast(Message, self._call("get_message", message=message))
+    def get_message(
+        self, message: DeltaId, *, timeout_ms: int | None = None, **options: Unpack[CallOptions]
+    ) -> Message:
+        result = self.call_method("get_message", message=message, timeout_ms=timeout_ms, **options)
+        return cast(Message, result)
+
+    @overload
+    def list_messages(
+        self, *, since: None = None, **options: Unpack[MessageListOptions]
+    ) -> list[Message]: ...
+
+    @overload
+    def list_messages(
+        self, *, since: Version, **options: Unpack[MessageListOptions]
+    ) -> MessagePage: ...
 
     def list_messages(
-        self,
-        *,
-        version: Version | None = None,
-        after: DeltaId | None = None,
-        limit: int | None = None,
-    ) -> list[Message]:
-        result = self._call("list_messages", version=version, after=after, limit=limit)
-        return cast(list[Message], result["messages"])
+        self, *, since: Version | None = None, **options: Unpack[MessageListOptions]
+    ) -> list[Message] | MessagePage:
+        """With `since`, return what changed after it, and the version to pass next time."""
+        page = cast(MessagePage, self.call_method("list_messages", since=since, **options))
+        return page["messages"] if since is None else page
 
-    def create_file(self, path: str, text: str, *, cause: DeltaId | None = None) -> Version:
-        return self._call_for_version("create_file", path=path, text=text, cause=cause)
+    def create_file(self, path: str, text: str, **options: Unpack[EditOptions]) -> Version:
+        return self._call_for_version("create_file", path=path, text=text, **options)
 
-    def rename_file(self, path: str, to: str, *, cause: DeltaId | None = None) -> Version:
-        return self._call_for_version("rename_file", path=path, to=to, cause=cause)
+    def rename_file(self, path: str, to: str, **options: Unpack[EditOptions]) -> Version:
+        return self._call_for_version("rename_file", path=path, to=to, **options)
 
-    def remove_file(self, path: str, *, cause: DeltaId | None = None) -> Version:
-        return self._call_for_version("remove_file", path=path, cause=cause)
+    def remove_file(self, path: str, **options: Unpack[EditOptions]) -> Version:
+        return self._call_for_version("remove_file", path=path, **options)
 
     def edit_file(
-        self,
-        path: str,
-        splices: Sequence[Splice],
-        *,
-        cause: DeltaId | None = None,
-        version: Version | None = None,
+        self, path: str, splices: Sequence[Splice], **options: Unpack[EditOptions]
     ) -> FileLength:
         """Apply `splices` in order. Pass the `version` of the read that gave their offsets."""
-        result = self._call("edit_file", path=path, splices=splices, cause=cause, version=version)
+        result = self.call_method("edit_file", path=path, splices=splices, **options)
         return cast(FileLength, result)
 
-    def stat_file(self, path: str, *, version: Version | None = None) -> FileLength:
-        return cast(FileLength, self._call("stat_file", path=path, version=version))
+    def stat_file(self, path: str, **options: Unpack[ReadOptions]) -> FileLength:
+        return cast(FileLength, self.call_method("stat_file", path=path, **options))
 
-    def read_file(self, path: str, *, version: Version | None = None) -> FileText:
-        return cast(FileText, self._call("read_file", path=path, version=version))
+    def read_file(
+        self, path: str, *, conflict_markers: bool = False, **options: Unpack[ReadOptions]
+    ) -> FileText:
+        result = self.call_method(
+            "read_file", path=path, conflict_markers=conflict_markers, **options
+        )
+        return cast(FileText, result)
 
-    def read_files(self, *, version: Version | None = None) -> dict[str, str]:
+    def read_files(self, **options: Unpack[ReadOptions]) -> dict[str, str]:
         """Return the text of every text file, by path."""
-        return cast(dict[str, str], self._call("read_files", version=version)["files"])
+        return cast(dict[str, str], self.call_method("read_files", **options)["files"])
 
-    def list_files(self, *, version: Version | None = None) -> list[str]:
-        return cast(list[str], self._call("list_files", version=version)["paths"])
+    def list_files(self, **options: Unpack[ReadOptions]) -> list[str]:
+        return cast(list[str], self.call_method("list_files", **options)["paths"])
 
     def blame_file(
         self,
@@ -127,83 +185,160 @@ class Replica:
         *,
         offset: int = 0,
         length: int | None = None,
-        version: Version | None = None,
+        **options: Unpack[ReadOptions],
     ) -> list[BlameSpan]:
-        result = self._call("blame_file", path=path, offset=offset, length=length, version=version)
+        result = self.call_method("blame_file", path=path, offset=offset, length=length, **options)
         return cast(list[BlameSpan], result["spans"])
 
-    def list_changes(self, message: DeltaId, *, version: Version | None = None) -> list[ChangeSpan]:
-        result = self._call("list_changes", message=message, version=version)
+    def list_changes(self, message: DeltaId, **options: Unpack[ReadOptions]) -> list[ChangeSpan]:
+        result = self.call_method("list_changes", message=message, **options)
         return cast(list[ChangeSpan], result["spans"])
 
     def add_comment(
-        self, path: str, offset: int, length: int, text: str, *, version: Version | None = None
+        self, path: str, offset: int, length: int, text: str, **options: Unpack[EditOptions]
     ) -> DeltaId:
-        result = self._call(
-            "add_comment", path=path, offset=offset, length=length, text=text, version=version
+        result = self.call_method(
+            "add_comment", path=path, offset=offset, length=length, text=text, **options
         )
         return DeltaId(result["comment"])
 
+    @overload
     def list_comments(
-        self, *, path: str | None = None, version: Version | None = None
-    ) -> list[Comment]:
-        result = self._call("list_comments", path=path, version=version)
-        return cast(list[Comment], result["comments"])
+        self, *, since: None = None, **options: Unpack[CommentListOptions]
+    ) -> list[Comment]: ...
+
+    @overload
+    def list_comments(
+        self, *, since: Version, **options: Unpack[CommentListOptions]
+    ) -> CommentPage: ...
+
+    def list_comments(
+        self, *, since: Version | None = None, **options: Unpack[CommentListOptions]
+    ) -> list[Comment] | CommentPage:
+        """With `since`, return the comments after it, and the version to pass next time."""
+        page = cast(CommentPage, self.call_method("list_comments", since=since, **options))
+        return page["comments"] if since is None else page
 
     def create_branch(
-        self, branch: str, *, version: Version | None = None, cause: DeltaId | None = None
+        self,
+        branch: str,
+        *,
+        source: str | None = None,
+        version: Version | None = None,
+        switch: bool = True,
+        cause: DeltaId | None = None,
+        request_id: str | None = None,
     ) -> Version:
-        """Fork `branch` from `version` and switch to it."""
-        return self._call_for_version("create_branch", branch=branch, version=version, cause=cause)
+        """Fork `branch` from `version`, else from the head of `source` or the current branch."""
+        head = self._call_for_version(
+            "create_branch",
+            branch=branch,
+            source=source,
+            version=version,
+            switch=switch,
+            cause=cause,
+            request_id=request_id,
+        )
+        if switch:
+            self._branch = branch
+        return head
 
     def switch_branch(self, branch: str) -> Version:
-        return self._call_for_version("switch_branch", branch=branch)
+        head = self._call_for_version("switch_branch", branch=branch)
+        self._branch = branch
+        return head
 
-    def merge_branch(self, branch: str, *, cause: DeltaId | None = None) -> MergeResult:
-        """Merge `branch` into the current branch."""
-        return cast(MergeResult, self._call("merge_branch", branch=branch, cause=cause))
+    def merge_branch(
+        self,
+        branch: str,
+        *,
+        into: str | None = None,
+        cause: DeltaId | None = None,
+        request_id: str | None = None,
+        unit: Unit | None = None,
+    ) -> MergeResult:
+        """Merge `branch` into the branch `into`, or else into the current one."""
+        result = self.call_method(
+            "merge_branch", branch=branch, into=into, cause=cause, request_id=request_id, unit=unit
+        )
+        return cast(MergeResult, result)
 
-    def list_branches(self) -> list[str]:
-        return cast(list[str], self._call("list_branches")["branches"])
+    def list_branches(self, **options: Unpack[CallOptions]) -> list[str]:
+        return cast(list[str], self.call_method("list_branches", **options)["branches"])
 
     def list_conflicts(
-        self, *, path: str | None = None, version: Version | None = None
+        self,
+        *,
+        path: str | None = None,
+        skip: int = 0,
+        limit: int | None = None,
+        details: bool = False,
+        **options: Unpack[ReadOptions],
     ) -> list[Conflict]:
-        result = self._call("list_conflicts", path=path, version=version)
+        result = self.call_method(
+            "list_conflicts", path=path, skip=skip, limit=limit, details=details, **options
+        )
         return cast(list[Conflict], result["conflicts"])
 
-    def resolve_conflicts(self, path: str, *, cause: DeltaId | None = None) -> Version:
-        return self._call_for_version("resolve_conflicts", path=path, cause=cause)
+    def resolve_conflicts(self, path: str, **options: Unpack[EditOptions]) -> Version:
+        return self._call_for_version("resolve_conflicts", path=path, **options)
 
-    def rotate_actor(self) -> str:
-        return cast(str, self._call("rotate_actor")["actor"])
+    def rotate_actor(self, **options: Unpack[CallOptions]) -> str:
+        return cast(str, self.call_method("rotate_actor", **options)["actor"])
 
-    def sync(self, *, timeout_ms: int | None = None) -> SyncReport:
-        """Upload and download everything. Other threads can keep calling in the meantime."""
-        return cast(SyncReport, self._call("sync", timeout_ms=timeout_ms))
+    def sync(
+        self,
+        *,
+        until: Until | None = None,
+        timeout_ms: int | None = None,
+        wait_for_snapshots: bool | None = None,
+    ) -> SyncReport:
+        """Upload and download. Other threads can keep calling in the meantime."""
+        result = self.call_method(
+            "sync", until=until, timeout_ms=timeout_ms, wait_for_snapshots=wait_for_snapshots
+        )
+        return cast(SyncReport, result)
 
-    def connect(self) -> None:
-        self._call("connect")
+    def connect(self, *, until: Until | None = None) -> None:
+        self.call_method("connect", until=until)
 
     def disconnect(self) -> None:
-        self._call("disconnect")
+        self.call_method("disconnect")
 
-    def subscribe(self) -> None:
-        """Queue each later change of the current head for `wait_for_change`."""
-        self._call("subscribe")
+    def subscribe(self, *, since: Version | None = None, **options: Unpack[CallOptions]) -> None:
+        """Queue each later change of the head for `wait_for_change`.
+
+        With `since`, the queue restarts with one change from that version to the head.
+        """
+        self.call_method("subscribe", since=since, **options)
+
+    def unsubscribe(self) -> None:
+        self.call_method("unsubscribe")
 
     def wait_for_change(self, *, timeout_s: float | None = None) -> VersionChange:
-        """Return the oldest queued change, or raise `TimeoutError` after `timeout_s`."""
-        change = self._connection.wait_for_notification(timeout_s)
+        """Return the oldest queued change, or raise `TimeoutError` or `NotificationGapError`."""
+        change = self._get_connection().notifications.wait_for_notification(timeout_s)
         for file in change["files"]:
             file["splices"] = [tuple(splice) for splice in file["splices"]]
         return cast(VersionChange, change)
 
-    def get_status(self) -> Status:
-        return cast(Status, self._call("get_status"))
+    def get_status(self, **options: Unpack[CallOptions]) -> Status:
+        return cast(Status, self.call_method("get_status", **options))
 
-    def get_state_hash(self, *, version: Version | None = None) -> str:
-        return cast(str, self._call("get_state_hash", version=version)["hash"])
+    def get_state_hash(
+        self, *, timeout_ms: int | None = None, **options: Unpack[ReadOptions]
+    ) -> str:
+        result = self.call_method("get_state_hash", timeout_ms=timeout_ms, **options)
+        return cast(str, result["hash"])
+
+    def _get_connection(self) -> Connection:
+        if self._connection.is_inherited():
+            with fork_lock:
+                if self._connection.is_inherited():
+                    connection = self._start_connection()
+                    connection.call_method("switch_branch", branch=self._branch)
+                    self._connection = connection
+        return self._connection
 
     def _call_for_version(self, method: str, **parameters: object) -> Version:
-        return cast(Version, self._call(method, **parameters)["version"])
+        return cast(Version, self.call_method(method, **parameters)["version"])

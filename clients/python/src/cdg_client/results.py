@@ -5,6 +5,9 @@ from typing import Literal, NewType, NotRequired, TypedDict
 DeltaId = NewType("DeltaId", str)
 Version = list[DeltaId]
 Role = Literal["user", "assistant", "tool", "system"]
+Certainty = Literal["exact", "inferred", "unknown"]
+Unit = Literal["utf8", "utf16"]
+Until = Literal["files", "complete"]
 Splice = tuple[int, int, str]
 """An offset, the number of characters to delete there, and the text to insert."""
 
@@ -16,6 +19,19 @@ class Message(TypedDict):
     parent: DeltaId | None
     author: str
     time: int
+    relayed_by: NotRequired[str]
+    restored_by: NotRequired[str]
+
+
+class MessagePage(TypedDict):
+    messages: list[Message]
+    version: Version
+
+
+class MessageResult(TypedDict):
+    message: DeltaId
+    created: bool
+    version: Version
 
 
 class FileLength(TypedDict):
@@ -28,11 +44,20 @@ class FileText(TypedDict):
     version: Version
 
 
+class BlameOrigin(TypedDict):
+    delta: DeltaId
+    message: DeltaId
+    certainty: Certainty
+    is_foreign: bool
+
+
 class BlameSpan(TypedDict):
     offset: int
     length: int
     delta: DeltaId
     message: DeltaId
+    certainty: Certainty
+    origin: NotRequired[BlameOrigin]
 
 
 class ChangeSpan(TypedDict):
@@ -50,12 +75,34 @@ class Comment(TypedDict):
     author: str
 
 
+class CommentPage(TypedDict):
+    comments: list[Comment]
+    version: Version
+
+
+class ConflictSide(TypedDict):
+    delta: DeltaId
+    message: DeltaId
+    author: str
+    branch: str
+    line: int | None
+    text: str | None
+
+
+class ConflictDetail(TypedDict):
+    line: int | None
+    merged: str | None
+    base: str | None
+    sides: list[ConflictSide]
+
+
 class Conflict(TypedDict):
     kind: Literal["overlap", "rename", "path_collision", "edit_remove", "binary"]
     path: str
     messages: list[DeltaId]
     offset: NotRequired[int]
     length: NotRequired[int]
+    details: NotRequired[ConflictDetail]
 
 
 class MergeResult(TypedDict):
@@ -75,6 +122,7 @@ class Status(TypedDict):
     version: Version
     delta_count: int
     unacknowledged_count: int
+    pending_transcript_bytes: int
     connected: bool
     sync_error: str | None
     hash_mismatch_count: int
@@ -84,6 +132,7 @@ class FileChange(TypedDict):
     path: str
     old_path: str | None
     removed: bool
+    binary: NotRequired[bool]
     splices: list[Splice]
 
 
