@@ -39,7 +39,7 @@ pub use maintenance::{Maintenance, StateHashReporter};
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
     ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey, Store,
-    StoreError, Upload, register_vfs, reserve_checksum_bytes,
+    StoreError, Upload, register_vfs,
 };
 pub use verify::{VerifyReport, verify_store};
 

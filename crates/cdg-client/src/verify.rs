@@ -16,8 +16,8 @@ pub struct VerifyReport {
     pub delta_count: u64,
     /// The union of all branches.
     pub version: Frontier,
-    /// The replayed state at `version`.
-    pub hash: StateHash,
+    /// The replayed state at `version`, unless a transcript is pending.
+    pub hash: Option<StateHash>,
     pub snapshot_count: usize,
     /// Snapshot files that were torn or failed their checksums.
     pub damaged_snapshot_count: usize,
@@ -60,15 +60,20 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
     let (version, delta_count) = (graph.get_frontier(), graph.get_delta_count());
     versions.insert(version.clone());
 
+    let has_transcripts = store.get_counts()?.pending_transcript_bytes == 0;
     let cached_hashes = compute_hashes(
         &mut Replica::from_store(store.clone(), "verify")?,
         &versions,
+        has_transcripts,
     )?;
     store.remove_snapshots()?;
     let report = VerifyReport {
         delta_count,
-        has_state_mismatch: compute_hashes(&mut replay, &versions)? != cached_hashes,
-        hash: replay.get_document().compute_state_hash(&version)?,
+        has_state_mismatch: compute_hashes(&mut replay, &versions, has_transcripts)?
+            != cached_hashes,
+        hash: has_transcripts
+            .then(|| replay.get_document().compute_state_hash(&version))
+            .transpose()?,
         invalid_deltas: replay.get_document().list_invalid_deltas()?,
         version,
         snapshot_count: snapshots.len(),
@@ -81,10 +86,14 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
 fn compute_hashes(
     replica: &mut Replica,
     versions: &BTreeSet<Frontier>,
+    has_transcripts: bool,
 ) -> cdg_core::Result<Vec<StateHash>> {
     let document = replica.get_document();
     versions
         .iter()
-        .map(|version| document.compute_state_hash(version))
+        .map(|version| match has_transcripts {
+            true => document.compute_state_hash(version),
+            false => document.compute_file_hash(version),
+        })
         .collect()
 }

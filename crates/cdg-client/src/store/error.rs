@@ -42,8 +42,8 @@ pub enum StoreError {
     Outdated,
     #[error("a write error lost commits that this process had read; reopen the store")]
     Poisoned,
-    #[error("the store in {0} is read-only")]
-    ReadOnly(PathBuf),
+    #[error("the store is read-only")]
+    ReadOnly,
     #[error("a redaction arrived during the write")]
     ConcurrentRedaction,
     #[error("failed to migrate the format 1 store: {0}")]
@@ -72,7 +72,7 @@ impl StoreError {
             Self::Corrupt { .. } => ErrorKind::Corrupt,
             Self::UnsupportedFormat(_)
             | Self::Poisoned
-            | Self::ReadOnly(_)
+            | Self::ReadOnly
             | Self::Database(_)
             | Self::Io { .. } => ErrorKind::Storage,
         }

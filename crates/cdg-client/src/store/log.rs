@@ -93,6 +93,10 @@ impl Log {
         Ok(self.lock_file()?.generation)
     }
 
+    pub fn refuse_writes(&self) {
+        self.file.lock().is_read_only = true;
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.file.lock().is_read_only
     }
@@ -137,7 +141,7 @@ impl Log {
             for _ in 0..FENCE_POLL_COUNT {
                 let file = self.lock_file()?;
                 if file.is_read_only {
-                    return Err(StoreError::ReadOnly(self.directory.clone()));
+                    return Err(StoreError::ReadOnly);
                 }
                 if !file.state.is_fenced {
                     return Ok(file);

@@ -49,13 +49,13 @@ mod users;
 mod watermark;
 
 use std::path::{Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use actors::{ActorState, Counts};
 pub use chunks::NewChunks;
 pub use commit::{Batch, Commit};
 pub use error::StoreError;
-pub use format1::{register_vfs, reserve_checksum_bytes};
+pub use format1::register_vfs;
 pub use lease::{Lease, LeaseKind};
 pub use listeners::Listener;
 pub use metadata::RequestKey;
@@ -87,6 +87,8 @@ struct SharedState {
     files: DataFiles,
     blob_store: Option<Store>,
     listeners: Listeners,
+    /// Holds the migrated copy of a read-only store.
+    temporary_directory: OnceLock<tempfile::TempDir>,
 }
 
 #[derive(Clone, Copy)]
@@ -175,6 +177,12 @@ impl Store {
             return Err(StoreError::NotFound(directory.to_owned()));
         }
         let directory = resolve_path(directory)?;
+        if let Some(copy) = format1::migrate_read_only_store(&directory)? {
+            let store = Self::open_existing(copy.path())?;
+            store.shared.log.refuse_writes();
+            store.shared.temporary_directory.get_or_init(|| copy);
+            return Ok(store);
+        }
         format1::migrate_store(&directory)?;
         Self::open_on_disk(Arc::new(SystemDisk), directory, TUNING)
     }
@@ -188,6 +196,7 @@ impl Store {
             blob_store: (blob_directory.as_deref().map(Self::open_existing)).transpose()?,
             files: DataFiles::new(disk.clone(), &directory),
             listeners: Listeners::default(),
+            temporary_directory: OnceLock::new(),
             thread: identity.thread,
             disk,
             tuning,

@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! file   = "cdgl" version:u32 salt:u64 (record | garbage)*
-//! record = tag:u64 length:u32 crc32:u32 body 0x00
+//! record = tag:u64 length:u32 crc32:u32 body 0x0a
 //! body   = varint(number of the previous commit) varint(its chain hash) bytes(commit)*
 //! ```
 //!
 //! Fixed-width integers are little-endian. The tag is a hash of the salt and of the offset at which
 //! the writer expected the record. A record that landed elsewhere is garbage, which makes an append
-//! a compare-and-swap on the file's length. Every byte of a tag has its high bit set, so a later
-//! record never completes a torn one.
+//! a compare-and-swap on the file's length. Every byte of a tag has its high bit set, so neither a
+//! later record nor a hole of zeros completes a torn one.
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
@@ -20,6 +20,7 @@ use super::error::{Result, StoreError};
 pub(super) const FORMAT_VERSION: u32 = 2;
 pub(super) const FILE_HEADER_BYTES: usize = 16;
 const MAGIC: [u8; 4] = *b"cdgl";
+const TERMINATOR: u8 = 0x0a;
 const RECORD_HEADER_BYTES: usize = 16;
 
 /// A random value of one log file, so that no payload or stale block looks like a record.
@@ -94,7 +95,7 @@ impl Salt {
         let length = u32::try_from(body.len()).expect("a record is smaller than 4 GiB");
         let fields = [length, crc32fast::hash(body)].map(u32::to_le_bytes);
         output[body_start - 8..body_start].copy_from_slice(fields.as_flattened());
-        output.push(0);
+        output.push(TERMINATOR);
     }
 
     /// Returns the first valid record in `bytes`, which start at the file offset `offset`.
@@ -111,7 +112,7 @@ fn decode_record(bytes: &Bytes, offset: u64) -> Result<Record, DecodeError> {
     let mut reader = Reader::new(&bytes[8..]);
     let [length, checksum] = [reader.read_array()?, reader.read_array()?].map(u32::from_le_bytes);
     let body = reader.read_slice(length as usize)?;
-    if reader.read_u8()? != 0 || crc32fast::hash(body) != checksum {
+    if reader.read_u8()? != TERMINATOR || crc32fast::hash(body) != checksum {
         return Err(DecodeError::Checksum);
     }
     let mut reader = Reader::new(body);

@@ -3,7 +3,10 @@
 mod commits;
 mod damage;
 mod erasure;
+mod migration;
+mod sharing;
 mod snapshots;
+mod transcripts;
 
 use std::collections::HashMap;
 use std::fs;

@@ -21,10 +21,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{}", serde_json::to_string(&report)?);
         return Ok(ExitCode::SUCCESS);
     }
-    println!(
-        "Replayed {} deltas; state hash {}",
-        report.delta_count, report.hash
-    );
+    match report.hash {
+        Some(hash) => println!("Replayed {} deltas; state hash {hash}", report.delta_count),
+        None => println!(
+            "Replayed {} deltas; some message text has not arrived yet",
+            report.delta_count
+        ),
+    }
     println!(
         "Checked {} snapshots; rebuilt {} damaged ones",
         report.snapshot_count, report.damaged_snapshot_count

@@ -206,3 +206,19 @@ fn a_store_opens_for_reading_on_a_full_disk() {
         );
     }
 }
+
+#[test]
+fn a_process_that_reads_the_files_of_its_open_store_loses_no_later_save() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = cdg_client::Replica::open(directory.path(), THREAD, "ann").unwrap();
+    for path in ["before", "after"] {
+        replica
+            .write(|transaction| transaction.create_file(path, "", Default::default()))
+            .unwrap();
+        assert!(!cdg_testkit::search_files(directory.path(), &[path]).is_empty());
+        start_replica(directory.path(), None).close().unwrap();
+    }
+    std::mem::forget(replica);
+    let files = start_replica(directory.path(), None).request("list_files", json!({}));
+    assert_eq!(files["paths"], json!(["after", "before"]));
+}

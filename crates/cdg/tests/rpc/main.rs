@@ -3,9 +3,11 @@
 mod bad_input;
 mod concurrency;
 mod durability;
+mod files_first;
 mod formats;
 mod framing;
 mod methods;
+mod migration;
 mod redaction;
 mod syncing;
 

@@ -153,3 +153,30 @@ fn a_large_download_leaves_snapshots_in_a_killed_or_busy_process() {
     };
     wait_until("the snapshot exists", DEFAULT_TIMEOUT, probe).unwrap();
 }
+
+#[test]
+fn the_end_of_input_waits_for_live_uploads_or_reports_them() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint().with_variable("CDG_AUTHOR", "joelle");
+    let (directory, mut replica) = create_replica(Some(&endpoint));
+    replica.request("connect", json!({}));
+    let message = replica.append_prompt("result");
+    replica.close().unwrap();
+    let (_directory, mut reader) = create_replica(Some(&endpoint));
+    reader.sync();
+    assert_eq!(
+        reader.request("get_message", json!({"message": message}))["relayed_by"],
+        "admin"
+    );
+
+    cluster.kill_node(0).unwrap();
+    for should_disconnect in [true, false] {
+        let mut replica = start_replica(directory.path(), Some(&endpoint));
+        replica.request("connect", json!({}));
+        replica.append_prompt("offline");
+        if should_disconnect {
+            replica.request("disconnect", json!({}));
+        }
+        assert_eq!(replica.close().is_ok(), should_disconnect);
+    }
+}

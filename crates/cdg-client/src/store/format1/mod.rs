@@ -10,14 +10,16 @@
 mod reader;
 mod vfs;
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-pub use vfs::{register_vfs, reserve_checksum_bytes};
+use tempfile::TempDir;
+pub use vfs::register_vfs;
 
 use super::data_files::DATA_DIRECTORY;
-use super::disk::{Disk, SystemDisk, ignore_not_found};
+use super::disk::{Disk, SystemDisk, ignore_not_found, is_read_only_error};
 use super::error::{IoContext, Result};
 use super::log_file::{find_last_generation, get_log_path};
 use super::record::FORMAT_VERSION;
@@ -46,7 +48,7 @@ pub(super) fn write_refusal_database(directory: &Path) -> Result<()> {
     File::create(&temporary_path).add_context("create", &temporary_path)?;
     let connection = reader::open_connection(&temporary_path)?;
     connection.pragma_update(None, "page_size", 1024)?;
-    reserve_checksum_bytes(&connection)?;
+    vfs::reserve_checksum_bytes(&connection)?;
     connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     drop(connection);
@@ -78,6 +80,27 @@ pub(super) fn migrate_store(directory: &Path) -> Result<()> {
         }
         result => result,
     }
+}
+
+/// Migrates a temporary copy of the store in `directory`, if that is a read-only store of format 1.
+pub(super) fn migrate_read_only_store(directory: &Path) -> Result<Option<TempDir>> {
+    let open_pack = || File::options().append(true).open(directory.join("pack"));
+    if find_last_generation(&SystemDisk, directory)?.is_some()
+        || !open_pack().is_err_and(|error| is_read_only_error(&error))
+    {
+        return Ok(None);
+    }
+    let copy = (tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir())
+    .add_context("copy", directory)?;
+    for name in [DATABASE_FILE, "store.db-wal", "pack", "saved"] {
+        let copy_file =
+            |mut source: File| io::copy(&mut source, &mut File::create(copy.path().join(name))?);
+        ignore_not_found(File::open(directory.join(name)).and_then(copy_file))
+            .add_context("copy", directory)?;
+    }
+    migrate_store(copy.path()).map(|()| Some(copy))
 }
 
 fn convert_store(directory: &Path) -> Result<()> {

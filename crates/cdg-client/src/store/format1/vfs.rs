@@ -1,4 +1,4 @@
-//! A SQLite VFS that verifies every page before SQLite sees it.
+//! The SQLite VFS of format 1, which verifies every page before SQLite sees it.
 //!
 //! Checksums on values cannot cover keys, cell counts, page pointers, indexes or the schema, whose
 //! damage hides, repeats or moves rows. Checksums on pages cover every byte.
@@ -229,8 +229,7 @@ unsafe extern "C" fn get_characteristics(file: *mut sqlite3_file) -> c_int {
     }
 }
 
-/// Registers the VFS on the first call, and returns its name. A database that is created through
-/// it needs [`reserve_checksum_bytes`].
+/// Registers the VFS on the first call, and returns its name. Only migrations use it.
 pub fn register_vfs() -> &'static CStr {
     static REGISTRATION: Once = Once::new();
     // SAFETY: the base VFS is built in, and the new one is never freed.
@@ -262,7 +261,7 @@ fn convert_code(code: c_int) -> rusqlite::Error {
 }
 
 /// Makes an empty database leave room for the checksum in each page.
-pub fn reserve_checksum_bytes(connection: &Connection) -> rusqlite::Result<()> {
+pub(super) fn reserve_checksum_bytes(connection: &Connection) -> rusqlite::Result<()> {
     let mut byte_count = CHECKSUM_BYTES as c_int;
     // SAFETY: this operation takes an integer.
     unsafe { control_file(connection, ffi::SQLITE_FCNTL_RESERVE_BYTES, &mut byte_count) }

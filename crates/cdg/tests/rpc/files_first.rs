@@ -1,0 +1,109 @@
+//! Reads of a replica that has every file but not every transcript.
+
+use cdg_client::{Batch, Store};
+use cdg_testkit::Cluster;
+
+use super::*;
+
+const MESSAGE_COUNT: usize = 8;
+
+/// Saves messages that each cause an edit, and syncs each pair as one entry of the thread's log.
+fn write_history(writer: &mut RpcProcess) -> Vec<(Value, String)> {
+    let write_message = |index: usize| {
+        let text = format!("{index}").repeat(1_600_000);
+        let message = writer.append_prompt(&text);
+        writer.request(
+            "create_file",
+            json!({"path": index.to_string(), "text": "code", "cause": message}),
+        );
+        writer.sync();
+        (message, text)
+    };
+    (0..MESSAGE_COUNT).map(write_message).collect()
+}
+
+/// Returns what a process leaves that is killed when it has just become ready.
+fn copy_files_parts(source: &Path) -> TempDir {
+    let chunks = Store::open_existing(source)
+        .unwrap()
+        .read_new_chunks(0, &|_| 0)
+        .unwrap()
+        .chunks;
+    let headers = chunks
+        .iter()
+        .flat_map(|chunk| chunk.decode_structure().unwrap());
+    let acknowledged = headers.map(|header| header.get_last_id()).collect();
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), THREAD).unwrap();
+    store
+        .commit(Batch {
+            chunks,
+            acknowledged,
+            ..Batch::default()
+        })
+        .unwrap();
+    directory
+}
+
+#[test]
+fn pending_text_is_fetched_or_unavailable_and_never_partial() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (source, mut writer) = create_replica(Some(&endpoint));
+    let (message, text) = &write_history(&mut writer)[3];
+    let directory = copy_files_parts(source.path());
+
+    let mut offline = start_replica(directory.path(), None);
+    assert_ne!(offline.get_status()["pending_transcript_bytes"], 0);
+    assert_eq!(
+        offline.request("blame_file", json!({"path": "3"}))["spans"][0]["message"],
+        *message
+    );
+    for (method, parameters) in [
+        ("get_message", json!({"message": message})),
+        ("list_messages", json!({})),
+        ("get_state_hash", json!({})),
+    ] {
+        assert_eq!(
+            offline.call(method, parameters).unwrap_err().get_rpc_kind(),
+            Some("unavailable")
+        );
+    }
+    cdg_testkit::run_command(&mut create_command("verify", directory.path())).unwrap();
+
+    let mut online = start_replica(directory.path(), Some(&endpoint));
+    assert!(online.request("get_message", json!({"message": message}))["text"] == *text);
+    assert_eq!(online.get_state_hash(), writer.get_state_hash());
+    assert_eq!(offline.get_status()["pending_transcript_bytes"], 0);
+    assert_eq!(offline.get_state_hash(), writer.get_state_hash());
+}
+
+#[test]
+fn processes_that_sync_one_store_until_files_get_every_delta_once() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (_source, mut writer) = create_replica(Some(&endpoint));
+    write_history(&mut writer);
+    let directory = tempfile::tempdir().unwrap();
+    let mut readers = [(); 3].map(|()| {
+        let mut reader = start_replica(directory.path(), Some(&endpoint));
+        (
+            reader
+                .send_request("sync", json!({"until": "files", "timeout_ms": 120_000}))
+                .unwrap(),
+            reader,
+        )
+    });
+    let mut downloaded_count = 0;
+    for (request, reader) in &mut readers {
+        downloaded_count += reader.wait_for_response(*request).unwrap()["downloaded_count"]
+            .as_u64()
+            .unwrap();
+        assert_eq!(
+            reader.request("read_files", json!({})),
+            writer.request("read_files", json!({}))
+        );
+        assert_eq!(reader.get_state_hash(), writer.get_state_hash());
+    }
+    assert_eq!(writer.get_status()["delta_count"], downloaded_count);
+}
