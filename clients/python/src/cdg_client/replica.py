@@ -185,9 +185,12 @@ class Replica:
         *,
         offset: int = 0,
         length: int | None = None,
+        limit: int | None = None,
         **options: Unpack[ReadOptions],
     ) -> list[BlameSpan]:
-        result = self.call_method("blame_file", path=path, offset=offset, length=length, **options)
+        result = self.call_method(
+            "blame_file", path=path, offset=offset, length=length, limit=limit, **options
+        )
         return cast(list[BlameSpan], result["spans"])
 
     def list_changes(self, message: DeltaId, **options: Unpack[ReadOptions]) -> list[ChangeSpan]:

@@ -73,6 +73,7 @@ class Comment(TypedDict):
     length: int
     text: str
     author: str
+    deleted_text: NotRequired[str]
 
 
 class CommentPage(TypedDict):

@@ -1,11 +1,11 @@
 //! Reads that need message text which has not arrived yet.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use cdg_graph::DeltaId;
 
 use super::Replica;
-use crate::sync::SyncDriver;
+use crate::sync::{SyncDriver, SyncTimeout};
 use crate::{Document, Error, Store};
 
 /// A read that lacks more transcripts than this probably needs them all.
@@ -14,16 +14,16 @@ const MAX_SINGLE_FETCH_COUNT: usize = 4;
 /// Fetches the transcripts that the attempts of one read report as missing.
 pub struct TranscriptFetcher {
     start_time: Instant,
-    timeout: Duration,
+    timeout: SyncTimeout,
     fetch_count: usize,
 }
 
 impl TranscriptFetcher {
-    /// `timeout` covers all fetches together.
-    pub fn new(timeout: Duration) -> Self {
+    /// A deadline covers all fetches together.
+    pub fn new(timeout: impl Into<SyncTimeout>) -> Self {
         Self {
             start_time: Instant::now(),
-            timeout,
+            timeout: timeout.into(),
             fetch_count: 0,
         }
     }
@@ -35,10 +35,10 @@ impl TranscriptFetcher {
         store: &Store,
         delta: DeltaId,
     ) -> Result<(), Error> {
-        let timeout = self.timeout.saturating_sub(self.start_time.elapsed());
-        if timeout.is_zero() {
-            return Err(cdg_core::Error::MissingTranscript(delta).into());
-        }
+        let timeout = match self.timeout {
+            SyncTimeout::Deadline(total) => total.saturating_sub(self.start_time.elapsed()).into(),
+            silence => silence,
+        };
         self.fetch_count += 1;
         let mut deltas = vec![delta];
         if self.fetch_count > MAX_SINGLE_FETCH_COUNT {
@@ -47,8 +47,9 @@ impl TranscriptFetcher {
         }
         match driver.fetch_transcripts(deltas, timeout) {
             // The cluster may lack a transcript that the read does not need.
-            Err(error) if !store.has_transcript(delta)? => Err(Error::Fetch(delta, error)),
-            _ => Ok(()),
+            _ if store.has_transcript(delta)? => Ok(()),
+            Ok(_) => Err(cdg_core::Error::MissingTranscript(delta).into()),
+            Err(error) => Err(Error::Fetch(delta, error)),
         }
     }
 }
@@ -59,7 +60,7 @@ impl Replica {
     pub fn read_with_transcripts<T>(
         &mut self,
         driver: &SyncDriver,
-        timeout: Duration,
+        timeout: impl Into<SyncTimeout>,
         mut read: impl FnMut(&mut Document) -> cdg_core::Result<T>,
     ) -> Result<T, Error> {
         let mut fetcher = TranscriptFetcher::new(timeout);

@@ -135,8 +135,16 @@ fn a_reader_resumes_at_a_version_without_missing_merged_items() {
     replica.request("create_branch", json!({"branch": "fork"}));
     replica.append_prompt("merged");
     replica.splice_text(1, 0, "b");
+    replica.request(
+        "add_comment",
+        json!({"path": PATH, "offset": 0, "length": 1, "text": "merged"}),
+    );
     replica.request("switch_branch", json!({"branch": "main"}));
     (0..5).for_each(|_| drop(replica.append_prompt("seen")));
+    replica.request(
+        "add_comment",
+        json!({"path": PATH, "offset": 0, "length": 1, "text": "seen"}),
+    );
     let since = replica.request("list_messages", json!({}))["version"].take();
     replica.request("merge_branch", json!({"branch": "fork"}));
     let head =
@@ -149,6 +157,11 @@ fn a_reader_resumes_at_a_version_without_missing_merged_items() {
         json!([["prompt!"], ["merged"]])
     );
     assert_eq!(page["version"], head);
+    let page = replica.request("list_comments", json!({"since": since}));
+    assert_eq!(
+        select_fields(&page["comments"], &["text"]),
+        json!([["merged"]])
+    );
     replica.request("subscribe", json!({"since": since}));
     let change = replica.wait_for_notification(NOTIFICATION_TIMEOUT).unwrap();
     assert_eq!(

@@ -67,14 +67,14 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
         "list_files" => (Read(reads::list_files), &["version"]),
         "blame_file" => (
             Read(reads::blame_file),
-            &["path", "offset", "length", "version"],
+            &["path", "offset", "length", "limit", "version"],
         ),
         "list_changes" => (Read(reads::list_changes), &["message", "version"]),
         "add_comment" => (
             Write(writes::add_comment),
             &["path", "offset", "length", "text", "cause", "version"],
         ),
-        "list_comments" => (Read(reads::list_comments), &["path", "version"]),
+        "list_comments" => (Read(reads::list_comments), &["path", "version", "since"]),
         "create_branch" => (
             Handler::Session(Session::create_branch),
             &[

@@ -120,7 +120,12 @@ pub fn blame_file(replica: &mut Replica, parameters: &Parameters) -> Result<Json
     let offset = parameters.get_optional("offset")?.unwrap_or(0);
     let length = parameters.get_optional("length")?;
     let (document, version) = open_version(replica, parameters)?;
-    let spans = document.blame_file(&version, &path, offset, length, parameters.get_unit()?)?;
+    let (limit, unit) = (parameters.get_optional("limit")?, parameters.get_unit()?);
+    let mut spans = match (length, limit) {
+        (None, Some(limit)) => document.blame_page(&version, &path, offset, limit, unit)?,
+        _ => document.blame_file(&version, &path, offset, length, unit)?,
+    };
+    spans.truncate(limit.unwrap_or(usize::MAX));
     Ok(JsonObject::default().with("spans", spans))
 }
 
@@ -136,7 +141,11 @@ pub fn list_changes(replica: &mut Replica, parameters: &Parameters) -> Result<Js
 pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let path: Option<String> = parameters.get_optional("path")?;
     let (document, version) = open_version(replica, parameters)?;
-    let comments = document.list_comments(&version, path.as_deref(), parameters.get_unit()?)?;
+    let since = parameters
+        .get_optional_version("since")?
+        .unwrap_or_default();
+    let comments =
+        document.list_comments_since(&version, &since, path.as_deref(), parameters.get_unit()?)?;
     Ok(JsonObject::default()
         .with("comments", comments)
         .with("version", version))

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout};
 use cdg_client::{ErrorKind, TranscriptFetcher};
 use serde_json::value::RawValue;
 
@@ -12,12 +12,12 @@ use super::output::JsonObject;
 use super::request::Parameters;
 use super::session::Session;
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time after its start beyond which a `sync` never waits for snapshots.
 const MAX_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replaying fewer deltas takes a new process less than 100 ms.
 const LARGE_DOWNLOAD_DELTA_COUNT: u64 = 1_000_000;
-/// At the end of input, live sync may make no progress for this long.
+/// A fetch, or the upload at the end of input, may make no progress for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Less traffic than this may be only pings and handshakes.
@@ -30,9 +30,9 @@ pub struct FinishedSync {
     pub snapshot_deadline: Option<Instant>,
 }
 
-fn get_timeout(parameters: &Parameters) -> Result<Duration> {
+fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
     let timeout_ms = parameters.get_optional("timeout_ms")?;
-    Ok(timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis))
+    Ok(timeout_ms.map(Duration::from_millis))
 }
 
 impl Session {
@@ -52,7 +52,7 @@ impl Session {
     }
 
     pub fn start_sync(&mut self, id: Option<&RawValue>, parameters: &Parameters) -> Result<()> {
-        let timeout = get_timeout(parameters)?;
+        let timeout = get_timeout(parameters)?.unwrap_or(DEFAULT_SYNC_TIMEOUT);
         let until = parameters.get_optional("until")?.unwrap_or_default();
         let wait_for_snapshots: Option<bool> = parameters.get_optional("wait_for_snapshots")?;
         let deadline = Instant::now() + timeout.min(MAX_SNAPSHOT_TIMEOUT);
@@ -120,7 +120,10 @@ impl Session {
         parameters: &Parameters,
         read: impl Fn(&mut Self) -> Result<JsonObject>,
     ) -> Result<JsonObject> {
-        let mut fetcher = TranscriptFetcher::new(get_timeout(parameters)?);
+        let mut fetcher = TranscriptFetcher::new(get_timeout(parameters)?.map_or(
+            SyncTimeout::Silence(PROGRESS_TIMEOUT),
+            SyncTimeout::Deadline,
+        ));
         loop {
             let result = read(self);
             let Err(RpcError {
