@@ -1,5 +1,6 @@
 //! Counters and gauges of one node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_protocol::host::HostMetrics;
@@ -14,6 +15,8 @@ const BUCKET_BOUNDS_US: [u64; 14] = [
 #[derive(Clone)]
 pub struct NodeMetrics {
     pub host: HostMetrics,
+    /// The users who have uploaded the most bytes of deltas to this node, in descending order.
+    pub top_uploaders: Vec<(Arc<str>, u64)>,
     pub replication: cdg_replication::Metrics,
     pub storage: StorageMetrics,
     /// The time from a proposal until it is applied and acknowledged.

@@ -29,6 +29,7 @@ pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Limits the rate at which two running processes with one node ID supersede each other.
 const SUPERSEDED_DELAY: Duration = Duration::from_secs(1);
+const TOP_UPLOADER_COUNT: usize = 10;
 
 /// One server node.
 ///
@@ -245,6 +246,7 @@ impl Node {
     pub fn get_metrics(&self) -> NodeMetrics {
         NodeMetrics {
             host: self.engine.host.get_metrics(),
+            top_uploaders: self.engine.host.list_top_uploaders(TOP_UPLOADER_COUNT),
             replication: self.engine.replication.get_metrics(),
             storage: self.engine.store.storage.get_metrics(),
             commit_latency: self.engine.commit_latency.clone(),

@@ -1,5 +1,7 @@
 //! Derives the host's redirect targets from the replication state.
 
+use std::collections::BTreeSet;
+
 use cdg_protocol::host::{Host, ShardRoute};
 use cdg_replication::{NodeId, Replication, ShardId, ShardStatus};
 
@@ -57,7 +59,19 @@ impl RouteTable {
         if self.routes[status.shard as usize] != route {
             self.routes[status.shard as usize] = route;
             self.publish_route(replication, status.shard, host);
+            self.publish_members(replication, host);
         }
+    }
+
+    /// Tells `host` which other members can serve its downloads.
+    fn publish_members(&self, replication: &Replication, host: &mut Host) {
+        let nodes = BTreeSet::from_iter(self.routes.iter().flat_map(|route| &route.usable_voters));
+        host.set_members(
+            nodes
+                .into_iter()
+                .filter_map(|&node| self.get_peer_address(replication, node))
+                .collect(),
+        );
     }
 
     pub fn update_leader(&mut self, replication: &Replication, shard: ShardId, host: &mut Host) {

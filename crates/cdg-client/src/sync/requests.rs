@@ -90,6 +90,32 @@ impl RequestClient {
         Ok(summaries)
     }
 
+    /// Makes the cluster redact `text` in the project's uploads for 90 days, or stops that. Its size
+    /// must be within [`cdg_protocol::wire::FINGERPRINT_TEXT_BYTES`].
+    pub fn set_fingerprint(
+        &mut self,
+        project: &str,
+        text: &str,
+        is_active: bool,
+    ) -> Result<(), SyncError> {
+        let request = Request::ListThreads {
+            shard: 0,
+            prefix: project.to_owned(),
+            after: char::MAX.into(),
+        };
+        let Response::Threads { shard_count, .. } = self.send_request(&request)? else {
+            return Err(SyncError::from_protocol_violation("expected a thread list"));
+        };
+        let create_request = |shard| Request::SetFingerprint {
+            shard,
+            project: project.to_owned(),
+            text: text.to_owned(),
+            is_active,
+        };
+        self.send_requests(&Vec::from_iter((0..shard_count).map(create_request)))
+            .map(drop)
+    }
+
     pub fn delete_thread(&mut self, thread: &ThreadName) -> Result<(), SyncError> {
         self.send_request(&Request::DeleteThread {
             thread: thread.clone(),

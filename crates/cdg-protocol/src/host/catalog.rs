@@ -1,10 +1,11 @@
 //! The catalog of a shard's threads.
 //!
 //! ```text
-//! record = version bytes(creator) varint(created_ms)
+//! record = version bytes(creator) varint(created_ms) varint(byte_count) varint(last_activity_ms)
 //! ```
 //!
 //! An empty record marks a deleted thread. It stays, so that no replica uploads the thread again.
+//! A thread that has not been migrated yet has a record of version 1, without the last two fields.
 
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
@@ -14,12 +15,14 @@ use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{MAX_ITEM_COUNT, ThreadSummary};
 use crate::{ALL_PROJECTS, AccessRole, Identity, ShardId, ThreadName};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// The longest time for which uploads leave the record of a thread with sessions unchanged.
+const UPDATE_INTERVAL_MS: u64 = 60_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub enum ThreadStatus {
     Absent,
-    Present,
+    Present(ThreadSummary),
     Deleted,
 }
 
@@ -32,16 +35,65 @@ pub fn read_status(
         match reader.get(shard, &build_catalog_key(thread.as_str()))? {
             None => ThreadStatus::Absent,
             Some(record) if record.is_empty() => ThreadStatus::Deleted,
-            Some(_) => ThreadStatus::Present,
+            Some(record) => ThreadStatus::Present(decode_record(thread.as_str(), &record)?),
         },
     )
 }
 
-pub fn write_creation(batch: &mut WriteBatch, thread: &ThreadName, creator: &str, created_ms: u64) {
-    let mut record = vec![FORMAT_VERSION];
-    write_bytes(&mut record, creator.as_bytes());
-    write_varint(&mut record, created_ms);
-    batch.put(build_catalog_key(thread.as_str()), record);
+/// The record of a thread in memory, which is written less often than it changes.
+pub struct CatalogRecord {
+    summary: ThreadSummary,
+    /// The last activity in the stored record, if that record is outdated.
+    stored_activity_ms: Option<u64>,
+}
+
+impl From<ThreadSummary> for CatalogRecord {
+    fn from(summary: ThreadSummary) -> Self {
+        Self {
+            summary,
+            stored_activity_ms: None,
+        }
+    }
+}
+
+impl CatalogRecord {
+    pub fn new(name: ThreadName, creator: &str, created_ms: u64) -> Self {
+        ThreadSummary {
+            name,
+            creator: creator.to_owned(),
+            created_ms,
+            byte_count: 0,
+            last_activity_ms: 0,
+        }
+        .into()
+    }
+
+    /// Records that the log has grown to `byte_count`, and adds the record to `batch` if that is due.
+    pub fn record_upload(&mut self, batch: &mut WriteBatch, byte_count: u64, unix_ms: u64) {
+        let stored_ms = *self
+            .stored_activity_ms
+            .get_or_insert(self.summary.last_activity_ms);
+        let is_first = std::mem::replace(&mut self.summary.byte_count, byte_count) == 0;
+        self.summary.last_activity_ms = unix_ms;
+        if is_first || unix_ms.abs_diff(stored_ms) >= UPDATE_INTERVAL_MS {
+            self.write_if_outdated(batch);
+        }
+    }
+
+    pub fn write_if_outdated(&mut self, batch: &mut WriteBatch) {
+        if self.stored_activity_ms.take().is_some() {
+            let (mut record, summary) = (vec![FORMAT_VERSION], &self.summary);
+            write_bytes(&mut record, summary.creator.as_bytes());
+            for value in [
+                summary.created_ms,
+                summary.byte_count,
+                summary.last_activity_ms,
+            ] {
+                write_varint(&mut record, value);
+            }
+            batch.put(build_catalog_key(summary.name.as_str()), record);
+        }
+    }
 }
 
 pub fn write_deletion(batch: &mut WriteBatch, thread: &ThreadName) {
@@ -110,13 +162,22 @@ pub fn list_threads(
 
 fn decode_record(name: &str, record: &[u8]) -> Result<ThreadSummary, DecodeError> {
     let mut reader = Reader::new(record);
-    reader.expect_version(FORMAT_VERSION)?;
+    let version = reader.read_u8()?;
+    let (creator, created_ms) = (reader.read_str()?.to_owned(), reader.read_varint()?);
+    let (byte_count, last_activity_ms) = match version {
+        1 => (0, created_ms),
+        FORMAT_VERSION => (reader.read_varint()?, reader.read_varint()?),
+        _ => return Err(DecodeError::UnsupportedVersion(version)),
+    };
+    let name = name
+        .parse()
+        .map_err(|_| DecodeError::Invalid("invalid thread name"))?;
     Ok(ThreadSummary {
-        name: name
-            .parse()
-            .map_err(|_| DecodeError::Invalid("invalid thread name"))?,
-        creator: reader.read_str()?.to_owned(),
-        created_ms: reader.read_varint()?,
+        name,
+        creator,
+        created_ms,
+        byte_count,
+        last_activity_ms,
     })
 }
 
@@ -133,7 +194,7 @@ mod tests {
         }
         let (mut shards, mut batch) = (MemoryShards::default(), WriteBatch::default());
         for name in &names {
-            write_creation(&mut batch, &name.parse().unwrap(), "admin", 0);
+            CatalogRecord::new(name.parse().unwrap(), "admin", 0).record_upload(&mut batch, 1, 0);
         }
         shards.apply(0, &batch);
         let roles = ["web", "web-api"].map(|project| (project.to_owned(), AccessRole::Read));

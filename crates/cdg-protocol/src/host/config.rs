@@ -5,6 +5,8 @@ pub struct HostConfig {
     pub shard_count: u32,
     /// Authenticates blob receipts. It is secret, and equal on all nodes of a cluster.
     pub receipt_key: [u8; 32],
+    /// The Unix time at which the monotonic time of [`super::Host::handle_tick`] was 0.
+    pub start_unix_ms: u64,
     /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
     /// uploads are refused at three quarters of it, and one thread's uploads at half.
     pub max_pending_bytes: usize,
@@ -44,6 +46,7 @@ impl Default for HostConfig {
         Self {
             shard_count: 256,
             receipt_key: [0; 32],
+            start_unix_ms: 0,
             max_pending_bytes: 128 << 20,
             thread_cache_bytes: 128 << 20,
             entry_cache_bytes: 256 << 20,
@@ -68,6 +71,7 @@ impl HostConfig {
         Self {
             shard_count,
             receipt_key: [0; 32],
+            start_unix_ms: 0,
             max_pending_bytes: 8 << 10,
             thread_cache_bytes: 2 << 10,
             entry_cache_bytes: 8 << 10,

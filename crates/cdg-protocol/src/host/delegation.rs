@@ -1,16 +1,21 @@
-//! Delegation: sharing the large downloads of a busy thread between its host and the followers.
+//! Delegation: sharing the large downloads of a busy thread between its host and other nodes.
 //!
 //! Sessions get a source in round-robin order. Nodes and links differ in speed, so a source that
 //! runs out of downloads later takes some from the source that has the most.
+//!
+//! A follower reads its own replica. Any other member relays the download from the host, which sends
+//! it each payload only once, so it is used only if it gets several sessions.
 
 use std::collections::BTreeSet;
 
 use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, ShardRoute};
 use crate::wire::{Delegation, ServerFrame, Stream};
 
-/// The followers count from 1.
+/// The followers count from 1, and the other members follow them.
 const HOST_INDEX: usize = 0;
+/// A thread gets one source for this many sessions, beyond its replicas.
+const SESSIONS_PER_SOURCE: usize = 8;
 const BALANCE_INTERVAL_MS: u64 = 20;
 /// A move costs a few round trips, so a session keeps its source for at least this long.
 const MIN_ASSIGNMENT_MS: u64 = 200;
@@ -19,6 +24,8 @@ const BALANCE_TOLERANCE: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Balancer {
+    /// The addresses of the other healthy members.
+    members: Vec<String>,
     assignment_count: usize,
     /// The threads that may have downloads with a source.
     threads: BTreeSet<ThreadId>,
@@ -58,7 +65,30 @@ impl DownloadSource {
     }
 }
 
+/// Lists the addresses of a thread's sources other than the host.
+fn list_sources<'a>(
+    route: &'a ShardRoute,
+    members: &'a [String],
+    session_count: usize,
+) -> Vec<&'a String> {
+    let others = members
+        .iter()
+        .filter(|address| !route.followers.contains(address));
+    let other_count =
+        (session_count / SESSIONS_PER_SOURCE).saturating_sub(route.followers.len() + 1);
+    route
+        .followers
+        .iter()
+        .chain(others.take(other_count))
+        .collect()
+}
+
 impl Host {
+    /// Sets the addresses of the other healthy members of the cluster.
+    pub fn set_members(&mut self, addresses: Vec<String>) {
+        self.balancer.members = addresses;
+    }
+
     /// Delegates the rest of `stream`, unless the session's source is the host.
     pub(super) fn delegate_download(&mut self, connection: ConnectionId, stream: Stream) {
         let Some(session) = self
@@ -71,21 +101,20 @@ impl Host {
         let Some(thread) = self.threads.get_mut(session.thread) else {
             return;
         };
-        let (followers, source) = (
-            &self.shards[thread.shard as usize].route.followers,
-            &mut session.download.source,
-        );
+        let source = &mut session.download.source;
         self.balancer.threads.insert(session.thread);
-        let index = source
-            .index
-            .filter(|&index| index <= followers.len())
-            .unwrap_or_else(|| {
-                self.balancer.assignment_count += 1;
-                source.assign_index(
-                    self.balancer.assignment_count % (followers.len() + 1),
-                    self.now_ms,
-                )
-            });
+        if source.index == Some(HOST_INDEX) {
+            return;
+        }
+        let route = &self.shards[thread.shard as usize].route;
+        let addresses = list_sources(route, &self.balancer.members, thread.sessions.len());
+        let index = (source.index.filter(|&index| index <= addresses.len())).unwrap_or_else(|| {
+            self.balancer.assignment_count += 1;
+            source.assign_index(
+                self.balancer.assignment_count % (addresses.len() + 1),
+                self.now_ms,
+            )
+        });
         if index == HOST_INDEX {
             return;
         }
@@ -99,7 +128,7 @@ impl Host {
         };
         source.delegated_stream = Some(stream);
         source.delegation_number += 1;
-        let (address, number) = (followers[index - 1].clone(), source.delegation_number);
+        let (address, number) = (addresses[index - 1].clone(), source.delegation_number);
         self.outbox.metrics.delegation_count += 1;
         self.outbox.send_frame(
             connection,
@@ -137,8 +166,10 @@ impl Host {
         let Some(thread) = self.threads.get_mut(id) else {
             return Vec::new();
         };
-        let mut groups =
-            vec![Vec::new(); self.shards[thread.shard as usize].route.followers.len() + 1];
+        let route = &self.shards[thread.shard as usize].route;
+        let source_count =
+            list_sources(route, &self.balancer.members, thread.sessions.len()).len() + 1;
+        let mut groups = vec![Vec::new(); source_count];
         for connection in thread.sessions.clone() {
             if let Some(context) = self
                 .find_session(connection)

@@ -8,6 +8,7 @@ use cdg_delta::binary::Reader;
 use super::Host;
 use super::catalog::{self, ThreadStatus};
 use super::entry::ItemNumber;
+use super::fingerprints::{Fingerprint, read_fingerprints};
 use super::index::LogIndex;
 use super::jobs::JobClass;
 use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
@@ -20,7 +21,7 @@ use super::thread::Thread;
 use super::thread_table::ThreadId;
 use crate::range::read_ranges;
 use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::wire::{MAX_ITEM_COUNT, StateHashReport};
+use crate::wire::{MAX_ITEM_COUNT, StateHashReport, ThreadSummary};
 use crate::{DeltaRanges, Refusal, ShardId, ThreadName};
 
 /// The small keys of a thread.
@@ -30,6 +31,8 @@ pub(super) struct Records {
     pub items: Vec<(ItemNumber, ItemState)>,
     missing_transcripts: BTreeMap<u64, DeltaRanges>,
     state_hashes: BTreeMap<u8, StateHashReport>,
+    summary: Option<ThreadSummary>,
+    fingerprints: Vec<Fingerprint>,
 }
 
 pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError> {
@@ -69,13 +72,25 @@ fn read_thread(
     log: &mut LogReader<'_>,
     is_leader: bool,
 ) -> Result<(Option<LogIndex>, Records), Refusal> {
-    let index = match catalog::read_status(log.reader, log.shard, &log.name)? {
+    let summary = match catalog::read_status(log.reader, log.shard, &log.name)? {
         ThreadStatus::Deleted => return Err(create_deletion_refusal(&log.name)),
-        ThreadStatus::Present if has_format_1_entries(log)? => None,
-        ThreadStatus::Present if is_leader => Some(LogIndex::load(log)?),
+        ThreadStatus::Present(summary) => Some(summary),
+        ThreadStatus::Absent => None,
+    };
+    let index = match summary {
+        Some(_) if has_format_1_entries(log)? => None,
+        Some(_) if is_leader => Some(LogIndex::load(log)?),
         _ => Some(LogIndex::default()),
     };
-    Ok((index, read_records(log)?))
+    let fingerprints = read_fingerprints(log.reader, log.shard, log.name.get_project())?;
+    Ok((
+        index,
+        Records {
+            summary,
+            fingerprints,
+            ..read_records(log)?
+        },
+    ))
 }
 
 impl Host {
@@ -136,6 +151,8 @@ impl Host {
             (records.missing_transcripts, records.state_hashes);
         let continuations = thread.load_continuations.take();
         if is_leader {
+            thread.catalog = records.summary.map(Into::into);
+            thread.fingerprints.add_stored(records.fingerprints);
             thread.rewrite.has_redaction_work = true;
             self.install_items(id, records.items, &mut cleanup);
             if !cleanup.operations.is_empty() {

@@ -16,6 +16,7 @@ mod duplicates;
 mod entry;
 mod fair_queue;
 mod fills;
+mod fingerprints;
 mod index;
 mod jobs;
 mod joining;
@@ -122,6 +123,8 @@ pub struct Host {
     threads: ThreadTable,
     outbox: Outbox,
     pending_bytes: usize,
+    /// The size of the entries that each user has added since the node started.
+    uploaded_bytes: FxHashMap<Arc<str>, u64>,
     /// While either reason is set, the node accepts no writes other than erasures.
     overload_reason: Option<&'static str>,
     upload_refusal: Option<&'static str>,
@@ -150,6 +153,7 @@ impl Host {
             threads: ThreadTable::default(),
             outbox: Outbox::new(&config),
             pending_bytes: 0,
+            uploaded_bytes: FxHashMap::default(),
             overload_reason: None,
             upload_refusal: None,
             proposing_shards: Vec::new(),
@@ -189,6 +193,10 @@ impl Host {
                 },
             );
         }
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        self.config.start_unix_ms + self.now_ms
     }
 
     fn get_cluster(&self) -> Result<ClusterIdentity, Refusal> {
@@ -366,6 +374,14 @@ impl Host {
             pending_bytes: self.pending_bytes as u64,
             ..self.outbox.metrics.clone()
         }
+    }
+
+    /// Lists the `count` users who have uploaded the most bytes of deltas, in descending order.
+    pub fn list_top_uploaders(&self, count: usize) -> Vec<(Arc<str>, u64)> {
+        let mut users = Vec::from_iter(self.uploaded_bytes.clone());
+        users.sort_unstable_by(|left, right| (right.1, &left.0).cmp(&(left.1, &right.0)));
+        users.truncate(count);
+        users
     }
 
     fn refuse_connection(&mut self, connection: ConnectionId, refusal: Refusal) {

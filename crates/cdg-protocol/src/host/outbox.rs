@@ -98,9 +98,13 @@ impl Outbox {
             || credit.sent_bytes - credit.confirmed_bytes <= self.get_window_bytes(credit)
     }
 
-    /// Returns the largest payload of one frame. It is smaller on a slow link.
+    /// Returns the largest payload of one frame. It is smaller on a slow link, but always a
+    /// multiple of the smallest window, so that a relaying node sees equal blocks for all its clients.
     pub fn get_piece_bytes(&self, credit: &Credit) -> usize {
-        self.get_window_bytes(credit).min(self.piece_bytes) as usize
+        let unit_bytes = self.piece_bytes / MIN_WINDOW_DIVISOR;
+        // A new connection starts small, because it may be cut before a whole window has arrived.
+        let max_bytes = self.get_window_bytes(credit).min(credit.confirmed_bytes);
+        ((max_bytes / unit_bytes).clamp(1, MIN_WINDOW_DIVISOR) * unit_bytes) as usize
     }
 
     /// Sends `frame`, whose payload has `byte_count` bytes, and charges it to `credit`.

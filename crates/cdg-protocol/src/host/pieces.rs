@@ -145,6 +145,7 @@ impl ItemTable {
 }
 
 /// A client's chunk, for a job to read.
+#[derive(Clone)]
 pub(super) enum ChunkSource {
     Inline(Chunk),
     Staged(StagedItem),

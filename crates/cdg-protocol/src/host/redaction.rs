@@ -4,16 +4,17 @@
 //! read applies them, and a rewrite applies them to the stored entries in bounded steps. A range
 //! whose delta is not in the log yet stays pending until that delta arrives.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_delta::{Run, TextRange};
+use cdg_graph::{ActorId, DeltaId};
+use imbl::{OrdMap, OrdSet};
 
 use super::Host;
 use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
-use super::index::Locator;
+use super::index::{Locator, LogIndex};
 use super::jobs::JobClass;
 use super::joining::is_joinable;
 use super::keys::ThreadKey;
@@ -32,8 +33,10 @@ const MAX_STEP_TARGET_COUNT: usize = 256;
 pub(super) struct Redactions {
     /// The start offset of each entry of redactions, in ascending order.
     offsets: Arc<Vec<u64>>,
-    /// In ascending order, each with the offset of its entry.
-    pending_ranges: Arc<Vec<(TextRange, u64)>>,
+    /// Each with the offset of its entry.
+    pending_ranges: OrdSet<(TextRange, u64)>,
+    /// The number of pending ranges of each entry that has some.
+    pending_counts: OrdMap<u64, usize>,
 }
 
 impl Redactions {
@@ -48,47 +51,95 @@ impl Redactions {
     /// Adds the last entry of redactions, with its ranges if they are pending.
     pub fn add_entry(&mut self, offset: u64, pending_ranges: Option<Vec<TextRange>>) {
         Arc::make_mut(&mut self.offsets).push(offset);
-        if let Some(new_ranges) = pending_ranges {
-            let ranges = Arc::make_mut(&mut self.pending_ranges);
-            ranges.extend(new_ranges.into_iter().map(|range| (range, offset)));
-            ranges.sort();
+        for range in pending_ranges.into_iter().flatten() {
+            if self.pending_ranges.insert((range, offset)).is_none() {
+                *self.pending_counts.entry(offset).or_default() += 1;
+            }
         }
+    }
+
+    /// Lists the pending ranges that name `delta` or a later one, in ascending order.
+    fn list_ranges_from(&self, delta: DeltaId) -> impl Iterator<Item = (TextRange, u64)> {
+        self.pending_ranges
+            .range(
+                (
+                    TextRange {
+                        delta,
+                        offset: 0,
+                        length: 0,
+                    },
+                    0,
+                )..,
+            )
+            .copied()
+    }
+
+    fn list_ranges_in(&self, deltas: &[DeltaRange]) -> impl Iterator<Item = (TextRange, u64)> {
+        deltas
+            .iter()
+            .filter(|_| self.has_pending_ranges())
+            .flat_map(|deltas| {
+                (self.list_ranges_from(deltas.get_first_id()))
+                    .take_while(|(range, _)| deltas.contains(range.delta))
+            })
     }
 
     /// Lists the pending ranges that name a delta of `deltas`.
     pub fn list_pending_ranges(&self, deltas: &[DeltaRange]) -> Vec<TextRange> {
-        let list_ranges = |deltas: &DeltaRange| {
-            let (deltas, ranges) = (*deltas, &self.pending_ranges);
-            let start = ranges.partition_point(|(range, _)| range.delta < deltas.get_first_id());
-            let later_ranges = ranges[start..].iter().map(|&(range, _)| range);
-            later_ranges.take_while(move |range| deltas.contains(range.delta))
-        };
-        deltas.iter().flat_map(list_ranges).collect()
+        self.list_ranges_in(deltas)
+            .map(|(range, _)| range)
+            .collect()
     }
 
-    /// Removes the ranges that name one of the sorted deltas `rewritten`, of the entries before
-    /// `end_offset`. Returns the offsets of the entries that have no pending range left.
-    fn remove_ranges(&mut self, rewritten: &[DeltaRange], end_offset: u64) -> BTreeSet<u64> {
-        let mut finished_offsets = BTreeSet::new();
-        let mut rewritten = rewritten.iter().peekable();
-        Arc::make_mut(&mut self.pending_ranges).retain(|&(TextRange { delta, .. }, offset)| {
-            while (rewritten
-                .next_if(|range| (range.actor, range.end) <= (delta.actor, delta.sequence)))
-            .is_some()
-            {}
-            let is_applied =
-                offset < end_offset && rewritten.peek().is_some_and(|range| range.contains(delta));
-            finished_offsets.extend(is_applied.then_some(offset));
-            !is_applied
-        });
-        for (_, offset) in self.pending_ranges.iter() {
-            finished_offsets.remove(offset);
+    /// Lists the first committed deltas that pending ranges name.
+    fn list_targets(&self, index: &LogIndex) -> Vec<DeltaRange> {
+        let (mut targets, mut next_id) = (Vec::new(), Some(DeltaId::new(ActorId(0), 0)));
+        while targets.len() < MAX_STEP_TARGET_COUNT
+            && let Some((TextRange { delta, .. }, _)) =
+                next_id.and_then(|id| self.list_ranges_from(id).next())
+        {
+            next_id = if index.is_committed(delta) {
+                targets.push(DeltaRange {
+                    actor: delta.actor,
+                    start: delta.sequence,
+                    end: delta.sequence + 1,
+                });
+                Some(delta.advance_by(1))
+            } else {
+                delta
+                    .actor
+                    .0
+                    .checked_add(1)
+                    .map(|actor| DeltaId::new(ActorId(actor), 0))
+            };
+        }
+        targets
+    }
+
+    /// Removes the ranges that name one of the deltas `rewritten`, of the entries before `end_offset`.
+    /// Returns the offsets of the entries that have no pending range left.
+    fn remove_ranges(&mut self, rewritten: &[DeltaRange], end_offset: u64) -> Vec<u64> {
+        let applied = Vec::from_iter(
+            self.list_ranges_in(rewritten)
+                .filter(|&(_, offset)| offset < end_offset),
+        );
+        let mut finished_offsets = Vec::new();
+        for (_, offset) in applied
+            .iter()
+            .filter_map(|range| self.pending_ranges.remove(range))
+        {
+            self.pending_counts[&offset] -= 1;
+            if self.pending_counts[&offset] == 0 {
+                self.pending_counts.remove(&offset);
+                finished_offsets.push(offset);
+            }
         }
         finished_offsets
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.offsets[..]) + size_of_val(&self.pending_ranges[..])
+        size_of_val(&self.offsets[..])
+            + 2 * self.pending_ranges.len() * size_of::<(TextRange, u64)>()
     }
 }
 
@@ -125,18 +176,7 @@ impl Host {
     /// Starts to rewrite some of the entries that pending ranges name, if there are any.
     pub(super) fn start_redaction_step(&mut self, id: ThreadId) {
         let thread = &self.threads[id];
-        let groups = (thread.redactions.pending_ranges)
-            .chunk_by(|left, right| left.0.delta == right.0.delta);
-        let targets: Vec<_> = groups
-            .map(|ranges| ranges[0].0.delta)
-            .filter(|&delta| thread.index.is_committed(delta))
-            .map(|delta| DeltaRange {
-                actor: delta.actor,
-                start: delta.sequence,
-                end: delta.sequence + 1,
-            })
-            .take(MAX_STEP_TARGET_COUNT)
-            .collect();
+        let targets = thread.redactions.list_targets(&thread.index);
         if targets.is_empty() {
             return;
         }

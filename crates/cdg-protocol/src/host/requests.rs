@@ -42,8 +42,11 @@ impl Host {
                 identity.check_role(thread.get_project(), AccessRole::Admin)?;
                 get_thread_shard(thread, shard_count)
             }
+            Request::SetFingerprint { shard, project, .. } if *shard < shard_count => identity
+                .check_role(project, AccessRole::Write)
+                .map(|()| *shard)?,
             Request::ListThreads { shard, .. } if *shard < shard_count => *shard,
-            Request::ListThreads { shard, .. } => {
+            Request::ListThreads { shard, .. } | Request::SetFingerprint { shard, .. } => {
                 return Err(Refusal::Invalid(format!(
                     "shard {shard} is not below the shard count {shard_count}"
                 )));
@@ -96,6 +99,17 @@ impl Host {
                 });
             }
             Request::DeleteThread { thread } => self.delete_thread(connection, shard, id, thread),
+            Request::SetFingerprint {
+                project,
+                text,
+                is_active,
+                ..
+            } => {
+                let run = self.prepare_fingerprint(connection, shard, project, text, is_active);
+                self.spawn_request_job(connection, shard, id, run, move |host, batch| {
+                    host.propose_batch(shard, batch, Completion::Erasure { connection, id });
+                });
+            }
             Request::Admin(_) | Request::Blobs { .. } => {
                 unreachable!("route_request refuses these requests")
             }
@@ -150,7 +164,7 @@ impl Host {
             let mut batch = WriteBatch::default();
             catalog::write_deletion(&mut batch, &name);
             host.shards[shard as usize].deleted_threads.push(name);
-            host.propose_batch(shard, batch, Completion::Deletion { connection, id });
+            host.propose_batch(shard, batch, Completion::Erasure { connection, id });
         });
     }
 

@@ -193,10 +193,22 @@ impl Host {
         }
         for _ in 0..TURN_COUNT {
             if let Some((connection, priority)) = self.scheduler.pop_large_download() {
-                let sent_bytes = self.serve_turn(connection, priority);
+                let sent_bytes =
+                    self.serve_turn(connection, priority) / self.estimate_copy_count(connection);
                 self.scheduler.sent_bytes = self.scheduler.sent_bytes.saturating_add(sent_bytes);
             }
         }
+    }
+
+    /// Returns about how many clients receive each byte that leaves this node for `connection`. A
+    /// relaying node gets each payload once for all its sessions.
+    fn estimate_copy_count(&mut self, connection: ConnectionId) -> usize {
+        let is_relayed = self
+            .connections
+            .get(&connection)
+            .is_some_and(|state| state.is_relayed);
+        let context = self.find_session(connection).filter(|_| is_relayed);
+        context.map_or(1, |context| context.thread.sessions.len().isqrt())
     }
 
     /// Returns the size of what the session received.

@@ -210,6 +210,17 @@ impl Host {
         self.shards[thread.shard as usize]
             .stalled_fetches
             .remove(&connection);
+        let mut batch = WriteBatch::default();
+        if let Some(record) = thread
+            .catalog
+            .as_mut()
+            .filter(|_| thread.sessions.is_empty())
+        {
+            record.write_if_outdated(&mut batch);
+        }
+        if !batch.operations.is_empty() {
+            self.propose_write(id, batch, None);
+        }
         self.answer_offers(id);
         self.schedule_join(id);
         self.release_thread(id);

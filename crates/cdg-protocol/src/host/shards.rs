@@ -38,8 +38,8 @@ pub struct ShardRoute {
 pub(super) enum Completion {
     /// Commit the thread's oldest pending write.
     Thread(ThreadId),
-    /// Answer request `id`, which is counted in [`Shard::pending_deletion_count`].
-    Deletion { connection: ConnectionId, id: u64 },
+    /// Answer request `id`, which is counted in [`Shard::pending_erasure_count`].
+    Erasure { connection: ConnectionId, id: u64 },
     /// End a task of a blob request.
     Blobs(u64),
 }
@@ -88,8 +88,8 @@ struct ReadRequest {
 pub(super) struct Shard {
     pub route: ShardRoute,
     pub is_leader: bool,
-    /// The proposed thread deletions, which the applied state does not show.
-    pending_deletion_count: usize,
+    /// The proposed thread deletions and fingerprints, which the applied state does not show.
+    pending_erasure_count: usize,
     /// The threads of those deletions. It is cleared when none is pending.
     pub deleted_threads: Vec<ThreadName>,
     /// Counts the losses of leadership, which outdate the reads of a running job.
@@ -180,7 +180,7 @@ impl Host {
         });
         for proposal in state.proposals {
             self.pending_bytes -= proposal.byte_count;
-            if let Completion::Deletion { connection, id } = proposal.completion {
+            if let Completion::Erasure { connection, id } = proposal.completion {
                 self.answer_request(connection, id, Err(refusal.clone()));
             }
         }
@@ -228,7 +228,7 @@ impl Host {
         let byte_count = batch.get_byte_count() + 2 * ENTRY_OVERHEAD_BYTES;
         match completion {
             Completion::Thread(id) => self.threads[id].pending_bytes += byte_count,
-            Completion::Deletion { .. } => state.pending_deletion_count += 1,
+            Completion::Erasure { .. } => state.pending_erasure_count += 1,
             Completion::Blobs(_) => {}
         }
         self.pending_bytes += byte_count;
@@ -299,12 +299,13 @@ impl Host {
             match applied.completion {
                 Completion::Thread(thread) => self.commit_write(thread, applied.byte_count),
                 Completion::Blobs(task) => self.finish_blob_task(task),
-                Completion::Deletion { connection, id } => {
+                Completion::Erasure { connection, id } => {
                     let state = &mut self.shards[shard as usize];
-                    state.pending_deletion_count -= 1;
-                    if state.pending_deletion_count == 0 {
+                    state.pending_erasure_count -= 1;
+                    if state.pending_erasure_count == 0 {
                         state.deleted_threads.clear();
                     }
+                    self.apply_fingerprints(shard, batch);
                     self.answer_request(connection, id, Ok(Response::Done));
                 }
             }

@@ -233,14 +233,20 @@ impl SessionContext<'_> {
     }
 
     /// Returns a non-empty prefix of the bytes `range` of the chunk of `entry`, or the key to read.
-    fn find_bytes(&self, entry: &Entry, range: Range<usize>) -> Result<Bytes, CacheKey> {
+    /// They are part of `item`, and nothing outside it is read.
+    fn find_bytes(
+        &self,
+        entry: &Entry,
+        item: &Range<usize>,
+        range: Range<usize>,
+    ) -> Result<Bytes, CacheKey> {
         let number = match &entry.chunk.content {
             Content::Inline(bytes) => return Ok(bytes.slice(range)),
             Content::Pieces(number) => *number,
         };
         let block_bytes = BLOCK_PIECE_COUNT * self.config.piece_bytes;
-        let start = range.start - range.start % block_bytes;
-        let end = entry.chunk.byte_count.min(start + block_bytes);
+        let start = range.start - (range.start - item.start) % block_bytes;
+        let end = item.end.min(start + block_bytes);
         let key = CacheKey::Block { number, start, end };
         let block = match &self.session.download.read_result.block {
             Some((read_key, bytes)) if *read_key == key => bytes,
@@ -279,6 +285,7 @@ impl SessionContext<'_> {
         let start = range.start + sent_bytes;
         let bytes = self.find_bytes(
             entry,
+            &range,
             start
                 ..range
                     .end

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::ConnectionId;
 use super::cache::CacheKey;
+use super::catalog::CatalogRecord;
 use super::commit::PendingWrite;
+use super::fingerprints::FingerprintSet;
 use super::index::LogIndex;
 use super::jobs::Continuation;
 use super::offers::Negotiation;
@@ -20,7 +22,10 @@ pub struct Thread {
     pub name: ThreadName,
     /// `Some` while the thread is loading: what to do afterwards.
     pub load_continuations: Option<Vec<Continuation>>,
+    /// `None` before the first upload.
+    pub catalog: Option<CatalogRecord>,
     pub index: LogIndex,
+    pub fingerprints: FingerprintSet,
     /// The committed redactions.
     pub redactions: Redactions,
     pub items: ItemTable,
@@ -51,7 +56,9 @@ impl Thread {
             shard,
             name,
             load_continuations: Some(Vec::new()),
+            catalog: None,
             index: LogIndex::default(),
+            fingerprints: FingerprintSet::default(),
             redactions: Redactions::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
@@ -79,6 +86,7 @@ impl Thread {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes()
+            + self.fingerprints.get_memory_bytes()
             + self.redactions.get_memory_bytes()
             + self.missing_transcripts.len() * size_of::<(u64, DeltaRanges)>()
             + self.state_hashes.len() * size_of::<StateHashReport>()

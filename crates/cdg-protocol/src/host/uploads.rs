@@ -6,10 +6,12 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::Chunk;
 
+use super::catalog::CatalogRecord;
 use super::commit::{Append, write_new_entry};
 use super::entry::{Content, ENTRY_OVERHEAD_BYTES, StoredChunk};
 use super::jobs::JobClass;
@@ -19,7 +21,8 @@ use super::pieces::{ChunkSource, StagedItem};
 use super::redaction::write_redaction_record;
 use super::sessions::{SessionContext, SessionKind};
 use super::shards::ConfirmedRead;
-use super::{ConnectionId, Host, catalog};
+use super::thread_table::ThreadId;
+use super::{ConnectionId, Host};
 use crate::range::count_deltas;
 use crate::store::WriteBatch;
 use crate::wire::{
@@ -95,6 +98,20 @@ pub(super) struct Candidate {
     pub is_redacted: bool,
     former_uploaders: Vec<(DeltaRange, UploaderRecord)>,
     has_blob_receipt: bool,
+}
+
+impl Candidate {
+    /// Returns the candidate of deltas that the host has created.
+    pub fn new(upload: ValidUpload) -> Self {
+        Self {
+            upload,
+            item: None,
+            is_whole: true,
+            is_redacted: false,
+            former_uploaders: Vec::new(),
+            has_blob_receipt: true,
+        }
+    }
 }
 
 impl Host {
@@ -382,6 +399,7 @@ impl Host {
         item: Option<StagedItem>,
         proofs: UploadProofs,
     ) -> Result<(), Refusal> {
+        let unix_ms = self.get_unix_ms();
         let context = self.get_session(connection, SessionKind::Host)?;
         let mut former_uploaders = proofs.former_uploaders.list_records(&upload.summary.ranges);
         for (_, record) in &mut former_uploaders {
@@ -397,13 +415,20 @@ impl Host {
             .map(|&(kind, id)| BlobReceipt::compute(key, project, kind, id));
         let candidate = Candidate {
             has_blob_receipt: blobs.is_empty() || proofs.blob_receipt == receipts.collect(),
-            upload,
             item,
-            is_whole: true,
-            is_redacted: false,
             former_uploaders,
+            ..Candidate::new(upload)
         };
-        self.submit_candidate(connection, candidate)
+        if !context.thread.fingerprints.is_active(unix_ms) {
+            return self.submit_candidate(connection, candidate);
+        }
+        let (source, runs) = (
+            ChunkSource::Inline(candidate.upload.chunk.clone()),
+            candidate.upload.live_runs.clone(),
+        );
+        self.redact_secrets(connection, source, runs, item, move |host| {
+            host.submit_candidate(connection, candidate)
+        })
     }
 
     /// Appends `candidate`, after a job has removed its known deltas and redacted text, if it has any.
@@ -412,7 +437,12 @@ impl Host {
         connection: ConnectionId,
         candidate: Candidate,
     ) -> Result<(), Refusal> {
-        let thread = self.get_session(connection, SessionKind::Host)?.thread;
+        let SessionContext {
+            identity,
+            session,
+            thread,
+            ..
+        } = self.get_session(connection, SessionKind::Host)?;
         let summary = &candidate.upload.summary;
         if candidate
             .item
@@ -453,28 +483,36 @@ impl Host {
             let shard = self.block_steps(connection)?.thread.shard;
             return self.queue_read(shard, connection, ConfirmedRead::Refusal(refusal));
         }
-        self.append_candidate(connection, candidate)
+        let (id, user, is_whole) = (session.thread, identity.user.clone(), candidate.is_whole);
+        if !summary.redactions.is_empty() {
+            self.erase_unfinished_items(id, |item, _| Some(item) != candidate.item);
+        }
+        self.append_candidate(id, candidate, user, is_whole.then_some(connection));
+        if is_whole {
+            Ok(())
+        } else {
+            self.acknowledge_step(connection)
+        }
     }
 
-    fn append_candidate(
+    /// Proposes `candidate` as the next entry. Its commit acknowledges the upload of `connection`.
+    pub(super) fn append_candidate(
         &mut self,
-        connection: ConnectionId,
+        id: ThreadId,
         candidate: Candidate,
-    ) -> Result<(), Refusal> {
-        let SessionContext {
-            identity,
-            session,
-            thread,
-            outbox,
-            config,
-            ..
-        } = self.get_session(connection, SessionKind::Host)?;
-        let (id, upload, mut batch) = (session.thread, candidate.upload, WriteBatch::default());
+        user: Arc<str>,
+        connection: Option<ConnectionId>,
+    ) {
+        let unix_ms = self.get_unix_ms();
+        let (thread, upload, mut batch) = (
+            &mut self.threads[id],
+            candidate.upload,
+            WriteBatch::default(),
+        );
         let (ranges, redactions) = (upload.summary.ranges, upload.summary.redactions);
-        outbox.metrics.uploaded_delta_count += count_deltas(&ranges);
-        if thread.index.end.offset == 0 {
-            catalog::write_creation(&mut batch, &thread.name, &identity.user, upload.time_ms);
-        }
+        self.outbox.metrics.uploaded_delta_count += count_deltas(&ranges);
+        *self.uploaded_bytes.entry(user.clone()).or_default() +=
+            upload.chunk.as_bytes().len() as u64;
         let mut chunk = StoredChunk::from(&upload.chunk);
         if let Some(item) = candidate.item {
             chunk.content = Content::Pieces(item.number);
@@ -482,34 +520,31 @@ impl Host {
                 .items
                 .finish_item(&mut batch, &thread.name, item, thread.index.end.offset);
         }
-        let user = UploaderRecord::new(identity.user.clone());
+        let user = UploaderRecord::new(user);
         let uploaders = Uploaders::from_records(&ranges, candidate.former_uploaders, &user);
         let entry = thread.index.append_entry(ranges, uploaders, chunk);
+        (thread.catalog)
+            .get_or_insert_with(|| {
+                CatalogRecord::new(thread.name.clone(), &user.user, upload.time_ms)
+            })
+            .record_upload(&mut batch, entry.end_position, unix_ms);
         write_new_entry(&mut batch, &thread.name, &entry);
         let redacted_ranges = write_redaction_record(&mut batch, &thread.name, &entry, &redactions);
         if thread
             .index
-            .is_checkpoint_due(config.checkpoint_interval_bytes)
+            .is_checkpoint_due(self.config.checkpoint_interval_bytes)
         {
             batch.put(
                 ThreadKey::Checkpoint.build(&thread.name, 0),
                 thread.index.take_checkpoint(),
             );
         }
-        if redacted_ranges.is_some() {
-            self.erase_unfinished_items(id, |_, _| true);
-        }
         let append = Append {
             entry,
             live_runs: upload.live_runs,
             redacted_ranges,
-            connection: candidate.is_whole.then_some(connection),
+            connection,
         };
         self.propose_write(id, batch, Some(append));
-        if candidate.is_whole {
-            Ok(())
-        } else {
-            self.acknowledge_step(connection)
-        }
     }
 }

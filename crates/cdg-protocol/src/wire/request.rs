@@ -24,6 +24,13 @@ pub enum Request {
     DeleteThread {
         thread: ThreadName,
     },
+    /// Makes `shard` redact `text` in the project's later uploads, or stops that.
+    SetFingerprint {
+        shard: ShardId,
+        project: String,
+        text: String,
+        is_active: bool,
+    },
     /// The operations are independent, and may run in any order.
     Blobs {
         project: Arc<str>,
@@ -53,6 +60,10 @@ pub struct ThreadSummary {
     pub creator: String,
     /// The Unix time of the first delta, by its author's clock.
     pub created_ms: u64,
+    /// The encoded size of all uploads, without blobs, and the Unix time of the last one by the host's
+    /// clock. While the thread has sessions, both may be a minute old.
+    pub byte_count: u64,
+    pub last_activity_ms: u64,
 }
 
 impl Request {
@@ -82,6 +93,18 @@ impl Request {
                 output.push(5);
                 write_str(output, thread.as_str());
             }
+            Self::SetFingerprint {
+                shard,
+                project,
+                text,
+                is_active,
+            } => {
+                output.push(7);
+                write_varint(output, (*shard).into());
+                write_str(output, project);
+                write_str(output, text);
+                output.push((*is_active).into());
+            }
             Self::Admin(payload) => {
                 output.push(6);
                 write_bytes(output, payload);
@@ -104,7 +127,12 @@ impl Request {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
-
+            7 => Self::SetFingerprint {
+                shard: reader.read_u32()?,
+                project: read_name_prefix(reader)?,
+                text: reader.read_str()?.to_owned(),
+                is_active: reader.read_u8()? != 0,
+            },
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })
     }
@@ -128,7 +156,13 @@ impl Response {
                 write_list(output, threads, |output, thread| {
                     write_str(output, thread.name.as_str());
                     write_str(output, &thread.creator);
-                    write_varint(output, thread.created_ms);
+                    for value in [
+                        thread.created_ms,
+                        thread.byte_count,
+                        thread.last_activity_ms,
+                    ] {
+                        write_varint(output, value);
+                    }
                 });
                 write_str(output, next_after);
             }
@@ -150,6 +184,8 @@ impl Response {
                         name: read_thread_name(reader)?,
                         creator: reader.read_str()?.to_owned(),
                         created_ms: reader.read_varint()?,
+                        byte_count: reader.read_varint()?,
+                        last_activity_ms: reader.read_varint()?,
                     })
                 })?,
                 next_after: read_name_prefix(reader)?,

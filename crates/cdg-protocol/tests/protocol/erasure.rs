@@ -285,3 +285,65 @@ fn large_redaction_is_served_at_once_and_rewritten_in_small_steps_across_a_failo
     assert_exact_erasure(&world.list_stored_runs());
     assert!(world.max_batch_bytes < 4096, "{}", world.max_batch_bytes);
 }
+
+fn set_fingerprint(world: &mut World, text: &str, is_active: bool) {
+    for shard in 0..SHARD_COUNT {
+        let request = Request::SetFingerprint {
+            shard,
+            project: "project".into(),
+            text: text.into(),
+            is_active,
+        };
+        assert!(world.send_request("reader:read", request.clone()).is_err());
+        assert_eq!(
+            world.send_request("admin:write", request),
+            Ok(Response::Done)
+        );
+    }
+}
+
+#[test]
+fn fingerprint_redacts_later_uploads_until_it_is_removed() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    world.piece_bytes = 10_000;
+    let (laptop, watcher) = (world.add_replica(), world.add_replica());
+    world.set_live(watcher, true);
+    set_fingerprint(&mut world, "sécret-123", true);
+    // The messages travel live, as a chunk and in pieces.
+    for (leader, filler_bytes) in [(1, 0), (2, 2000), (0, 50_000)] {
+        let filler = Writer::new(9).write_random_message(filler_bytes);
+        let message = writer.write_message(&format!(
+            "é sécret-123 sécret-12 {}sécret-123",
+            filler.body.get_text()
+        ));
+        world.save_run(laptop, message.clone());
+        world.sync_replica(laptop).unwrap();
+        world.wait_until(|world| {
+            world.replicas[watcher]
+                .store
+                .get_actor_length(message.header.id.actor)
+                > message.header.id.sequence
+        });
+        let expected = message.body.get_text().replace("sécret-123", "**********");
+        assert!(
+            world
+                .list_replica_runs(watcher)
+                .iter()
+                .any(|run| run.body.get_text() == expected)
+        );
+        world.elect_leader(leader);
+    }
+    world.assert_convergence();
+    let holds_secret = |world: &World| {
+        world
+            .list_stored_runs()
+            .iter()
+            .any(|run| run.body.get_text().contains("sécret-123"))
+    };
+    world.wait_until(|world| !holds_secret(world));
+
+    set_fingerprint(&mut world, "sécret-123", false);
+    world.save_run(laptop, writer.write_message("sécret-123"));
+    world.sync_replica(laptop).unwrap();
+    assert!(holds_secret(&world));
+}

@@ -7,6 +7,7 @@ mod files_first;
 mod flow_control;
 mod harness;
 mod joining;
+mod migration;
 mod pieces;
 mod random;
 mod restore;

@@ -1,9 +1,10 @@
 //! Sync without faults, and the bytes that it takes.
 
-use cdg_protocol::UploaderRecord;
 use cdg_protocol::client::MemoryStore;
+use cdg_protocol::wire::{Request, Response};
+use cdg_protocol::{UploaderRecord, get_thread_shard};
 
-use crate::harness::{THREAD, WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::writer::Writer;
 
 /// Returns a world whose first replica has synced one message from each of 3,000 actors.
@@ -162,4 +163,38 @@ fn idle_threads_are_evicted_and_load_again() {
         world.wait_until(|world| world.get_metrics().connection_count == 0);
         assert!(world.get_metrics().loaded_thread_count < 25);
     }
+}
+
+#[test]
+fn thread_list_has_the_size_and_the_last_activity_once_the_sessions_have_ended() {
+    let (mut world, mut writer) = (World::new(), Writer::new(1));
+    let author = world.add_replica();
+    for _ in 0..2 {
+        world.advance_time(1000);
+        world.save_run(author, writer.write_message("line"));
+        world.sync_replica(author).unwrap();
+    }
+    world.wait_until(|world| world.get_metrics().connection_count == 0);
+    let shard = get_thread_shard(&parse_name(THREAD), SHARD_COUNT);
+    let request = Request::ListThreads {
+        shard,
+        prefix: String::new(),
+        after: String::new(),
+    };
+    let Ok(Response::Threads { threads, .. }) = world.send_request(WRITER_TOKEN, request) else {
+        panic!("the thread list was refused")
+    };
+    let byte_count = world
+        .list_host_chunks()
+        .iter()
+        .map(|chunk| chunk.as_bytes().len() as u64)
+        .sum();
+    assert_eq!(
+        (threads[0].byte_count, threads[0].last_activity_ms / 1000),
+        (byte_count, 2)
+    );
+    assert_eq!(
+        world.nodes[0].host.list_top_uploaders(10),
+        [("writer".into(), byte_count)]
+    );
 }

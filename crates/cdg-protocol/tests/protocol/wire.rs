@@ -117,6 +117,12 @@ fn list_client_frames() -> Vec<ClientFrame> {
             after: String::new(),
         },
         Request::DeleteThread { thread },
+        Request::SetFingerprint {
+            shard: 3,
+            project: "p".into(),
+            text: "password".into(),
+            is_active: true,
+        },
         Request::Blobs {
             project: "p".into(),
             operations: vec![
@@ -248,6 +254,8 @@ fn list_server_frames() -> Vec<ServerFrame> {
         name: parse_name(THREAD),
         creator: "ann".into(),
         created_ms: 6,
+        byte_count: 700,
+        last_activity_ms: 8,
     }];
     let responses = [
         Response::Admin(Bytes::from("{}")),

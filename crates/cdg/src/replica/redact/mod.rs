@@ -9,11 +9,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cdg_client::sync::ServerConfig;
+use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::{MAIN_BRANCH, Occurrences, Unit};
 use cdg_delta::{BlobId, BlobRange};
 use cdg_graph::{DeltaId, Frontier};
+use cdg_protocol::ThreadName;
+use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
 use cdg_worktree::{Layout, LocalThread, Worktree, start_sync_driver};
 
 use self::report::Report;
@@ -54,6 +56,9 @@ pub struct Arguments {
         value_name = "THREAD"
     )]
     resume_from: Option<String>,
+    /// With --text: erase nothing, and stop the cluster from erasing TEXT in later uploads
+    #[arg(long, requires_all = ["text", "server"], conflicts_with_all = ["thread_only", "resume_from", "dry_run", "json"])]
+    allow: bool,
     /// Report what would be erased, and erase nothing
     #[arg(long)]
     dry_run: bool,
@@ -102,6 +107,10 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         blob_ranges: BTreeSet::new(),
         report: Report::default(),
     };
+    if arguments.allow {
+        redactor.set_fingerprint(&arguments.store.open_store()?.0)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     redactor.report.acknowledged = redactor.server.is_some() && !arguments.dry_run;
     redactor.redact_project()?;
 
@@ -146,6 +155,11 @@ impl Redactor<'_> {
         }
         self.report.version = self.redact_store(&store)?;
         self.redact_other_threads(&other_threads, layout.as_ref())?;
+        if let Err(error) = self.set_fingerprint(&store) {
+            self.report
+                .failures
+                .push(format!("later uploads will not be searched: {error:#}"));
+        }
         let Some(layout) =
             layout.filter(|_| !self.arguments.dry_run && !self.report.threads.is_empty())
         else {
@@ -164,6 +178,43 @@ impl Redactor<'_> {
                 .map(|file| format!("file {:?} was not updated: {}", file.path, file.reason))
                 .collect())
         })
+    }
+
+    /// Makes the cluster erase the text in the project's later uploads, or stops that for `--allow`.
+    fn set_fingerprint(&self, store: &Store) -> Result<()> {
+        let Arguments {
+            allow,
+            dry_run,
+            thread_only,
+            ..
+        } = *self.arguments;
+        let (Some(text), Some(server), false) = (
+            &self.arguments.target.text,
+            &self.server,
+            dry_run || thread_only,
+        ) else {
+            return Ok(());
+        };
+        if !FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
+            let (min_bytes, max_bytes) = FINGERPRINT_TEXT_BYTES.into_inner();
+            eprintln!(
+                "Later uploads are searched only for text of {min_bytes} to {max_bytes} bytes"
+            );
+            return Ok(());
+        }
+        let thread: ThreadName = store.get_thread().parse()?;
+        RequestClient::new(server.clone(), self.get_timeout())?.set_fingerprint(
+            thread.get_project(),
+            text,
+            !allow,
+        )?;
+        match allow {
+            true => eprintln!("Later uploads may contain the text"),
+            false => eprintln!(
+                "For 90 days the cluster erases the text in later messages and edits; --allow ends that"
+            ),
+        }
+        Ok(())
     }
 
     /// Calls `visit` with each working directory of the repository, and reports the failures that it returns.
