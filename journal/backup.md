@@ -34,3 +34,12 @@ A scan is not one instant, and these mistakes were found by reading the host's k
 Restoring in place would let a forgotten node return with higher terms and different history. A restore
 generates a new cluster secret, so no old node can connect, and keeps the certificate authority, so
 every token still works.
+
+## Erased blobs, and changed parts of pages
+
+Logs are copied before blobs, so a redaction in between left an erased blob without the deltas that replace its text. Repeating the backup until no erasure at all
+intervenes would never end on a large cluster, and pinned snapshots would keep erased data on the nodes for hours. The backup repeats its comparison only
+while the number of erased blobs grows.
+
+A changed page of 512 KiB was downloaded whole: 179 MiB for 38 MB of new data. Smaller pages would multiply files and requests. The client now sends hashes of
+spans of about 2 kB, only for pages whose digest differs. Boundaries depend on each entry's key and size, so an insertion moves no other boundary.

@@ -54,3 +54,18 @@ three 8-core VMs, the duration of one log job was:
 
 A reused file keeps old records after the new ones, so a checkpoint that erases data starts an empty
 file and removes the spare one.
+
+## Sealed files and free space
+
+Every compaction tier rewrote every value, and kept its input until the end, so half of the disk had to be free.
+
+| Option | Consequence |
+| --- | --- |
+| A value log addressed by offset | An erasure must punch holes, which a reader's snapshot sees as damage, or rewrite every reference. Not built. |
+| Separate large values at each flush | One write less, but files of a few megabytes that span all shards: hundreds of thousands of descriptors for 6 TB. Not built. |
+| Separate them in the first large compaction, into a segment addressed by key (**chosen**) | Files of 128 MiB with narrow key ranges, rewritten without their references by the existing erasure job. |
+
+With tiny limits, 1 MB of 2 kB values in scattered order writes 2.26 MB of segments. An erasure examines only sealed files that have garbage, because erasing a
+reference is what makes garbage. Each compaction step now installs its output and drops the consumed input.
+
+A ballast file for the disk reserve was not built. It would also cover other programs that fill the disk, but every test node and every copy of a directory would pay for it.

@@ -41,7 +41,21 @@ full transfer. For 32 evenly loaded shards and an outage of twice the budget:
 | Largest log first | 24 |
 | Shards that have already evicted, then the largest log (**chosen**) | 17 |
 
-## Not done
+## Catching up from a journal of keys
 
-A transfer copies the whole shard even when the replica lacks only a few minutes of entries. Comparing
-hashes of key ranges, or keeping more of the log on disk, would bound that by the length of the outage.
+A transfer used to copy the whole shard even when the replica lacked only a few minutes of entries, and started over when the log moved on.
+
+| Option | Consequence |
+| --- | --- |
+| Keep the entries on disk | Doubles the bytes written during an outage. Every erasure must rewrite them, and a follower would then hold altered entries under the original term and index. Not built. |
+| Compare hashes of key ranges | Reads everything stored on both sides, which is hours for terabytes. Not built. |
+| Store only the keys of evicted entries, and send their current values (**chosen**) | Erased text is never in it. It uses the existing argument about blind writes. |
+
+The same journal extends a full copy to a later offer, and a damaged block is a transfer of one key range, so there is one mechanism for the three cases.
+With it, retention in memory fell from 256 MiB to 48 MiB. A follower also copies an entry out of its packet unless it fills most of it: a small retained entry
+had kept a megabyte packet alive.
+
+Journaling at every checkpoint of an unhealthy shard was rejected on reading: deleting the journal is an erasure, which starts a checkpoint, which would journal again.
+The rule is that the log has not been truncated for 3 s.
+
+CATCHUP

@@ -35,6 +35,34 @@ struct Node {
     process: Option<Child>,
 }
 
+/// A running `cdg cluster` command. Dropping it kills the process.
+pub struct OperatorCommand {
+    description: String,
+    process: Child,
+}
+
+impl OperatorCommand {
+    fn wait_for_success(mut self) -> Result<()> {
+        let status = wait_until(
+            &format!("{} exits", self.description),
+            DEFAULT_TIMEOUT,
+            || self.process.try_wait().ok()?,
+        )?;
+        ensure!(
+            status.success(),
+            "{} failed; see operator.log",
+            self.description
+        );
+        Ok(())
+    }
+}
+
+impl Drop for OperatorCommand {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
 /// Nodes are addressed by slot. Dropping the deployment kills them.
 pub struct Deployment {
     binary: PathBuf,
@@ -131,7 +159,8 @@ impl Deployment {
 
     pub fn add_node(&mut self, slot: usize) -> Result<()> {
         let address = self.get_address(slot, 0);
-        self.change_membership("add-node", &address)?;
+        self.start_membership_command("add-node", &address)?
+            .wait_for_success()?;
         let id = wait_until("the status lists the new node", DEFAULT_TIMEOUT, || {
             let status = self.get_status(&[])?;
             let nodes = status["nodes"].as_array()?;
@@ -140,36 +169,40 @@ impl Deployment {
         self.install_node(slot, id as usize)
     }
 
-    /// Removes a running or stopped node, and erases it as soon as the command returns.
-    pub fn remove_node(&mut self, slot: usize) -> Result<()> {
-        self.change_membership("remove-node", &self.nodes[&slot].id.to_string())?;
+    /// Starts to remove a running or stopped node.
+    pub fn begin_removal(&self, slot: usize) -> Result<OperatorCommand> {
+        self.start_membership_command("remove-node", &self.nodes[&slot].id.to_string())
+    }
+
+    /// Erases the node as soon as its `removal` returns.
+    pub fn finish_removal(&mut self, slot: usize, removal: OperatorCommand) -> Result<()> {
+        removal.wait_for_success()?;
         self.stop_node(slot, Signal::Kill)?;
         remove_directory(&self.get_node_directory(slot))?;
         self.nodes.remove(&slot);
         Ok(())
     }
 
-    fn change_membership(&self, subcommand: &str, node: &str) -> Result<()> {
-        let mut command = self.create_command(&[
-            "cluster",
-            subcommand,
-            node,
-            "--timeout",
-            "100s",
-            "--cluster-dir",
-        ]);
+    pub fn force_recovery(&self) -> Result<()> {
+        let command = self.create_command(&["cluster", "force-recover", "--accept-data-loss"]);
+        self.start_operator_command(command)?.wait_for_success()
+    }
+
+    fn start_membership_command(&self, subcommand: &str, node: &str) -> Result<OperatorCommand> {
+        let mut command = self.create_command(&["cluster", subcommand, node, "--cluster-dir"]);
+        command.arg(self.get_cluster_directory());
+        self.start_operator_command(command)
+    }
+
+    fn start_operator_command(&self, mut command: Command) -> Result<OperatorCommand> {
         command
-            .arg(self.get_cluster_directory())
-            .stderr(self.open_log("membership")?);
-        let mut child = spawn_server(command)?;
-        let description = format!("{subcommand} {node} exits");
-        let status = wait_until(&description, DEFAULT_TIMEOUT, || child.try_wait().ok()?);
-        child.kill().and_then(|()| child.wait())?;
-        ensure!(
-            status?.success(),
-            "{subcommand} {node} failed; see membership.log"
-        );
-        Ok(())
+            .args(["--timeout", "100s"])
+            .stderr(self.open_log("operator")?);
+        let description = format!("{:?}", Vec::from_iter(command.get_args()));
+        Ok(OperatorCommand {
+            description,
+            process: spawn_server(command)?,
+        })
     }
 
     /// Starts the node unless it has a process.

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use crate::deployment::{Deployment, SLOT_COUNT};
+use crate::deployment::{Deployment, OperatorCommand, SLOT_COUNT};
 use crate::files::{clear_directory, copy_directory, flip_random_bit};
 use crate::history::{Action, Recorder};
 
@@ -35,6 +35,8 @@ enum NodeFault {
     AddNode,
     RemoveNode,
     RemoveDeadNode,
+    OverlapCommands,
+    ForceRecovery,
     RestoreBackup,
 }
 
@@ -105,8 +107,12 @@ impl<'a> FaultInjector<'a> {
             }
             AddNode => return self.add_node(),
             RemoveNode | RemoveDeadNode => {
-                return self.remove_node(fault, self.damaged_slot.unwrap_or(slot));
+                let slot = self.damaged_slot.unwrap_or(slot);
+                let removal = self.begin_removal(fault, slot)?;
+                return self.deployment.finish_removal(slot, removal);
             }
+            OverlapCommands => return self.overlap_commands(self.damaged_slot.unwrap_or(slot)),
+            ForceRecovery => return self.force_recovery(self.damaged_slot.unwrap_or(slot)),
             RestoreBackup => self.restore_backup()?,
         }
         self.record_fault(fault, slot);
@@ -162,7 +168,37 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    fn remove_node(&mut self, fault: NodeFault, slot: usize) -> Result<()> {
+    /// Removes a node while other nodes fail, a node is added and a backup runs.
+    fn overlap_commands(&mut self, slot: usize) -> Result<()> {
+        use NodeFault::*;
+        let removal = self.begin_removal(OverlapCommands, slot)?;
+        for fault in [KillAllNodes, TerminateNode, AddNode] {
+            let fault = self.choose_item(&[fault, fault, fault, KillNode, PauseNode, IsolateNode]);
+            let target = self.choose_item(&self.deployment.list_slots());
+            self.inject_fault(fault, target)?;
+            self.sleep_randomly();
+            self.deployment.clear_faults()?;
+            self.sleep_randomly();
+        }
+        let _ = self.create_backup();
+        self.deployment.finish_removal(slot, removal)
+    }
+
+    /// The disks of the running nodes are intact, so nothing may be lost.
+    fn force_recovery(&mut self, dead_slot: usize) -> Result<()> {
+        self.deployment.recover_cluster()?;
+        self.deployment.kill_all_nodes()?;
+        self.record_fault(NodeFault::ForceRecovery, dead_slot);
+        let mut slots = self
+            .deployment
+            .list_slots()
+            .into_iter()
+            .filter(|&slot| slot != dead_slot);
+        slots.try_for_each(|slot| self.deployment.start_node(slot))?;
+        self.deployment.force_recovery()
+    }
+
+    fn begin_removal(&mut self, fault: NodeFault, slot: usize) -> Result<OperatorCommand> {
         if self.deployment.list_slots().len() == REPLICA_COUNT {
             self.add_node()?;
         }
@@ -172,7 +208,7 @@ impl<'a> FaultInjector<'a> {
         }
         self.damaged_slot = None;
         self.record_fault(fault, slot);
-        self.deployment.remove_node(slot)
+        self.deployment.begin_removal(slot)
     }
 
     fn create_backup(&mut self) -> Result<()> {

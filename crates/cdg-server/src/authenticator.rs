@@ -112,13 +112,13 @@ pub(crate) struct Authenticator {
 impl Authenticator {
     /// `client` must use the node token.
     pub fn new(config: &Config, client: AdminClient, counters: Arc<Counters>) -> Self {
-        let node_token_hash = TokenHash::compute(&config.cluster_secret.derive_node_token());
-        let configured_identities = [
-            (config.admin_token_hash, "admin"),
-            (node_token_hash, "node"),
-        ]
+        let node_tokens = config.get_member_secrets().list_node_tokens();
+        let configured_identities = (node_tokens
+            .iter()
+            .map(|token| (TokenHash::compute(token), "node")))
+        .chain([(config.admin_token_hash, "admin")])
         .map(|(hash, user)| (hash, Arc::new(Identity::new_admin(user))))
-        .into();
+        .collect();
         let refresher = Arc::new(
             Refresher {
                 client,
@@ -136,7 +136,8 @@ impl Authenticator {
 
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {
         let hash = TokenHash::compute(token);
-        if let Some(identity) = self.configured_identities.get(&hash).cloned() {
+        let find_identity = |hash| self.configured_identities.get(&hash).cloned();
+        if let Some(identity) = TokenHash::compute_alternatives(token).find_map(find_identity) {
             return Ok(Grant {
                 identity,
                 lifetime: None,

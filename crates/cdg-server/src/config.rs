@@ -10,10 +10,12 @@ use cdg_node::{NodeConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_text_file, write_private_file};
-use crate::secret::{ClusterSecret, TokenHash};
+use crate::secret::{ClusterSecret, MemberSecrets, TokenHash};
 use crate::{ClusterId, NodeAddress, RestoreId, ServerError};
 
 pub(crate) const MIB: usize = 1 << 20;
+/// Beside a node's configuration file and in the cluster directory, after the first rotation.
+pub(crate) const SECRET_FILE: &str = "secret.toml";
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +29,11 @@ pub struct Config {
     pub cluster_id: Option<ClusterId>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub restore_id: RestoreId,
+    /// After a rotation, it only keys blob receipts and fingerprints, and gives no access.
     pub cluster_secret: ClusterSecret,
+    /// The content of [`SECRET_FILE`].
+    #[serde(skip)]
+    pub rotated_secrets: Option<MemberSecrets>,
     /// The hash of the token that has every role and needs no quorum to be verified.
     pub admin_token_hash: TokenHash,
     /// Permits a non-loopback `listen_ip` without `tls`, for networks that encrypt by other means.
@@ -140,6 +146,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ServerError> {
         let mut config: Self = read_toml_file(path)?;
         let directory = path.parent().unwrap_or(Path::new(""));
+        config.rotated_secrets = read_rotated_secrets(directory)?;
         let tls_paths = config.tls.iter_mut().flat_map(|tls| {
             [
                 &mut tls.certificate_file,
@@ -151,6 +158,12 @@ impl Config {
             *path = directory.join(&path);
         }
         Ok(config)
+    }
+
+    pub fn get_member_secrets(&self) -> MemberSecrets {
+        self.rotated_secrets
+            .clone()
+            .unwrap_or_else(|| self.cluster_secret.clone().into())
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -167,7 +180,7 @@ impl Config {
 
     /// Returns the settings with which this node is a client of its own cluster.
     pub(crate) fn create_client_config(&self) -> Result<ServerConfig, ServerError> {
-        let token = self.cluster_secret.derive_node_token();
+        let token = self.get_member_secrets().derive_node_token();
         let mut client = ServerConfig::new(&self.get_address()?.to_string(), &token);
         client.ca_file = self.tls.as_ref().map(|tls| tls.ca_file.clone());
         client.is_plaintext = self.tls.is_none();
@@ -213,6 +226,14 @@ impl Config {
         }
         config
     }
+}
+
+pub(crate) fn read_rotated_secrets(directory: &Path) -> Result<Option<MemberSecrets>, ServerError> {
+    let path = directory.join(SECRET_FILE);
+    let exists = path
+        .try_exists()
+        .map_err(ServerError::wrap_file("read", &path))?;
+    exists.then(|| read_toml_file(&path)).transpose()
 }
 
 pub(crate) fn read_toml_file<T: serde::de::DeserializeOwned>(

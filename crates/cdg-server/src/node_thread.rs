@@ -108,7 +108,10 @@ fn spawn_job_thread(
     Ok(sender)
 }
 
-fn spawn_thread(name: &str, function: impl FnOnce() + Send + 'static) -> Result<(), ServerError> {
+pub(crate) fn spawn_thread(
+    name: &str,
+    function: impl FnOnce() + Send + 'static,
+) -> Result<(), ServerError> {
     thread::Builder::new()
         .name(name.to_owned())
         .spawn(function)

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml       secret, settings and a cache of the members; written last
 //! admin.token        the administrator token
+//! secret.toml        the secrets that replace the original one, after a rotation
 //! ca.pem, ca.key     the generated authority, if any
 //! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
 //! ```
@@ -19,9 +20,11 @@ use crate::backup::Backup;
 use crate::certificates::{
     self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
 };
-use crate::config::{Config, Member, TlsConfig, read_toml_file, write_toml_file};
+use crate::config::{
+    Config, Member, SECRET_FILE, TlsConfig, read_rotated_secrets, read_toml_file, write_toml_file,
+};
 use crate::files::{create_private_directory, read_text_file, write_private_file};
-use crate::secret::{append_certificate_pin, generate_token_secret};
+use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
 use crate::tls::read_certificate_pin;
 use crate::{
@@ -134,8 +137,20 @@ impl ClusterDirectory {
             .collect();
         check_addresses(&nodes)?;
         let previous_id = previous_directory.as_ref().map(Self::get_cluster_id);
+        let backup_id = backup.as_ref().and_then(Backup::get_cluster_id);
+        if let Some((previous_id, backup_id)) = previous_id.zip(backup_id)
+            && previous_id != backup_id
+        {
+            return Err(ServerError::InvalidConfig(format!(
+                "the backup is of cluster {backup_id}, but the previous directory belongs to cluster {previous_id}"
+            )));
+        }
         let record = ClusterRecord {
-            cluster_id: Some(previous_id.unwrap_or_else(|| ClusterId(rand::random()))),
+            cluster_id: Some(
+                backup_id
+                    .or(previous_id)
+                    .unwrap_or_else(|| ClusterId(rand::random())),
+            ),
             restore_id: backup
                 .as_ref()
                 .map_or_else(RestoreId::default, |_| RestoreId(rand::random())),
@@ -264,6 +279,49 @@ impl ClusterDirectory {
         }
     }
 
+    pub fn get_secret_path(&self) -> PathBuf {
+        self.path.join(SECRET_FILE)
+    }
+
+    /// Adds a new cluster secret beside the current one, unless a rotation has already begun.
+    pub fn begin_secret_rotation(&self) -> Result<(), ServerError> {
+        let mut secrets = read_rotated_secrets(&self.path)?
+            .unwrap_or_else(|| self.record.cluster_secret.clone().into());
+        if secrets.previous_secret.is_none() {
+            secrets.previous_secret = Some(std::mem::replace(
+                &mut secrets.secret,
+                ClusterSecret::generate(),
+            ));
+        }
+        self.write_secrets(&secrets)
+    }
+
+    /// Drops the previous secret, once `check_nodes` has accepted the node token of the new one.
+    pub fn finish_secret_rotation<E: From<ServerError>>(
+        &self,
+        check_nodes: impl FnOnce(String) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let secrets = read_rotated_secrets(&self.path)?;
+        let secrets = secrets.ok_or_else(|| {
+            ServerError::InvalidConfig("no rotation of the secret has begun".to_owned())
+        })?;
+        let secrets = MemberSecrets::from(secrets.secret);
+        check_nodes(secrets.derive_node_token())?;
+        Ok(self.write_secrets(&secrets)?)
+    }
+
+    /// Also updates the directories of members that have not been moved to another machine.
+    fn write_secrets(&self, secrets: &MemberSecrets) -> Result<(), ServerError> {
+        write_toml_file(&self.get_secret_path(), secrets)?;
+        let directories = self
+            .list_members()
+            .iter()
+            .map(|member| self.get_node_directory(member.id));
+        directories
+            .filter(|directory| directory.exists())
+            .try_for_each(|directory| write_toml_file(&directory.join(SECRET_FILE), secrets))
+    }
+
     /// Gives the members, in order, new addresses on the same hosts. All nodes must be stopped.
     pub fn set_addresses(&mut self, addresses: Vec<NodeAddress>) -> Result<(), ServerError> {
         if self
@@ -346,7 +404,12 @@ impl ClusterDirectory {
         if tls_mode == TlsMode::Generated {
             certificates::issue_certificate(&self.path, &member.address, &directory)?;
         }
+        let rotated_secrets = read_rotated_secrets(&self.path)?;
+        if let Some(secrets) = &rotated_secrets {
+            write_toml_file(&directory.join(SECRET_FILE), secrets)?;
+        }
         let config = Config {
+            rotated_secrets,
             node_id: member.id,
             listen_ip: choose_listen_ip(&member.address),
             data_directory: "data".into(),

@@ -6,6 +6,7 @@ use crate::ClusterId;
 
 /// Lets secret scanners recognize a leaked token.
 const TOKEN_PREFIX: &str = "cdg_";
+const NODE_TOKEN_SEPARATOR: &str = "+";
 
 /// The key whose possession makes a process a member of the cluster. It is never transmitted.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,17 +23,49 @@ impl ClusterSecret {
         ClusterId(*key.first_chunk().expect("the key has 32 bytes"))
     }
 
-    /// Returns the token with which a node acts as a client of its own cluster.
-    pub(crate) fn derive_node_token(&self) -> String {
-        format_token_secret(&blake3::derive_key("cdg node token v1", &self.0))
-    }
-
     pub(crate) fn derive_receipt_key(&self) -> [u8; 32] {
         blake3::derive_key("cdg blob receipt v1", &self.0)
     }
+}
 
-    pub(crate) fn derive_handshake_key(&self) -> [u8; 32] {
-        blake3::derive_key("cdg peer handshake v1", &self.0)
+/// The secrets that prove membership. During a rotation a node presents and accepts both, so it works
+/// with nodes that have only the old one and with nodes that have only the new one.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberSecrets {
+    pub(crate) secret: ClusterSecret,
+    pub(crate) previous_secret: Option<ClusterSecret>,
+}
+
+impl From<ClusterSecret> for MemberSecrets {
+    fn from(secret: ClusterSecret) -> Self {
+        Self {
+            secret,
+            previous_secret: None,
+        }
+    }
+}
+
+impl MemberSecrets {
+    /// Returns the token with which a node acts as a client of its own cluster.
+    pub fn derive_node_token(&self) -> String {
+        self.list_node_tokens().join(NODE_TOKEN_SEPARATOR)
+    }
+
+    pub(crate) fn list_node_tokens(&self) -> Vec<String> {
+        let secrets = std::iter::once(&self.secret).chain(&self.previous_secret);
+        secrets
+            .map(|secret| format_token_secret(&blake3::derive_key("cdg node token v1", &secret.0)))
+            .collect()
+    }
+
+    /// Both keys are equal outside a rotation.
+    pub(crate) fn derive_handshake_keys(&self) -> [[u8; 32]; 2] {
+        [
+            &self.secret,
+            self.previous_secret.as_ref().unwrap_or(&self.secret),
+        ]
+        .map(|secret| blake3::derive_key("cdg peer handshake v1", &secret.0))
     }
 }
 
@@ -45,6 +78,11 @@ impl TokenHash {
     pub(crate) fn compute(token: &str) -> Self {
         let (secret, _) = cdg_protocol::split_token(token);
         Self(blake3::hash(secret.as_bytes()).into())
+    }
+
+    /// Hashes each secret of `token`. Only a node token can have two.
+    pub(crate) fn compute_alternatives(token: &str) -> impl Iterator<Item = Self> {
+        token.splitn(2, NODE_TOKEN_SEPARATOR).map(Self::compute)
     }
 
     /// Returns the public identifier by which logs and commands name the token.

@@ -21,7 +21,7 @@ use crate::descriptors::fit_descriptor_limit;
 use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
-use crate::node_thread::spawn_node_thread;
+use crate::node_thread::{spawn_node_thread, spawn_thread};
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::tls::Tls;
 use crate::transport::bind_listener;
@@ -70,7 +70,7 @@ pub fn run_server(
     let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
     let peer_context = Arc::new(PeerContext {
         node_id: config.node_id,
-        secret: config.cluster_secret.clone(),
+        secrets: config.get_member_secrets(),
         tls: tls.clone(),
         address_map: config.address_map.clone(),
         inbox: inbox.clone(),
@@ -138,6 +138,7 @@ pub fn run_server(
     }
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
+    spawn_admin_token_registration(config)?;
 
     let stop_node = async {
         stop_signal.await;
@@ -162,6 +163,18 @@ pub(crate) fn open_disk(config: &Config) -> Result<Arc<RealDisk>, ServerError> {
     RealDisk::open(path)
         .map(Arc::new)
         .map_err(ServerError::wrap_file("open", path))
+}
+
+/// Ends the access of the previous administrator token, as soon as the token shard has a host.
+fn spawn_admin_token_registration(config: &Config) -> Result<(), ServerError> {
+    let mut client = AdminClient::new(config.create_client_config()?, TOKEN_READ_TIMEOUT)?;
+    let hash = config.admin_token_hash;
+    spawn_thread("cdg-admin-token", move || {
+        while let Err(error) = client.register_admin_token(hash) {
+            tracing::debug!(%error, "cannot register the administrator token yet");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    })
 }
 
 fn report_certificate(context: &HttpContext, tls: &Tls, is_valid: bool) {

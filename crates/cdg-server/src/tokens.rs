@@ -33,6 +33,9 @@ pub struct TokenRecord {
     pub identity: Identity,
     pub created_ms: u64,
     pub expires_ms: Option<u64>,
+    /// A node has started with this token as its `admin_token_hash`.
+    #[serde(default)]
+    pub is_configured: bool,
 }
 
 impl TokenRecord {
@@ -45,6 +48,7 @@ impl TokenRecord {
             identity,
             created_ms: convert_to_ms(now),
             expires_ms,
+            is_configured: false,
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_node::{NodeId, ShardId, ShardRequest};
 use cdg_protocol::store::WriteBatch;
+use cdg_replication::Condition;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -21,6 +22,7 @@ use crate::violation::ensure;
 
 const ROUND_COUNT: usize = 6;
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
+const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Content = BTreeMap<Vec<u8>, Bytes>;
@@ -158,6 +160,37 @@ impl Disasters {
         (self.has_lost_disk, self.allows_new_timeline) = (false, true);
     }
 
+    /// Follows the operator's procedure for two histories of which neither has a majority: stop one
+    /// of the two nodes, force recovery, and start it again.
+    fn resolve_divergence(&mut self, cluster: &mut Cluster) {
+        let list_diverged = |cluster: &mut Cluster| {
+            let mut nodes = cluster.list_nodes();
+            nodes.retain(|&node| {
+                cluster.get_node(node).is_some_and(|node| {
+                    node.get_metrics()
+                        .replication
+                        .conditions
+                        .contains(Condition::DivergedHistory)
+                })
+            });
+            nodes
+        };
+        for _ in 0..cluster.get_options().node_count {
+            if cluster.wait_until(DIVERGENCE_TIMEOUT, |cluster| {
+                cluster.get_healthy_status().is_some()
+            }) {
+                return;
+            }
+            let [stopped, kept, ..] = list_diverged(cluster)[..] else {
+                return;
+            };
+            cluster.stop_node(stopped, StopMode::Kill);
+            cluster.force_recovery(kept);
+            cluster.run_for(DIVERGENCE_TIMEOUT);
+            cluster.start_node(stopped);
+        }
+    }
+
     /// Starts all nodes, checks them once they are healthy, and returns the content of each shard.
     fn run_audit(&mut self, cluster: &mut Cluster) -> Result<Vec<Content>, Violation> {
         tracing::info!("starting an audit");
@@ -165,6 +198,7 @@ impl Disasters {
             .list_nodes()
             .into_iter()
             .for_each(|node| cluster.start_node(node));
+        self.resolve_divergence(cluster);
         let mut status = None;
         // The second sample lets followers learn the commit index.
         let is_healthy = cluster.wait_until(LIVENESS_TIMEOUT, |cluster| {

@@ -11,7 +11,7 @@ use cdg_protocol::client::SyncError;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::de::DeserializeOwned;
 
-use super::{AdminRequest, ScanPage, ScanRequest};
+use super::{AdminRequest, KnownContent, ScanPage, ScanRequest};
 use crate::TokenHash;
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
@@ -57,7 +57,7 @@ impl AdminClient {
             shard,
             start: vec![u8::MAX],
             end: None,
-            known_digest: None,
+            known: KnownContent::NONE,
         };
         self.scan_shard(request).map(drop)
     }
@@ -79,8 +79,31 @@ impl AdminClient {
         for &hash in hashes {
             self.exchange_json::<()>(&AdminRequest::DeleteToken(hash))?;
         }
-        std::thread::sleep(tokens::CACHE_LIFETIME);
+        if !hashes.is_empty() {
+            std::thread::sleep(tokens::CACHE_LIFETIME);
+        }
         Ok(())
+    }
+
+    /// If the configured administrator token `hash` is a stored token that was not configured before,
+    /// revokes the stored tokens that were, and marks it as their successor.
+    pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
+        let records = self.list_tokens()?;
+        let Some(record) = records
+            .iter()
+            .find(|record| record.hash == hash && !record.is_configured)
+        else {
+            return Ok(());
+        };
+        for previous in records.iter().filter(|record| record.is_configured) {
+            self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
+        }
+        let record = TokenRecord {
+            is_configured: true,
+            expires_ms: None,
+            ..record.clone()
+        };
+        self.send_request(&AdminRequest::PutToken(record)).map(drop)
     }
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
@@ -108,9 +131,10 @@ impl AdminClient {
                 shard,
                 start,
                 end: Some(keys.end.to_vec()),
-                known_digest: None,
+                known: KnownContent::NONE,
             })?;
-            let batch = WriteBatch::decode(&page.entries.unwrap_or_default())
+            let batch = page
+                .decode_entries(&WriteBatch::default())
                 .map_err(create_decode_error)?;
             values.extend(
                 batch

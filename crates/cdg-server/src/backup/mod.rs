@@ -6,11 +6,14 @@
 //! ```
 //!
 //! A manifest divides each shard's key space into pages. The next backup sends each page's digest to
-//! the shard's leader and downloads only the pages that differ; generations share the others.
+//! the shard's leader and downloads only the changed parts of the pages that differ. Generations
+//! share the other pages.
 //!
 //! A backup is not one instant of the cluster. It holds everything that was acknowledged before it
 //! began, and a prefix of each thread's log, because logs are append-only and are read in order.
+//! It never holds an erasure without the deltas that were acknowledged before it.
 
+mod ownership;
 mod repository;
 mod writer;
 
@@ -21,27 +24,37 @@ use cdg_protocol::store::WriteBatch;
 use repository::{Manifest, Repository};
 pub use writer::{BackupReport, create_backup};
 
-use crate::ServerError;
+use crate::{ClusterId, ServerError};
 
 /// One generation of a backup directory, opened for reading.
 pub struct Backup {
     repository: Repository,
     manifest: Manifest,
+    cluster_id: Option<ClusterId>,
 }
 
 impl Backup {
     /// Opens `generation`, or the latest one.
     pub fn open(directory: &Path, generation: Option<u64>) -> Result<Self, ServerError> {
         let repository = Repository::new(directory);
-        let generation = generation
-            .or(repository.list_generations()?.pop())
-            .ok_or_else(|| {
-                ServerError::wrap_content(directory)("the directory has no complete backup")
-            })?;
+        let last = repository.list_generations()?.pop();
+        let last = last.ok_or_else(|| {
+            ServerError::wrap_content(directory)("the directory has no complete backup")
+        })?;
+        let manifest = repository.read_manifest(generation.unwrap_or(last))?;
+        let source = manifest
+            .source
+            .or_else(|| repository.read_manifest(last).ok()?.source);
         Ok(Self {
-            manifest: repository.read_manifest(generation)?,
+            cluster_id: source.map(|source| source.cluster_id),
+            manifest,
             repository,
         })
+    }
+
+    /// `None` if the directory has only generations of format 1.
+    pub(crate) fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster_id
     }
 
     pub(crate) fn get_shard_count(&self) -> u32 {

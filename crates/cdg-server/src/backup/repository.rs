@@ -7,17 +7,25 @@ use std::path::{Path, PathBuf};
 use cdg_protocol::store::WriteBatch;
 use serde::{Deserialize, Serialize};
 
-use crate::ServerError;
 use crate::admin::PageDigest;
 use crate::files::{create_private_directory, read_text_file, sync_directory, write_private_file};
+use crate::{ClusterId, ServerError};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     format_version: u32,
+    /// Absent in format 1.
+    pub source: Option<BackupSource>,
     /// The pages of each shard in key order. They cover the whole key space.
     pub shards: Vec<Vec<PageReference>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct BackupSource {
+    pub cluster_id: ClusterId,
+    pub timeline: u64,
 }
 
 /// The entries from `start_key` up to the next page's `start_key`.
@@ -26,6 +34,8 @@ pub(super) struct PageReference {
     #[serde(with = "hex")]
     pub start_key: Vec<u8>,
     pub digest: PageDigest,
+    #[serde(default)]
+    pub erased_blob_count: usize,
 }
 
 pub(super) struct Repository {
@@ -61,14 +71,21 @@ impl Repository {
         Ok(generations)
     }
 
+    pub fn read_last_generation(&self) -> Result<Option<(u64, Manifest)>, ServerError> {
+        let generation = self.list_generations()?.pop();
+        generation
+            .map(|generation| Ok((generation, self.read_manifest(generation)?)))
+            .transpose()
+    }
+
     pub fn read_manifest(&self, generation: u64) -> Result<Manifest, ServerError> {
         let path = self.get_manifest_path(generation);
         let manifest: Manifest = serde_json::from_str(&read_text_file(&path)?)
             .map_err(ServerError::wrap_content(&path))?;
         match manifest.format_version {
-            FORMAT_VERSION => Ok(manifest),
+            1..=FORMAT_VERSION => Ok(manifest),
             version => Err(ServerError::wrap_content(&path)(format!(
-                "format_version is {version}, expected {FORMAT_VERSION}"
+                "format_version is {version}, expected at most {FORMAT_VERSION}"
             ))),
         }
     }
@@ -76,10 +93,12 @@ impl Repository {
     pub fn write_manifest(
         &self,
         generation: u64,
+        source: BackupSource,
         shards: Vec<Vec<PageReference>>,
     ) -> Result<(), ServerError> {
         let manifest = Manifest {
             format_version: FORMAT_VERSION,
+            source: Some(source),
             shards,
         };
         let content = serde_json::to_vec(&manifest).expect("manifests are serializable");

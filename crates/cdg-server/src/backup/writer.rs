@@ -1,20 +1,24 @@
 //! Copies the changed pages of a running cluster into a new generation.
 
 use std::borrow::Cow;
+use std::mem;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
 use bytes::Bytes;
 use cdg_node::ShardId;
 use cdg_protocol::client::SyncError;
-use cdg_protocol::host::ERASURE_VERSION_KEY;
+use cdg_protocol::host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::Serialize;
 
-use super::repository::{PageReference, Repository};
-use crate::ServerError;
-use crate::admin::{AdminClient, MAX_PAGE_BYTES, ScanPage, ScanRequest, create_decode_error};
+use super::ownership::check_owner;
+use super::repository::{BackupSource, PageReference, Repository};
+use crate::admin::{
+    AdminClient, KnownContent, MAX_PAGE_BYTES, ScanPage, ScanRequest, create_decode_error,
+};
 use crate::files::lock_directory;
+use crate::{ClusterId, ServerError};
 
 /// Leaves room to grow, so that a few new entries change a page instead of splitting it.
 const MAX_STORED_PAGE_BYTES: usize = MAX_PAGE_BYTES / 2;
@@ -50,7 +54,7 @@ pub struct BackupReport {
     pub downloaded_bytes: usize,
 }
 
-type ScanFunction<'a> = &'a mut dyn FnMut(ScanRequest) -> Result<ScanPage, SyncError>;
+pub(super) type ScanFunction<'a> = &'a mut dyn FnMut(ScanRequest) -> Result<ScanPage, SyncError>;
 
 struct BackupWriter<'a> {
     scan_shard: ScanFunction<'a>,
@@ -65,60 +69,103 @@ pub fn create_backup(
     directory: &Path,
     keep_count: NonZeroUsize,
 ) -> Result<BackupReport, ServerError> {
-    let shard_count = client.get_status()?.shards.len();
+    let (source, shard_count) = identify_source(client)?;
     let _lock = lock_directory(directory)?;
     let repository = Repository::new(directory);
-    let report = write_generation(
+    let (shards, report) = copy_generation(
         &mut |request| client.scan_shard(request),
         &repository,
+        source,
         shard_count,
     )?;
+    if identify_source(client)?.0 != source {
+        let reason =
+            "the cluster was replaced, restored or forced to recover during the backup; repeat it";
+        return Err(SyncError::Unavailable(reason.to_owned()).into());
+    }
+    repository.write_manifest(report.generation, source, shards)?;
     repository.prune_generations(keep_count.get())?;
     Ok(report)
 }
 
-fn write_generation(
+/// Also returns the shard count.
+fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, usize), SyncError> {
+    let status = client.read_membership()?;
+    let timeline = status
+        .timeline
+        .ok_or_else(|| SyncError::Unavailable("some shards have no host".to_owned()))?;
+    Ok((
+        BackupSource {
+            cluster_id: ClusterId(status.cluster_id),
+            timeline,
+        },
+        status.shards.len(),
+    ))
+}
+
+/// Stores the pages of a new generation, and returns those of each shard.
+fn copy_generation(
     scan_shard: ScanFunction,
     repository: &Repository,
+    source: BackupSource,
     shard_count: usize,
-) -> Result<BackupReport, ServerError> {
+) -> Result<(Vec<Vec<PageReference>>, BackupReport), ServerError> {
+    let count_erased_blobs = |shards: &[Vec<PageReference>]| -> usize {
+        shards
+            .iter()
+            .flatten()
+            .map(|page| page.erased_blob_count)
+            .sum()
+    };
     repository.create_directories()?;
-    let previous_generation = repository.list_generations()?.pop();
-    let previous_manifest = previous_generation
-        .map(|generation| repository.read_manifest(generation))
-        .transpose()?;
-    let previous_shards = previous_manifest
-        .map(|manifest| manifest.shards)
-        .unwrap_or_default();
-
+    let report = BackupReport {
+        generation: 1,
+        ..BackupReport::default()
+    };
     let mut writer = BackupWriter {
         scan_shard,
         repository,
-        shards: vec![Vec::new(); shard_count],
-        report: BackupReport::default(),
+        shards: Vec::new(),
+        report,
     };
-    for section in &SECTIONS {
-        for shard in 0..shard_count {
-            let previous_pages = previous_shards.get(shard).map_or(&[][..], Vec::as_slice);
-            writer.copy_section(shard as ShardId, section, previous_pages)?;
+    let mut erased_blob_count = 0;
+    if let Some((generation, manifest)) = repository.read_last_generation()? {
+        check_owner(writer.scan_shard, repository, &manifest, source.cluster_id)?;
+        if manifest.source == Some(source) {
+            erased_blob_count = count_erased_blobs(&manifest.shards);
+        }
+        (writer.report.generation, writer.shards) = (generation + 1, manifest.shards);
+    }
+    // A blob that is erased after the logs were copied lacks the deltas that replace its text. So
+    // the logs are compared again, until a pass finds no erased blob that the one before it did not.
+    loop {
+        writer.copy_shards(shard_count)?;
+        if mem::replace(&mut erased_blob_count, count_erased_blobs(&writer.shards))
+            == erased_blob_count
+        {
+            writer.report.page_count = writer.shards.iter().map(Vec::len).sum();
+            return Ok((writer.shards, writer.report));
         }
     }
-
-    let BackupWriter {
-        mut shards,
-        mut report,
-        ..
-    } = writer;
-    for pages in &mut shards {
-        pages.sort_by(|left, right| left.start_key.cmp(&right.start_key));
-        report.page_count += pages.len();
-    }
-    report.generation = previous_generation.unwrap_or(0) + 1;
-    repository.write_manifest(report.generation, shards)?;
-    Ok(report)
 }
 
 impl BackupWriter<'_> {
+    /// Replaces `self.shards`, and downloads only what differs from them.
+    fn copy_shards(&mut self, shard_count: usize) -> Result<(), ServerError> {
+        let previous_shards = mem::replace(&mut self.shards, vec![Vec::new(); shard_count]);
+        self.report.unchanged_page_count = 0;
+        for section in &SECTIONS {
+            for shard in 0..shard_count {
+                let previous_pages = previous_shards.get(shard).map_or(&[][..], Vec::as_slice);
+                self.copy_section(shard as ShardId, section, previous_pages)?;
+            }
+        }
+        for pages in &mut self.shards {
+            pages.sort_by(|left, right| left.start_key.cmp(&right.start_key));
+        }
+        Ok(())
+    }
+
     /// Repeats the copy if an erasure committed between two of its scans.
     fn copy_section(
         &mut self,
@@ -143,14 +190,15 @@ impl BackupWriter<'_> {
         }
     }
 
-    fn read_erasure_version(&mut self, shard: ShardId) -> Result<Option<Bytes>, SyncError> {
+    fn read_erasure_version(&mut self, shard: ShardId) -> Result<Bytes, SyncError> {
         let request = ScanRequest {
             shard,
             start: ERASURE_VERSION_KEY.to_vec(),
             end: None,
-            known_digest: None,
+            known: KnownContent::NONE,
         };
-        Ok((self.scan_shard)(request)?.entries)
+        let entries = (self.scan_shard)(request)?.decode_entries(&WriteBatch::default());
+        Ok(entries.map_err(create_decode_error)?.encode())
     }
 
     /// Ends each page where the previous generation did, so that unchanged pages keep their digests.
@@ -173,28 +221,37 @@ impl BackupWriter<'_> {
                 .map(|page| &page.start_key[..])
                 .or(section.end);
             // A damaged or missing page is downloaded again instead of being inherited.
-            let known_digest = (previous_pages[..next_index].last())
-                .map(|page| page.digest)
-                .filter(|&digest| self.repository.read_page(digest).is_ok());
-            let request = ScanRequest {
+            let known_page = previous_pages[..next_index]
+                .last()
+                .and_then(|page| Some((page, self.repository.read_page(page.digest).ok()?)));
+            let create_request = |known| ScanRequest {
                 shard,
                 start: start_key.clone(),
                 end: end.map(Vec::from),
-                known_digest,
+                known,
             };
-            let page = (self.scan_shard)(request)?;
-            if let (None, Some(digest)) = (&page.entries, known_digest) {
-                self.report.unchanged_page_count += 1;
-                self.shards[shard as usize].push(PageReference { start_key, digest });
-            } else {
-                let entries = page.entries.unwrap_or_default();
-                self.report.downloaded_bytes += entries.len();
-                self.store_page(
-                    shard,
-                    start_key,
-                    WriteBatch::decode(&entries).map_err(create_decode_error)?,
-                )?;
+            if let Some((reference, _)) = known_page {
+                let page = (self.scan_shard)(create_request(KnownContent::Page(reference.digest)))?;
+                if page.has_known_digest() {
+                    self.report.unchanged_page_count += 1;
+                    self.shards[shard as usize].push(PageReference {
+                        start_key,
+                        ..*reference
+                    });
+                    next_key = page.next_key;
+                    continue;
+                }
             }
+            let known_entries = known_page.map(|(_, entries)| entries).unwrap_or_default();
+            let page =
+                (self.scan_shard)(create_request(KnownContent::from_entries(&known_entries)))?;
+            self.report.downloaded_bytes += page.get_content_bytes();
+            self.store_page(
+                shard,
+                start_key,
+                page.decode_entries(&known_entries)
+                    .map_err(create_decode_error)?,
+            )?;
             next_key = page.next_key;
         }
         Ok(())
@@ -221,7 +278,12 @@ impl BackupWriter<'_> {
             return self.store_page(shard, middle_key, second_half);
         }
         let digest = self.repository.write_page(&page)?;
-        self.shards[shard as usize].push(PageReference { start_key, digest });
+        let erasures = page.operations.iter().filter(|operation| matches!(operation, WriteOperation::Put { key, .. } if is_blob_erasure_key(key)));
+        self.shards[shard as usize].push(PageReference {
+            start_key,
+            digest,
+            erased_blob_count: erasures.count(),
+        });
         Ok(())
     }
 }
@@ -254,6 +316,21 @@ mod tests {
             page.entries.push((key.clone(), value.clone()));
         }
         ScanPage::new(page, request)
+    }
+
+    fn write_generation(
+        scan_shard: ScanFunction,
+        repository: &Repository,
+        shard_count: usize,
+    ) -> Result<BackupReport, ServerError> {
+        let source = BackupSource {
+            cluster_id: ClusterId([1; 16]),
+            timeline: 0,
+        };
+        let (shards, report) = copy_generation(scan_shard, repository, source, shard_count)?;
+        repository
+            .write_manifest(report.generation, source, shards)
+            .map(|()| report)
     }
 
     fn back_up_model(model: &Model, directory: &Path) -> BackupReport {
@@ -376,7 +453,7 @@ mod tests {
         let mut model = before;
         let mut scan_shard = |request: ScanRequest| {
             let page = scan_model(model, &request);
-            if request.start == b"t" {
+            if request.start == b"t" && matches!(request.known, KnownContent::Spans(_)) {
                 model = after;
             }
             Ok(page)
@@ -393,6 +470,31 @@ mod tests {
             back_up_changing_model(&create_log(2), &create_log(100), directory.path())
                 == create_log(2)
         );
+    }
+
+    #[test]
+    fn blob_that_is_erased_after_the_logs_were_copied_brings_its_deltas() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut redacted = create_log(3);
+        redacted.insert(Bytes::from_static(b"bproject\0rblob"), Bytes::new());
+        assert!(back_up_changing_model(&create_log(2), &redacted, directory.path()) == redacted);
+    }
+
+    #[test]
+    fn growth_of_many_logs_downloads_little_more_than_the_new_entries() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_logs = |length: u8| -> Model {
+            let keys = (0..50)
+                .flat_map(|thread| (0..length).map(move |offset| vec![b't', thread, offset]));
+            keys.map(|key| (key.into(), vec![0; 1000].into())).collect()
+        };
+        back_up_model(&create_logs(100), directory.path());
+        let byte_count = back_up_model(&create_logs(110), directory.path()).downloaded_bytes;
+        assert!(
+            byte_count < 750_000,
+            "{byte_count} bytes for 500,000 new ones"
+        );
+        assert!(restore_model(directory.path(), 2).unwrap() == create_logs(110));
     }
 
     #[test]

@@ -3,13 +3,14 @@
 //! ```text
 //! dialer   -> acceptor   MAGIC, dialer nonce
 //! acceptor -> dialer     acceptor nonce
-//! dialer   -> acceptor   MAC("dialer", transcript)
-//! acceptor -> dialer     MAC("acceptor", transcript)
+//! dialer   -> acceptor   2 x MAC("dialer", transcript)
+//! acceptor -> dialer     2 x MAC("acceptor", transcript)
 //! ```
 //!
 //! The transcript holds both nonces, the acceptor's node ID and a value exported from the TLS
 //! session, so a proof is valid on no other connection. A certificate alone does not prove
 //! membership, because a supplied authority also signs hosts outside the cluster.
+//! There is one MAC for the current secret and one for the previous one, and either suffices.
 
 use std::io;
 
@@ -20,7 +21,7 @@ use tokio::net::TcpStream;
 
 use super::PeerContext;
 use crate::NodeAddress;
-use crate::secret::ClusterSecret;
+use crate::secret::MemberSecrets;
 use crate::transport::Stream;
 
 const MAGIC: [u8; 8] = *b"cdgpeer2";
@@ -30,7 +31,7 @@ type Nonce = [u8; 32];
 
 /// What both ends know before the first message.
 struct Session<'a> {
-    secret: &'a ClusterSecret,
+    secrets: &'a MemberSecrets,
     acceptor_id: NodeId,
     /// Zero without TLS.
     tls_binding: [u8; 32],
@@ -54,7 +55,7 @@ pub(super) async fn authenticate_outbound(
         None => ([0; 32], Box::new(socket)),
     };
     Session {
-        secret: &context.secret,
+        secrets: &context.secrets,
         acceptor_id: peer,
         tls_binding,
     }
@@ -75,7 +76,7 @@ pub(super) async fn authenticate_inbound(
         None => ([0; 32], Box::new(socket)),
     };
     Session {
-        secret: &context.secret,
+        secrets: &context.secrets,
         acceptor_id: context.node_id,
         tls_binding,
     }
@@ -90,10 +91,12 @@ impl Session<'_> {
         let nonces = [dialer_nonce, read_array(&mut stream).await?];
         write_message(
             &mut stream,
-            self.compute_proof("dialer", &nonces).as_bytes(),
+            self.compute_proofs("dialer", &nonces)
+                .map(<[u8; 32]>::from)
+                .as_flattened(),
         )
         .await?;
-        verify_proof(&mut stream, self.compute_proof("acceptor", &nonces)).await?;
+        verify_proof(&mut stream, self.compute_proofs("acceptor", &nonces)).await?;
         Ok(stream)
     }
 
@@ -108,22 +111,26 @@ impl Session<'_> {
         .map_err(io::Error::other)?;
         let nonces = [read_array(&mut stream).await?, rand::random()];
         write_message(&mut stream, &nonces[1]).await?;
-        verify_proof(&mut stream, self.compute_proof("dialer", &nonces)).await?;
+        verify_proof(&mut stream, self.compute_proofs("dialer", &nonces)).await?;
         write_message(
             &mut stream,
-            self.compute_proof("acceptor", &nonces).as_bytes(),
+            self.compute_proofs("acceptor", &nonces)
+                .map(<[u8; 32]>::from)
+                .as_flattened(),
         )
         .await?;
         Ok(stream)
     }
 
-    fn compute_proof(&self, role: &str, nonces: &[Nonce; 2]) -> blake3::Hash {
-        blake3::Hasher::new_keyed(&self.secret.derive_handshake_key())
-            .update(nonces.as_flattened())
-            .update(&self.acceptor_id.to_le_bytes())
-            .update(&self.tls_binding)
-            .update(role.as_bytes())
-            .finalize()
+    fn compute_proofs(&self, role: &str, nonces: &[Nonce; 2]) -> [blake3::Hash; 2] {
+        self.secrets.derive_handshake_keys().map(|key| {
+            blake3::Hasher::new_keyed(&key)
+                .update(nonces.as_flattened())
+                .update(&self.acceptor_id.to_le_bytes())
+                .update(&self.tls_binding)
+                .update(role.as_bytes())
+                .finalize()
+        })
     }
 }
 
@@ -133,9 +140,11 @@ fn export_tls_binding<Side>(connection: &ConnectionCommon<Side>) -> io::Result<[
         .map_err(io::Error::other)
 }
 
-async fn verify_proof(stream: &mut Stream, expected: blake3::Hash) -> io::Result<()> {
+async fn verify_proof(stream: &mut Stream, expected: [blake3::Hash; 2]) -> io::Result<()> {
     // `blake3::Hash` compares in constant time.
-    if expected == read_array::<32>(stream).await? {
+    let proofs =
+        [read_array(stream).await?, read_array(stream).await?].map(blake3::Hash::from_bytes);
+    if proofs.iter().any(|proof| expected.contains(proof)) {
         return Ok(());
     }
     Err(io::Error::other(
@@ -157,6 +166,7 @@ async fn write_message(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::secret::ClusterSecret;
 
     async fn run_handshake(dialer: &Session<'_>, acceptor: &Session<'_>) -> [bool; 2] {
         let (near, far) = tokio::io::duplex(1024);
@@ -172,7 +182,7 @@ mod tests {
         let (mut near, far) = tokio::io::duplex(1024);
         near.write_all(&FORMAT1_MAGIC).await.unwrap();
         let session = Session {
-            secret: &ClusterSecret::generate(),
+            secrets: &ClusterSecret::generate().into(),
             acceptor_id: 1,
             tls_binding: [0; 32],
         };
@@ -182,16 +192,16 @@ mod tests {
 
     #[tokio::test]
     async fn handshake_requires_equal_secret_node_id_and_tls_session() {
-        let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate());
+        let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate().into());
         let acceptor = Session {
-            secret: &secret,
+            secrets: &secret,
             acceptor_id: 1,
             tls_binding: [1; 32],
         };
         assert_eq!(run_handshake(&acceptor, &acceptor).await, [true; 2]);
         for dialer in [
             Session {
-                secret: &other_secret,
+                secrets: &other_secret,
                 ..acceptor
             },
             Session {

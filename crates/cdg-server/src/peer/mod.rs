@@ -18,12 +18,12 @@ pub(crate) use sender::PeerLinks;
 
 use crate::counters::Counters;
 use crate::inbox::Inbox;
-use crate::secret::ClusterSecret;
+use crate::secret::MemberSecrets;
 use crate::tls::Tls;
 
 pub(crate) struct PeerContext {
     pub node_id: cdg_node::NodeId,
-    pub secret: ClusterSecret,
+    pub secrets: MemberSecrets,
     pub tls: Option<Tls>,
     pub address_map: BTreeMap<String, String>,
     pub inbox: Arc<Inbox>,

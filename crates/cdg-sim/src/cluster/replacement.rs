@@ -35,6 +35,7 @@ impl Cluster {
         if let Some(detached) = &mut machine.detached {
             mem::swap(&mut detached.disk, &mut machine.disk);
             mem::swap(&mut detached.process, &mut machine.process);
+            machine.has_power = true;
         }
         machine.detached.is_some()
     }

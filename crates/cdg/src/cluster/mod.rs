@@ -6,6 +6,7 @@ mod connection;
 mod create;
 mod demo;
 mod membership;
+mod rotation;
 mod serve;
 mod signals;
 mod status;
@@ -52,6 +53,8 @@ pub enum ClusterCommand {
     RemoveNode(membership::RemoveArguments),
     /// Let restarted nodes finish recovery without the unreachable ones
     ForceRecover(membership::RecoverArguments),
+    /// Replace the cluster secret, in two rolling restarts
+    RotateSecret(rotation::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -70,6 +73,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             ClusterCommand::AddNode(arguments) => membership::add_node(arguments),
             ClusterCommand::RemoveNode(arguments) => membership::remove_node(arguments),
             ClusterCommand::ForceRecover(arguments) => membership::force_recovery(arguments),
+            ClusterCommand::RotateSecret(arguments) => rotation::rotate_secret(arguments),
         },
     }?;
     Ok(ExitCode::SUCCESS)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cdg_protocol::{AccessRole, Identity};
 use cdg_server::admin::AdminClient;
 use cdg_server::tokens::TokenRecord;
@@ -99,7 +99,16 @@ fn revoke_tokens(
         "no token matches {:?}; see `cdg token list`",
         id.or(user).unwrap_or_default()
     );
+    let configured = Vec::from_iter(records.extract_if(.., |record| record.is_configured));
     client.revoke_tokens(&records.iter().map(|record| record.hash).collect::<Vec<_>>())?;
+    if let Some(record) = configured.first() {
+        bail!(
+            "token {} is the configured administrator token and still works; replace admin_token_hash to revoke it \
+             ({} other tokens were revoked)",
+            record.hash.get_id(),
+            records.len()
+        );
+    }
     eprintln!("Revoked:");
     Ok(records)
 }

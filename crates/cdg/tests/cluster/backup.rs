@@ -10,8 +10,8 @@ use serde_json::Value;
 
 use crate::failover::check_uploads_during;
 use crate::support::{
-    BINARY, Client, THREAD, create_command, create_token, download_messages, generate_text,
-    open_cluster, start_cluster, start_tls_cluster, upload_message,
+    BINARY, Client, THREAD, create_command, create_token, download_messages, expect_command_error,
+    generate_text, open_cluster, start_cluster, start_tls_cluster, upload_message,
 };
 
 fn back_up_cluster(cluster: &Cluster, directory: &Path) -> Value {
@@ -162,4 +162,23 @@ fn restore_keeps_blobs_and_later_redactions_are_applied_again() {
         ["password", " logo", "hunter2", " key"].map(|text| pages.contains(text)),
         [true, true, false, false]
     );
+}
+
+#[test]
+fn directory_of_another_cluster_is_neither_extended_nor_pruned() {
+    let (cluster, other) = (start_cluster(), start_cluster());
+    let directory = cluster.get_scratch_path("backup");
+    upload_message(&cluster.get_endpoint(), THREAD, "text");
+    back_up_cluster(&cluster, &directory);
+    expect_command_error(
+        create_command(&other.get_endpoint(), "backup --keep 1 --timeout 100s").arg(&directory),
+        "belongs to cluster",
+    );
+
+    let restored = restore_cluster(&cluster, &directory, 3);
+    assert_eq!(
+        download_messages(&restored.get_endpoint(), THREAD),
+        ["text"]
+    );
+    assert_eq!(back_up_cluster(&restored, &directory)["generation"], 2);
 }

@@ -1,6 +1,8 @@
 //! Process tests of running and operating a cluster.
 
 mod backup;
+mod credentials;
+mod disaster;
 mod failover;
 mod lifecycle;
 mod limits;

@@ -1,0 +1,84 @@
+//! Decides whether a backup directory belongs to a cluster, before anything is written or pruned.
+
+use bytes::Bytes;
+use cdg_node::ShardId;
+use cdg_protocol::store::{WriteBatch, WriteOperation};
+
+use super::repository::{Manifest, Repository};
+use super::writer::ScanFunction;
+use crate::admin::{KnownContent, ScanRequest, create_decode_error};
+use crate::{ClusterId, ServerError};
+
+/// The first byte of a thread's catalog key, before and after the thread's migration.
+const CATALOG_PREFIXES: [u8; 2] = *b"cn";
+const MAX_SAMPLE_COUNT: usize = 64;
+
+pub(super) fn check_owner(
+    scan_shard: ScanFunction,
+    repository: &Repository,
+    manifest: &Manifest,
+    cluster_id: ClusterId,
+) -> Result<(), ServerError> {
+    let owner = match manifest.source {
+        Some(source) if source.cluster_id == cluster_id => return Ok(()),
+        Some(source) => format!("cluster {}", source.cluster_id),
+        None if has_format1_threads(scan_shard, repository, manifest)? => return Ok(()),
+        None => "a cluster with other threads".to_owned(),
+    };
+    Err(ServerError::InvalidConfig(format!(
+        "the backup directory belongs to {owner}, not to cluster {cluster_id}; use another directory"
+    )))
+}
+
+/// Format 1 stored no cluster ID. A catalog record outlives even the deletion of its thread, so the
+/// same cluster has nearly all threads of the backup.
+fn has_format1_threads(
+    scan_shard: ScanFunction,
+    repository: &Repository,
+    manifest: &Manifest,
+) -> Result<bool, ServerError> {
+    let samples = list_sample_keys(repository, manifest)?;
+    let mut found_count = 0;
+    for (shard, key) in &samples {
+        let mut is_found = false;
+        for prefix in CATALOG_PREFIXES {
+            let start = [&[prefix], &key[1..]].concat();
+            let end = Some(cdg_storage::get_successor(&start));
+            let page = scan_shard(ScanRequest {
+                shard: *shard,
+                start,
+                end,
+                known: KnownContent::NONE,
+            })?;
+            let entries = page
+                .decode_entries(&WriteBatch::default())
+                .map_err(create_decode_error)?;
+            is_found |= !entries.operations.is_empty();
+        }
+        found_count += usize::from(is_found);
+    }
+    Ok(10 * found_count >= 9 * samples.len())
+}
+
+fn list_sample_keys(
+    repository: &Repository,
+    manifest: &Manifest,
+) -> Result<Vec<(ShardId, Bytes)>, ServerError> {
+    let is_catalog_key = |key: &[u8]| key.starts_with(&CATALOG_PREFIXES[..1]);
+    let mut samples = Vec::new();
+    for (shard, pages) in (0..).zip(&manifest.shards) {
+        let page = pages.iter().find(|page| is_catalog_key(&page.start_key));
+        let Some(page) = page.filter(|_| samples.len() < MAX_SAMPLE_COUNT) else {
+            continue;
+        };
+        for operation in repository.read_page(page.digest)?.operations {
+            if let WriteOperation::Put { key, .. } = operation
+                && is_catalog_key(&key)
+            {
+                samples.push((shard, key));
+            }
+        }
+    }
+    samples.truncate(MAX_SAMPLE_COUNT);
+    Ok(samples)
+}

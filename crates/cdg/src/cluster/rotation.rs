@@ -1,0 +1,68 @@
+//! `cdg cluster rotate-secret`. Each of its two steps can be repeated.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use cdg_protocol::split_token;
+use cdg_server::admin::AdminClient;
+use cdg_server::provision::ClusterDirectory;
+
+use super::connection::ConnectionArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory written by `cdg cluster init` or `cdg cluster up`
+    #[arg(long)]
+    cluster_dir: PathBuf,
+    /// Check that every node has the new secret, and drop the old one
+    #[arg(long)]
+    finish: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn rotate_secret(arguments: Arguments) -> Result<()> {
+    let (mut directory, connection) = (
+        ClusterDirectory::open(&arguments.cluster_dir)?,
+        arguments.connection,
+    );
+    let status = connection.create_admin_client()?.read_membership()?;
+    directory.check_cluster(&status)?;
+    directory.update_members(&status)?;
+    let next_step = if arguments.finish {
+        directory.finish_secret_rotation(|node_token| {
+            check_nodes(&directory, &connection, &node_token)
+        })?;
+        "The old secret then gives no access."
+    } else {
+        directory.begin_secret_rotation()?;
+        "Then repeat this command with --finish."
+    };
+    println!(
+        "Copy {} beside the cdg.toml of every node, and restart the nodes in turn. {next_step}",
+        directory.get_secret_path().display()
+    );
+    Ok(())
+}
+
+fn check_nodes(
+    directory: &ClusterDirectory,
+    connection: &ConnectionArguments,
+    node_token: &str,
+) -> Result<()> {
+    for member in directory.list_members() {
+        let mut config = connection.load_config()?;
+        config.servers = vec![member.address.to_string()];
+        let secret_length = split_token(&config.token).0.len();
+        config.token.replace_range(..secret_length, node_token);
+        AdminClient::new(config, connection.timeout)?
+            .get_status()
+            .with_context(|| {
+                format!(
+                    "node {} does not accept the new secret; copy secret.toml to it and restart it",
+                    member.id
+                )
+            })?;
+    }
+    Ok(())
+}

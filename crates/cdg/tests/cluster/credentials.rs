@@ -1,0 +1,111 @@
+//! Replacing the administrator token and the cluster secret while the cluster serves.
+
+use std::fs;
+
+use cdg_server::config::Config;
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, run_command, run_json_command, wait_until};
+
+use crate::failover::check_uploads_during;
+use crate::support::{create_command, expect_command_error, start_cluster, start_tls_cluster};
+
+fn restart_node(cluster: &Cluster, endpoint: &Endpoint, index: usize) {
+    cluster.stop_node(index).unwrap();
+    cluster.restart_node(index).unwrap();
+    let arguments = format!(
+        "cluster status --check --server {}",
+        cluster.get_node(index).address
+    );
+    wait_until("the node is healthy", DEFAULT_TIMEOUT, || {
+        run_command(&mut create_command(endpoint, &arguments)).ok()
+    })
+    .unwrap();
+}
+
+#[test]
+fn each_replacement_of_the_administrator_token_revokes_the_previous_one() {
+    let cluster = start_cluster();
+    let mut endpoint = cluster.get_endpoint();
+    for _ in 0..2 {
+        let token = run_json_command(&mut create_command(
+            &endpoint,
+            "token create --json --user admin --role *=admin --timeout 100s",
+        ))
+        .unwrap();
+        let previous = endpoint.clone();
+        endpoint = endpoint.with_token(token["token"].as_str().unwrap());
+        for index in 0..3 {
+            let path = cluster.get_node(index).config_file;
+            let old_hash =
+                serde_json::to_string(&Config::load(&path).unwrap().admin_token_hash).unwrap();
+            fs::write(
+                &path,
+                fs::read_to_string(&path)
+                    .unwrap()
+                    .replace(&old_hash, &token["hash"].to_string()),
+            )
+            .unwrap();
+            restart_node(&cluster, &endpoint, index);
+        }
+        for address in &endpoint.addresses {
+            wait_until("the previous token is refused", DEFAULT_TIMEOUT, || {
+                let result = run_command(&mut create_command(
+                    &previous,
+                    &format!("cluster status --server {address}"),
+                ));
+                result
+                    .err()
+                    .filter(|error| error.to_string().contains("revoked"))
+            })
+            .unwrap();
+        }
+        expect_command_error(
+            &mut create_command(&endpoint, "token revoke --user admin --timeout 100s"),
+            "still works",
+        );
+    }
+}
+
+#[test]
+fn cluster_secret_is_rotated_under_load_and_the_old_one_is_refused() {
+    let cluster = start_tls_cluster();
+    let endpoint = cluster.get_endpoint();
+    let create_rotation = |arguments: &str| {
+        let mut command = create_command(
+            &endpoint,
+            &format!("cluster rotate-secret --timeout 100s {arguments}"),
+        );
+        command.arg(cluster.get_data_directory());
+        command
+    };
+    let old_secrets = Config::load(&cluster.get_node(0).config_file)
+        .unwrap()
+        .get_member_secrets();
+    let (secret, _) = cdg_protocol::split_token(&endpoint.token);
+    let old_node = endpoint.clone().with_token(
+        &endpoint
+            .token
+            .replace(secret, &old_secrets.derive_node_token()),
+    );
+    let cluster_id = run_json_command(&mut create_command(&old_node, "cluster status --json"))
+        .unwrap()["cluster_id"]
+        .take();
+
+    check_uploads_during(&cluster, |wait_for_uploads| {
+        for arguments in ["--cluster-dir", "--finish --cluster-dir"] {
+            run_command(&mut create_rotation(arguments)).unwrap();
+            for index in 0..3 {
+                if arguments == "--cluster-dir" {
+                    let expected = format!("node {} does not accept", index + 1);
+                    expect_command_error(&mut create_rotation("--finish --cluster-dir"), &expected);
+                }
+                restart_node(&cluster, &endpoint, index);
+                wait_for_uploads();
+            }
+        }
+    });
+    expect_command_error(
+        &mut create_command(&old_node, "cluster status --timeout 100s"),
+        "unknown",
+    );
+    assert_eq!(cluster.get_status(None).unwrap()["cluster_id"], cluster_id);
+}

@@ -1,0 +1,31 @@
+# Slow and dead nodes
+
+## Problem
+
+Only a silent or stalled leader was replaced. A host with 0.3 s syncs, pauses of 1.2 s or a 300 kbit/s link kept its threads for the whole fault. And with one node
+dead, a planned restart of another stopped their shards until an operator acted.
+
+## Detecting slowness
+
+| Option | Consequence |
+| --- | --- |
+| Compare commit latencies of shards | A follower has none to compare, and they depend on entry size. Not built. |
+| An absolute limit | Equally slow nodes pass leadership around for ever. Not built. |
+| Each node compares its sync latency and nearest round trip with its peers' (**chosen**) | Two numbers in the keepalive. |
+
+A paused node measures its own round trips as fast, because it sends and receives while it runs. So each ping also carries the sender's measurement. Persistence is
+counted in milliseconds, not ticks, because such a node sees one tick for each pause.
+
+AVAILABILITY
+
+## Demotion
+
+A token written at shutdown and groups of five voters both lost data in the model in their plain forms. Demotion holds with the two rules in
+[replication.md](../docs/replication.md#demotion). One condition was added for availability: a voter is not demoted while the other follower hears it. With one cut link,
+demotion would turn the leader's failure into an outage that two connected nodes could have survived.
+
+## Spreading a failed node's load
+
+With the leader always in the middle of three consecutive nodes, two neighbours each gained half of its load. Placing it at either end as well gives four successors, from the same
+sets of three nodes, so no further pair of failures becomes fatal. The cost is four replication peers instead of two; its effect on packet counts was not measured.
+The first version spread remainders over all 4 x n targets, and then moved 78 replicas instead of under 58 when going to 26 nodes.
