@@ -128,9 +128,8 @@ impl Transfers {
         result: ChunkResult,
     ) -> Result<(), NodeError> {
         self.is_job_running = false;
-        let (payload, remainder) = result.chunk?;
-        replication.handle_chunk_read(result.request, payload, remainder);
-        Ok(())
+        replication.handle_chunk_read(result.request, result.chunk.as_ref().ok().cloned());
+        result.chunk.map(drop)
     }
 }
 

@@ -42,7 +42,7 @@ pub enum Output {
         shard: ShardId,
         read_id: u64,
     },
-    /// Read the shard's current state and call `handle_chunk_read`, now, later or never.
+    /// Read the shard's current state and call `handle_chunk_read`, unless a later request replaces it.
     ReadChunk(ChunkRequest),
     /// Erase `replaced_keys`, then apply a payload that another node passed to `handle_chunk_read`.
     WriteChunk {

@@ -48,6 +48,8 @@ struct Session {
     /// The version of this node's table that the peer has adopted.
     acknowledged_version: u64,
     conditions: Conditions,
+    /// Since when the peer has reported a stalled disk.
+    stall_tick: Option<u64>,
     last_ping: Ping,
     round_trips: LatencyWindow,
 }
@@ -142,6 +144,14 @@ impl Peers {
         self.peers
             .get(&node)
             .map_or(0, |peer| self.tick - peer.last_received_tick)
+    }
+
+    /// How long the peer `node` has been unreachable or had a stalled disk; `None` if neither.
+    pub fn get_failure_ticks(&self, node: NodeId) -> Option<u64> {
+        match self.get_live_session(node) {
+            Some(session) => session.stall_tick.map(|tick| self.tick - tick),
+            None => (node != self.config.node_id).then(|| self.get_silent_ticks(node)),
+        }
     }
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
@@ -285,6 +295,8 @@ impl Peers {
         session.adopted_version = session.adopted_version.max(header.table_version);
         session.acknowledged_version = session.acknowledged_version.max(header.adopted_version);
         session.conditions = header.conditions;
+        let is_stalled = header.conditions.contains(Condition::StalledDisk);
+        session.stall_tick = is_stalled.then(|| session.stall_tick.unwrap_or(self.tick));
         if !is_new {
             return Admission::Accepted;
         }

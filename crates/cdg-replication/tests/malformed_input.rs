@@ -66,10 +66,9 @@ impl TestNode {
                     self.stored.push(record);
                     self.replication.handle_persisted(sequence);
                 }
-                Output::ReadChunk(request) => {
-                    self.replication
-                        .handle_chunk_read(request, "chunk".into(), None)
-                }
+                Output::ReadChunk(request) => self
+                    .replication
+                    .handle_chunk_read(request, Some(("chunk".into(), None))),
                 Output::CheckpointRequired => needs_checkpoint = true,
                 // A damaged incarnation number must not end the run of this node.
                 Output::Superseded { number } => {

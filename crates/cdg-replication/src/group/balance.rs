@@ -211,7 +211,9 @@ impl Group {
                 .contains(&node)
         };
         if let Some(dead) = self.find_dead_voter(context)
-            && list_others(dead).all(|other| is_caught_up(other) && is_cut_from(dead, other))
+            && list_others(dead).all(|other| {
+                is_caught_up(other) && (peers.is_reachable(dead) || is_cut_from(dead, other))
+            })
         {
             return Some(ReplicaChange::Learner(dead));
         }
@@ -249,17 +251,23 @@ impl Group {
         Some(ReplicaChange::Learner(*added))
     }
 
-    /// A voter that has been silent for long, or is unreachable while one other is shutting down.
+    /// The only voter that cannot answer a query, if that has lasted long or one other is shutting down.
     fn find_dead_voter(&self, context: &Context) -> Option<NodeId> {
         let (peers, voters) = (&context.peers, &self.replicas.voters);
         if voters.len() <= MIN_VOTER_COUNT || self.replicas.learners.len() == MAX_VOTER_COUNT {
             return None;
         }
-        let node = *voters.iter().find(|&&node| !peers.is_reachable(node))?;
+        let mut failed = voters
+            .iter()
+            .filter_map(|&node| Some((node, peers.get_failure_ticks(node)?)));
+        let (node, failure_ticks) = failed.next()?;
+        if failed.next().is_some() || context.has_any_condition(Condition::StalledDisk) {
+            return None;
+        }
         let stopping = voters
             .iter()
             .filter(|&&node| peers.has_any_condition(node, Condition::ShuttingDown));
-        (stopping.count() == 1 || peers.get_silent_ticks(node) >= DEMOTION_TICKS).then_some(node)
+        (stopping.count() == 1 || failure_ticks >= DEMOTION_TICKS).then_some(node)
     }
 
     fn is_successor(&self, context: &Context, node: NodeId) -> bool {

@@ -20,7 +20,7 @@ mod route;
 mod transfer;
 mod transfer_source;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raft::eraftpb::{HardState, Message as RaftMessage, MessageType};
@@ -60,6 +60,8 @@ pub(crate) struct Group {
     transfer: Option<Transfer>,
     consistency: ConsistencyBound,
     journal: Journal,
+    /// For each peer, the request whose chunk the driver is reading.
+    chunk_reads: BTreeMap<NodeId, u64>,
     /// The last announcement from another node.
     route: Option<Route>,
     /// Increases whenever a part of the applied state or of the journal is lost.
@@ -95,6 +97,7 @@ impl Group {
             transfer: stored.transfer.map(Transfer::new),
             consistency: stored.consistency,
             journal: Journal::new(stored.journal),
+            chunk_reads: BTreeMap::new(),
             route: None,
             state_version: 0,
             load: ShardLoad::default(),
@@ -196,6 +199,7 @@ impl Group {
         self.handle_peer_disconnected(peer);
         self.reset_progress(peer);
         self.recovery.remove_report(peer);
+        self.chunk_reads.remove(&peer);
     }
 
     pub fn handle_new_session(&mut self, context: &mut Context, peer: NodeId) {

@@ -1,4 +1,4 @@
-//! The source of a shard transfer. It answers each request from live state and remembers nothing.
+//! The source of a shard transfer. It answers each request from live state.
 
 use bytes::Bytes;
 
@@ -46,18 +46,30 @@ impl Group {
             state_version: self.state_version,
             peer_incarnation: context.peers.get_incarnation(peer),
         };
+        self.chunk_reads.insert(peer, request_id);
         context.emit_for_shard(self.id, Output::ReadChunk(request));
     }
 
+    /// A slow read must not make the receiver repeat its request, or it would never finish.
+    pub fn handle_chunk_poll(&self, context: &mut Context, peer: NodeId, request_id: u64) {
+        if self.chunk_reads.get(&peer) != Some(&request_id) {
+            self.send_message(context, peer, Message::NoChunk { request_id });
+        }
+    }
+
     pub fn send_chunk(
-        &self,
+        &mut self,
         context: &mut Context,
         request: &ChunkRequest,
-        payload: Bytes,
-        remainder: Option<TransferRange>,
+        chunk: Option<(Bytes, Option<TransferRange>)>,
     ) {
-        if request.state_version == self.state_version
-            && request.peer_incarnation == context.peers.get_incarnation(request.peer)
+        if request.peer_incarnation != context.peers.get_incarnation(request.peer) {
+            return;
+        }
+        self.chunk_reads
+            .retain(|&peer, id| (peer, *id) != (request.peer, request.request_id));
+        if let Some((payload, remainder)) =
+            chunk.filter(|_| request.state_version == self.state_version)
         {
             let applied = self.get_position(self.raft.raft_log.applied);
             let chunk = Chunk {

@@ -82,9 +82,7 @@ impl Replication {
         match envelope.message {
             Message::Query(query) => group.handle_query(context, peer, &query),
             Message::Report(report) => group.handle_report(context, peer, envelope.history, report),
-            Message::ChunkPoll { request_id } => {
-                group.send_message(context, peer, Message::NoChunk { request_id })
-            }
+            Message::ChunkPoll { request_id } => group.handle_chunk_poll(context, peer, request_id),
             Message::NoChunk { request_id } => group.cancel_chunk_request(request_id),
             _ if is_diverged => {}
             Message::Raft {

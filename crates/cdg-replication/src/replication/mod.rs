@@ -247,15 +247,14 @@ impl Replication {
         });
     }
 
-    /// Answers [`Output::ReadChunk`]. `remainder` is the part of the range after `payload`.
+    /// Answers [`Output::ReadChunk`] with a payload and the part of the range after it, or with `None`
+    /// if the read has failed.
     pub fn handle_chunk_read(
         &mut self,
         request: ChunkRequest,
-        payload: Bytes,
-        remainder: Option<TransferRange>,
+        chunk: Option<(Bytes, Option<TransferRange>)>,
     ) {
-        let group = &self.groups[request.shard as usize];
-        group.send_chunk(&mut self.context, &request, payload, remainder);
+        self.groups[request.shard as usize].send_chunk(&mut self.context, &request, chunk);
     }
 
     /// Appends `payload`, of 1 to [`MAX_PAYLOAD_BYTES`] bytes, and returns its log index. It

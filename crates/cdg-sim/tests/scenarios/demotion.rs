@@ -110,3 +110,15 @@ fn acknowledgement_of_a_replica_that_has_not_synced_its_promotion_does_not_count
         assert_recovers_with_keys(&mut cluster, &[]);
     }
 }
+
+#[test]
+fn restart_does_not_wait_for_a_voter_whose_disk_has_been_stalled() {
+    let (mut cluster, [leader, follower, stalled]) = start_group();
+    cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = true);
+    assert!(write_key(&mut cluster, leader, KEY));
+    cluster.run_for(12 * SECOND);
+    restart_node(&mut cluster, leader);
+    write_to_leader(&mut cluster, &[leader, follower], "later");
+    cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = false);
+    assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
+}

@@ -219,3 +219,20 @@ fn damaged_block_of_a_leader_is_repaired_in_place() {
         }
     }
 }
+
+#[test]
+fn chunk_whose_read_is_slow_is_not_requested_again() {
+    let (mut cluster, [leader, receiver, follower]) = start_transfer();
+    for _ in 0..3 {
+        for node in [leader, follower] {
+            cluster.update_conditions(node, |conditions| conditions.is_disk_stalled = true);
+        }
+        cluster.run_for(10 * SECOND);
+        let initial_bytes = get_metrics(&mut cluster, receiver).transfer_bytes;
+        // Only the reply to the original request can arrive.
+        cluster.update_conditions(leader, |conditions| conditions.is_disk_stalled = false);
+        cluster.update_conditions(leader, |conditions| conditions.is_disk_stalled = true);
+        cluster.run_for(SECOND);
+        assert!(get_metrics(&mut cluster, receiver).transfer_bytes > initial_bytes);
+    }
+}

@@ -13,4 +13,5 @@ mod support;
 mod threads;
 mod tls;
 mod tokens;
+mod upgrade;
 mod viewer;
