@@ -110,7 +110,7 @@ pub fn run_server(
     let forwarder = {
         let (_runtime, token) = (
             client_runtime.enter(),
-            config.cluster_secret.derive_node_token(),
+            config.get_member_secrets().derive_node_token(),
         );
         RequestForwarder::new(client_context.links.clone(), routes.clone(), &token)
     };

@@ -26,7 +26,8 @@ const MAX_STORED_PAGE_BYTES: usize = MAX_PAGE_BYTES / 2;
 /// The sections of the host's key space, in the order in which they are copied from all shards:
 /// thread logs and tokens, then the thread catalog, then blobs. A log entry is never stored
 /// before its catalog record or its blobs, so the later sections hold whatever the logs need.
-const SECTIONS: [Section; 3] = [
+/// The blobs of format 1 come before the others, because their migration moves them to other shards.
+const SECTIONS: [Section; 4] = [
     Section {
         start: b"t",
         end: None,
@@ -36,8 +37,12 @@ const SECTIONS: [Section; 3] = [
         end: Some(b"t"),
     },
     Section {
-        start: b"",
+        start: b"b",
         end: Some(b"c"),
+    },
+    Section {
+        start: b"",
+        end: Some(b"b"),
     },
 ];
 
@@ -219,7 +224,9 @@ impl BackupWriter<'_> {
             let end = previous_pages
                 .get(next_index)
                 .map(|page| &page.start_key[..])
-                .or(section.end);
+                .into_iter()
+                .chain(section.end)
+                .min();
             // A damaged or missing page is downloaded again instead of being inherited.
             let known_page = previous_pages[..next_index]
                 .last()
@@ -438,7 +445,7 @@ mod tests {
         };
         write_generation(&mut scan_shard, &Repository::new(directory.path()), 2).unwrap();
         start_keys.retain(|key| key.as_bytes() != ERASURE_VERSION_KEY);
-        assert_eq!(start_keys, ["t", "t", "c", "c", "", ""]);
+        assert_eq!(start_keys, ["t", "t", "c", "c", "b", "b", "", ""]);
     }
 
     fn create_log(length: u8) -> Model {
@@ -476,7 +483,7 @@ mod tests {
     fn blob_that_is_erased_after_the_logs_were_copied_brings_its_deltas() {
         let directory = tempfile::tempdir().unwrap();
         let mut redacted = create_log(3);
-        redacted.insert(Bytes::from_static(b"bproject\0rblob"), Bytes::new());
+        redacted.insert(Bytes::from_static(b"Bproject\0rblob"), Bytes::new());
         assert!(back_up_changing_model(&create_log(2), &redacted, directory.path()) == redacted);
     }
 
