@@ -86,7 +86,7 @@ pub enum InitialContent {
     },
     /// `previous_directory` supplies the authority and the administrator token of the lost cluster.
     Restored {
-        backup: Backup,
+        backup: Box<Backup>,
         previous_directory: Option<ClusterDirectory>,
     },
 }
@@ -129,7 +129,7 @@ impl ClusterDirectory {
             InitialContent::Restored {
                 backup,
                 previous_directory,
-            } => (backup.get_shard_count(), Some(backup), previous_directory),
+            } => (backup.get_shard_count(), Some(*backup), previous_directory),
         };
         let nodes: Vec<_> = (1..)
             .zip(spec.nodes)

@@ -9,8 +9,8 @@ use super::writer::ScanFunction;
 use crate::admin::{KnownContent, ScanRequest, create_decode_error};
 use crate::{ClusterId, ServerError};
 
-/// The first byte of a thread's catalog key, before and after the thread's migration.
-const CATALOG_PREFIXES: [u8; 2] = *b"cn";
+const CATALOG_SECTION_START: &[u8] = b"c";
+const CATALOG_PREFIX: &[u8] = b"n";
 const MAX_SAMPLE_COUNT: usize = 64;
 
 pub(super) fn check_owner(
@@ -40,22 +40,18 @@ fn has_format1_threads(
     let samples = list_sample_keys(repository, manifest)?;
     let mut found_count = 0;
     for (shard, key) in &samples {
-        let mut is_found = false;
-        for prefix in CATALOG_PREFIXES {
-            let start = [&[prefix], &key[1..]].concat();
-            let end = Some(cdg_storage::get_successor(&start));
-            let page = scan_shard(ScanRequest {
-                shard: *shard,
-                start,
-                end,
-                known: KnownContent::NONE,
-            })?;
-            let entries = page
-                .decode_entries(&WriteBatch::default())
-                .map_err(create_decode_error)?;
-            is_found |= !entries.operations.is_empty();
-        }
-        found_count += usize::from(is_found);
+        let (start, end) = (key.to_vec(), Some(cdg_storage::get_successor(key)));
+        let page = scan_shard(ScanRequest {
+            shard: *shard,
+            start,
+            end,
+            known: KnownContent::NONE,
+        })?;
+        found_count += page
+            .decode_entries(&WriteBatch::default())
+            .map_err(create_decode_error)?
+            .operations
+            .len();
     }
     Ok(10 * found_count >= 9 * samples.len())
 }
@@ -64,16 +60,17 @@ fn list_sample_keys(
     repository: &Repository,
     manifest: &Manifest,
 ) -> Result<Vec<(ShardId, Bytes)>, ServerError> {
-    let is_catalog_key = |key: &[u8]| key.starts_with(&CATALOG_PREFIXES[..1]);
     let mut samples = Vec::new();
     for (shard, pages) in (0..).zip(&manifest.shards) {
-        let page = pages.iter().find(|page| is_catalog_key(&page.start_key));
+        let page = pages
+            .iter()
+            .find(|page| page.start_key == CATALOG_SECTION_START);
         let Some(page) = page.filter(|_| samples.len() < MAX_SAMPLE_COUNT) else {
             continue;
         };
         for operation in repository.read_page(page.digest)?.operations {
             if let WriteOperation::Put { key, .. } = operation
-                && is_catalog_key(&key)
+                && key.starts_with(CATALOG_PREFIX)
             {
                 samples.push((shard, key));
             }

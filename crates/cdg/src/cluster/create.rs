@@ -102,7 +102,7 @@ pub fn restore_cluster(arguments: RestoreArguments) -> Result<()> {
         arguments.layout,
         tls_mode,
         InitialContent::Restored {
-            backup,
+            backup: backup.into(),
             previous_directory,
         },
     )
