@@ -54,3 +54,7 @@ of 7.0 s. The scan itself remains linear in the file's history.
 
 Finding a directory's side by one scan of the tree for each collision took 3.2 s for 10,000
 collisions. One pass for all of them takes 0.08 s.
+
+## Later
+
+[Line conflicts](line-conflicts.md) replaced the character rule and the windowed scan described here.

@@ -12,7 +12,7 @@ use super::text_conflicts::{FileCheck, Overlap};
 use crate::index::{FileRecord, Index, Register};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
-use crate::{Document, Result, Source, Unit};
+use crate::{Document, FileEntry, Result, Source, Unit};
 
 const OVERLAP_INDEX_NAME: &str = "overlaps-1";
 
@@ -55,6 +55,8 @@ pub(crate) struct MergeCheck {
     pub clock: Clock,
     tree_conflicts: Vec<Conflict>,
     pub files: Vec<FileCheck>,
+    /// The second copies of files that both sides gave one path and equal content.
+    pub duplicate_files: Vec<FileEntry>,
 }
 
 /// Finds the conflicts of one version that need no text.
@@ -359,7 +361,12 @@ impl<S: Source> Document<S> {
             source: self.get_clock(source)?,
         };
         let [target_files, source_files] = self.index.diff_files(sides.target, sides.source);
-        let clock = self.check_out(&[target, source].concat())?;
+        let version = [target, source].concat();
+        let clock = self.check_out(&version)?;
+        let duplicate_files = self.find_duplicate_files(&version, sides)?;
+        for entry in &duplicate_files {
+            self.tree.override_state(entry.file, None);
+        }
         let states = self.tree.select_states(
             target_files
                 .intersection(&source_files)
@@ -372,8 +379,38 @@ impl<S: Source> Document<S> {
             tree_conflicts: self
                 .create_finder(clock, Some(sides))
                 .list_tree_conflicts(&self.tree, &states, None),
+            duplicate_files,
             files: self.check_text_files(states, sides, clock)?,
         })
+    }
+
+    /// Of equal files, the lowest ID stays, on every replica. The tree must be at `version`.
+    fn find_duplicate_files(
+        &mut self,
+        version: &[DeltaId],
+        sides: MergeSides,
+    ) -> Result<Vec<FileEntry>> {
+        let mut duplicates = Vec::new();
+        for path in Vec::from_iter(self.tree.paths.list_contested_paths().cloned()) {
+            let claimants = self.tree.paths.list_claimants(&path).iter();
+            let states = Vec::from_iter(claimants.filter_map(|&file| self.tree.find_state(file)));
+            for (index, state) in states.iter().enumerate() {
+                for lower in &states[..index] {
+                    if lower.entry.mode == state.entry.mode
+                        && lower.entry.blob == state.entry.blob
+                        && sides
+                            .joins_deltas(&self.index.graph, &[lower.path_write, state.path_write])
+                        && (state.entry.blob.is_some()
+                            || self.read_file(version, &lower.entry.path)?
+                                == self.read_file(version, &state.entry.path)?)
+                    {
+                        duplicates.push(state.entry.clone());
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(duplicates)
     }
 
     /// Lists up to `limit` conflicts of `check`. With `is_applied`, offsets omit its duplicates.

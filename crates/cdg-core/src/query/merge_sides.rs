@@ -31,17 +31,35 @@ pub(super) fn has_common_descendant(
 
 /// Returns the version of the deltas that all `clocks` contain.
 pub(super) fn intersect_clocks(graph: &mut Graph, clocks: &[Clock]) -> crate::Result<Clock> {
-    let mut ids = Vec::new();
-    graph.diff_clocks(
-        Clock::default(),
-        clocks.first().copied().unwrap_or_default(),
-        |actor, _, _| {
-            let count = clocks
-                .iter()
-                .map(|&clock| graph.get_included_count(clock, actor))
-                .min();
-            ids.extend(count.and_then(|count| Some(DeltaId::new(actor, count.checked_sub(1)?))));
-        },
-    );
-    Ok(graph.get_clock(&graph.reduce_frontier(&ids))?)
+    let mut common = clocks.first().copied().unwrap_or_default();
+    for &other in clocks.iter().skip(1) {
+        let mut exclusive_ids = Vec::new();
+        graph.diff_clocks(other, common, |actor, other_count, count| {
+            exclusive_ids.extend((other_count < count).then(|| DeltaId::new(actor, other_count)));
+        });
+        let Some(root) = exclusive_ids
+            .into_iter()
+            .min_by_key(|&id| graph.get_depth(id))
+        else {
+            continue;
+        };
+        // Both versions contain the parents of `root`, so the actors before those need no visit.
+        let (parents, mut ids) = (
+            graph
+                .get_parent_clock(root)
+                .expect("the delta was ingested"),
+            Vec::new(),
+        );
+        graph.diff_clocks(parents, common, |actor, _, count| {
+            let count = count.min(graph.get_included_count(other, actor));
+            ids.extend(
+                count
+                    .checked_sub(1)
+                    .map(|sequence| DeltaId::new(actor, sequence)),
+            );
+        });
+        let later = graph.get_clock(&graph.reduce_frontier(&ids))?;
+        common = graph.join_clocks(parents, later);
+    }
+    Ok(common)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -14,6 +15,7 @@ use crate::{Document, FileDiff, Result, Source, Unit};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct MessageEdit {
     pub message: DeltaId,
+    pub certainty: Certainty,
     pub from: Frontier,
     pub to: Frontier,
     /// The difference between `from` and `to`.
@@ -62,11 +64,16 @@ impl<S: Source> Document<S> {
                 .get_run_structure(id)?
                 .slice(id.sequence..id.sequence + 1)
                 .parents;
+            let certainty = self.index.get_certainty(id);
             match edits.last_mut() {
-                Some(edit) if edit.message == message && edit.to == from => {
+                Some(edit)
+                    if (edit.message, edit.certainty) == (message, certainty)
+                        && edit.to == from =>
+                {
                     edit.to = last_id.into()
                 }
                 _ => edits.push(MessageEdit {
+                    certainty,
                     message,
                     from,
                     to: last_id.into(),

@@ -120,6 +120,9 @@ impl<S: Source> Transaction<'_, S> {
             )
             .map(drop)
         });
+        let mut duplicate_files = check.duplicate_files.iter();
+        let result = result
+            .and_then(|()| duplicate_files.try_for_each(|entry| self.remove_file(&entry.path)));
         self.cause = cause;
         result
     }

@@ -152,6 +152,38 @@ fn merge_keeps_one_copy_of_equal_changes() {
 }
 
 #[test]
+fn conflict_far_from_a_duplicate_has_its_offset_in_the_result() {
+    let base: String = (1000..2000).map(|number| format!("{number}\n")).collect();
+    let (mut fixture, _) = merge_edits(
+        &base,
+        &[(4000, 1, "x"), (500, 0, "é")],
+        &[(4003, 1, "y"), (500, 0, "é")],
+    );
+    assert_eq!(
+        fixture.read_text("a"),
+        base.replace("1100", "é1100").replace("1800", "x80y")
+    );
+    assert_eq!(list_ranges(&mut fixture), [(4001, 5)]);
+}
+
+#[test]
+fn merge_keeps_one_of_two_new_files_only_if_they_are_equal() {
+    for (text, expected_count) in [("same", 0), ("different", 1)] {
+        let mut fixture = Fixture::with_text("");
+        fixture.create_branch("subagent");
+        for (branch, text) in [("subagent", text), ("main", "same")] {
+            fixture.writer.set_branch(branch);
+            fixture
+                .write(|writes| writes.create_file("b", text, FileMode::Regular))
+                .unwrap();
+        }
+        assert_eq!(merge_subagent(&mut fixture).len(), expected_count);
+        assert_eq!(list_kinds(&mut fixture).len(), expected_count);
+        assert_eq!(fixture.list_paths().len(), 2 + expected_count);
+    }
+}
+
+#[test]
 fn concurrent_deletions_of_duplicates_keep_one_copy() {
     let mut fixture = Fixture::with_text("a\n");
     let base = fixture.get_head();
@@ -280,7 +312,15 @@ fn resolution_clears_rename_and_binary_conflicts() {
         list_kinds(&mut fixture),
         [ConflictKind::Rename, ConflictKind::Binary]
     );
-    let path = fixture.list_paths().remove(0);
+    let (path, head) = (fixture.list_paths().remove(0), fixture.get_head());
+    let changed_paths = fixture
+        .document
+        .list_changed_paths(&head, |_| true)
+        .unwrap();
+    assert_eq!(
+        Vec::from_iter(changed_paths.into_values().flatten()),
+        [path.as_str().into()]
+    );
     fixture
         .write(|writes| writes.resolve_conflicts(&path))
         .unwrap();

@@ -100,6 +100,13 @@ impl<'a> Graph<'a> {
         let Some(id) = self.find_write_id(call) else {
             return Ok(None);
         };
+        // A merge is the first write of its process, and has a record for each file that it checked.
+        let sequence = id
+            .split_once('-')
+            .and_then(|(_, sequence)| usize::from_str_radix(sequence, 16).ok());
+        let delta_count = sequence
+            .filter(|_| call.method == "merge_branch")
+            .map_or(delta_count, |sequence| sequence + 1);
         let index = self.writes.len();
         let mut ancestors = match call.params.get("version") {
             _ if call.method == "redact" => WriteSet::new(),

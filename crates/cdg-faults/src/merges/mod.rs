@@ -200,7 +200,13 @@ impl MergeRun<'_> {
             let id = self.write_deltas(replica, "add_comment", params)?;
             let anchors = [view.nodes[range.start], view.nodes[range.end - 1]];
             let file = view.file;
-            self.comments.push(Comment { id, file, anchors });
+            self.comments.push(Comment {
+                id,
+                file,
+                anchors,
+                clock: view.clock,
+                length: range.len(),
+            });
         }
         Ok(())
     }

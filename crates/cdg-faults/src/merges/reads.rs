@@ -27,6 +27,9 @@ pub struct Comment {
     pub file: usize,
     /// The first and the last node.
     pub anchors: [usize; 2],
+    /// The version and the length of the commented text.
+    pub clock: Clock,
+    pub length: usize,
 }
 
 impl MergeRun<'_> {
@@ -135,7 +138,7 @@ impl MergeRun<'_> {
         let spans = self.list_spans(view, unit, range, |node| node.insertion);
         Value::from_iter(spans.into_iter().map(|(offset, length, node)| {
             let [delta, message] = [node.insertion, node.message].map(|id| id.to_string());
-            json!({"offset": offset, "length": length, "delta": delta, "message": message})
+            json!({"offset": offset, "length": length, "delta": delta, "message": message, "certainty": "exact"})
         }))
     }
 
@@ -163,7 +166,29 @@ impl MergeRun<'_> {
         comments.sort_by_key(|comment| comment.id);
         Value::from_iter(comments.into_iter().map(|comment| {
             let [first, last] = comment.anchors.map(|index| &ranges[index]);
-            let [offset, length] = [0..first.start, first.start..last.end]
+            let (range, mut counts) = (first.start..last.end, [0; 2]);
+            let is_kept = |index: usize| {
+                comment
+                    .clock
+                    .includes(file.nodes[view.nodes[index]].insertion)
+            };
+            for index in range
+                .clone()
+                .filter(|&index| view.text[index].is_alphanumeric())
+            {
+                counts[usize::from(is_kept(index))] += 1;
+            }
+            let ([new_count, kept_count], kept_length) =
+                (counts, range.filter(|&index| is_kept(index)).count());
+            let is_replaced = kept_length < comment.length
+                && new_count > kept_count
+                && 4 * kept_count < comment.length;
+            let end = if kept_length == 0 || is_replaced {
+                first.start
+            } else {
+                last.end
+            };
+            let [offset, length] = [0..first.start, first.start..end]
                 .map(|range| unit.measure_text(&view.text[range]));
             json!([comment.id.to_string(), offset, length])
         }))

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use cdg_client::Document;
 use cdg_core::Unit;
+use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
 use cdg_worktree::Worktree;
@@ -31,6 +32,7 @@ pub struct ShowArguments {
 #[derive(Serialize)]
 struct Edit {
     message: DeltaId,
+    certainty: Certainty,
     from: Frontier,
     to: Frontier,
     files: Vec<FilePatch>,
@@ -78,6 +80,15 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
                     printer
                         .print_styled(Style::Yellow, format!("through message {}", edit.message))?;
                 }
+                match edit.certainty {
+                    Certainty::Exact => {}
+                    Certainty::Inferred => {
+                        printer.print_styled(Style::Yellow, "the cause is inferred")?
+                    }
+                    Certainty::Unknown => {
+                        printer.print_styled(Style::Yellow, "the cause is unknown")?
+                    }
+                }
                 edit.files
                     .iter()
                     .try_for_each(|patch| patch.print_patch(printer))?;
@@ -100,6 +111,7 @@ fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
         let files = build_patches(document, &edit.from, &edit.to, &filter)?;
         edits.push(Edit {
             message: edit.message,
+            certainty: edit.certainty,
             from: edit.from,
             to: edit.to,
             files,

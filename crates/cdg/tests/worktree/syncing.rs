@@ -52,13 +52,34 @@ fn a_redaction_in_another_thread_erases_the_store_but_keeps_the_file() {
     }
 }
 
+#[test]
+fn a_range_that_another_thread_redacts_is_replaced_on_disk() {
+    for scope in ["", " --thread-only"] {
+        let (_cluster, checkout) = start_host();
+        checkout.run_cdg("sync");
+        let other = checkout.clone_repository("other", "--quiet");
+        other.run_cdg(&format!("init --thread {THREAD}-other"));
+        other.run_cdg(&format!("redact --text add_tax{scope}"));
+        checkout.replace_text("tax.py", "7", "19");
+        checkout.run_cdg("sync");
+        let expected = TAX_SOURCE.replace('7', "19").replace("add_tax", "*******");
+        assert_eq!(checkout.read_file("tax.py"), expected, "{scope}");
+        assert!(
+            cdg_testkit::search_files(&checkout.root.join(".git/cdg"), &["add_tax"]).is_empty()
+        );
+    }
+}
+
 /// `later_content` is saved after the erasure has arrived.
 fn check_foreign_erasure(later_content: &str) {
     let (_cluster, checkout) = start_host();
     checkout.run_cdg("sync");
     let other = checkout.clone_repository("other", "--quiet");
     other.run_cdg(&format!("init --thread {THREAD}-other"));
-    other.run_cdg("redact --text add_tax");
+    other.run_cdg(&format!(
+        "redact --blob {}",
+        cdg_delta::BlobId::compute(TAX_SOURCE.as_bytes())
+    ));
 
     assert!(checkout.run_cdg("sync").contains("another thread redacted"));
     assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE);

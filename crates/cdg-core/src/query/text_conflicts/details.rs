@@ -1,12 +1,11 @@
 //! The base and the sides of a conflict.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_graph::DeltaId;
-use cdg_text::TextChange;
 use serde::Serialize;
 
+use super::replacements::{Replacement, apply_replacements, list_replacements};
 use crate::query::lines::Lines;
 use crate::query::merge_sides::intersect_clocks;
 use crate::{Conflict, Document, Result, Source, Unit};
@@ -34,28 +33,19 @@ pub struct ConflictSide {
     pub text: Option<String>,
 }
 
-/// Returns the line number and the text that `range` of `lines` has after `changes`.
-fn apply_changes(lines: &Lines<'_>, range: &Range<u32>, changes: &[TextChange]) -> (usize, String) {
-    let (mut line, mut text) = (lines.find_line(range.start) + 1, String::new());
-    let (mut shift, mut offset) = (0u32, range.start);
-    for change in changes {
-        let start = change.offset.wrapping_add(shift);
-        let end = start + change.delete_count;
-        shift = shift
-            .wrapping_add(change.delete_count)
-            .wrapping_sub(change.text.chars().count() as u32);
-        if start > range.end {
-            break;
-        }
-        line -= lines.find_line(end.min(range.start)) - lines.find_line(start.min(range.start));
-        if end < range.start {
-            line += change.text.matches('\n').count();
-        } else {
-            text.extend([lines.get_text(offset..start.max(offset)), &change.text]);
-            offset = end.min(range.end);
+/// Returns the number that the line at `offset` has after `replacements`.
+fn find_line_number(lines: &Lines<'_>, offset: u32, replacements: &[Replacement]) -> usize {
+    let mut line = lines.find_line(offset) + 1;
+    for Replacement { range, text } in replacements
+        .iter()
+        .take_while(|replacement| replacement.range.start < offset)
+    {
+        line -= lines.find_line(range.end.min(offset)) - lines.find_line(range.start);
+        if range.end < offset {
+            line += text.matches('\n').count();
         }
     }
-    (line, text + lines.get_text(offset..range.end))
+    line
 }
 
 impl<S: Source> Document<S> {
@@ -98,14 +88,17 @@ impl<S: Source> Document<S> {
                 let text = weave.read_text(graph, clock)?;
                 let (lines, mut sides) = (Lines::new(&text), sides.clone());
                 for (side, &side_clock) in sides.iter_mut().zip(&clocks) {
-                    let changes = weave.diff_versions(graph, clock, side_clock)?;
-                    (side.line, side.text) = Some(apply_changes(&lines, &range, &changes)).unzip();
+                    let replacements = list_replacements(weave, graph, clock, side_clock)?;
+                    side.line = Some(find_line_number(&lines, range.start, &replacements));
+                    side.text = Some(apply_replacements(&lines, &range, &replacements));
                 }
                 Ok(ConflictDetail {
                     line: Some(lines.find_line(range.start) + 1),
-                    base: Some(
-                        apply_changes(&lines, &range, &weave.diff_versions(graph, clock, base)?).1,
-                    ),
+                    base: Some(apply_replacements(
+                        &lines,
+                        &range,
+                        &list_replacements(weave, graph, clock, base)?,
+                    )),
                     merged: Some(lines.get_text(range).to_owned()),
                     sides,
                 })

@@ -8,8 +8,8 @@
 use std::ops::Range;
 
 use cdg_graph::DeltaId;
-use cdg_text::TextChange;
 
+use super::replacements::Replacement;
 use crate::Result;
 use crate::query::lines::Lines;
 
@@ -34,8 +34,8 @@ struct Group {
     side_ranges: [Range<u32>; 2],
 }
 
-fn group_differences(merged: &Lines<'_>, differences: &[Difference]) -> Vec<Group> {
-    let (mut groups, mut shifts) = (Vec::<Group>::new(), [0u32; 2]);
+fn group_differences(merged: &Lines<'_>, start: u32, differences: &[Difference]) -> Vec<Group> {
+    let (mut groups, mut shifts) = (Vec::<Group>::new(), [start.wrapping_neg(); 2]);
     for (index, difference) in differences.iter().enumerate() {
         let lines = merged.find_lines(&difference.range);
         if groups
@@ -63,25 +63,31 @@ fn group_differences(merged: &Lines<'_>, differences: &[Difference]) -> Vec<Grou
     groups
 }
 
-/// Lists the sorted ranges to delete from `merged`. `changes` turn each of `sides` into `merged`, and
+/// Lists the sorted ranges to delete from `merged`. `replacements` turn its lines from the offset
+/// `start` on into each of `sides`.
 /// `find_lowest_delta` returns the lowest delta that inserted a range of `merged`.
 pub(super) fn find_duplicates(
     merged: &Lines<'_>,
+    start: u32,
     sides: [&str; 2],
-    changes: [Vec<TextChange>; 2],
+    replacements: [&[Replacement]; 2],
     mut find_lowest_delta: impl FnMut(Range<u32>) -> Result<Option<DeltaId>>,
 ) -> Result<Vec<Range<u32>>> {
     let mut differences = Vec::new();
-    for (side, changes) in changes.into_iter().enumerate() {
-        differences.extend(changes.into_iter().map(|change| Difference {
-            side,
-            range: change.offset..change.offset + change.text.chars().count() as u32,
-            delete_count: change.delete_count,
-        }));
+    for (side, replacements) in replacements.into_iter().enumerate() {
+        differences.extend(
+            replacements
+                .iter()
+                .map(|Replacement { range, text }| Difference {
+                    side,
+                    range: range.clone(),
+                    delete_count: text.chars().count() as u32,
+                }),
+        );
     }
     differences.sort_by_key(|difference| difference.range.start);
     let (groups, sides) = (
-        group_differences(merged, &differences),
+        group_differences(merged, start, &differences),
         sides.map(Lines::new),
     );
     let (mut duplicates, mut remaining) = (Vec::new(), &groups[..]);

@@ -7,11 +7,18 @@ use cdg_graph::{Clock, DeltaId, Frontier};
 use super::duplicates::find_duplicates;
 use super::edit_map::EditMap;
 use super::overlaps::{Overlap, find_merge_edits};
+use super::replacements::{
+    Replacement, apply_replacements, list_replacements, select_replacements,
+};
 use super::three_way::find_conflicting_lines;
+use crate::query::join_ranges;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
 use crate::tree::FileState;
 use crate::{Document, FileReader, Result, Source};
+
+/// The unchanged lines on each side of a change that a line diff may align it with.
+const CONTEXT_LINE_COUNT: usize = 128;
 
 pub(crate) struct FileCheck {
     pub state: FileState,
@@ -36,49 +43,83 @@ impl FileCheck {
 }
 
 impl FileReader<'_> {
-    /// Returns `None` if the merged text is that of one side.
+    /// Returns `None` if only one side changed the text.
     fn check_merge(&mut self, sides: MergeSides, base: Clock) -> Result<Option<FileCheck>> {
         let (graph, clock, state) = (&self.index.graph, self.clock, self.state);
         let weave = self.get_weave();
-        let base_text = weave.read_text(graph, base)?;
-        let source_text = weave.read_text(graph, sides.source)?;
-        let source_changes = weave.diff_versions(graph, sides.source, clock)?;
-        let target_text = weave.read_text(graph, sides.target)?;
-        let target_changes = weave.diff_versions(graph, sides.target, clock)?;
-        if (target_changes.is_empty() && source_text == base_text)
-            || (source_changes.is_empty() && target_text == base_text)
+        let to_target = list_replacements(weave, graph, clock, sides.target)?;
+        let to_source = list_replacements(weave, graph, clock, sides.source)?;
+        let to_base = list_replacements(weave, graph, clock, base)?;
+        if (to_target.is_empty() && to_source == to_base)
+            || (to_source.is_empty() && to_target == to_base)
         {
             return Ok(None);
         }
         let merged_text = weave.read_text(graph, clock)?;
-        let (merged, side_texts) = (Lines::new(&merged_text), [&target_text[..], &source_text]);
-        let duplicates = find_duplicates(
-            &merged,
-            side_texts,
-            [target_changes, source_changes],
-            |range| {
-                let mut ids = Vec::<DeltaId>::new();
-                if !range.is_empty() {
-                    weave.visit_spans(graph, clock, range, |span| ids.extend(span.origin))?;
-                }
-                Ok(ids.into_iter().min())
-            },
-        )?;
-        let (mut text, mut offset) = (String::new(), 0);
-        for duplicate in &duplicates {
-            text.push_str(merged.get_text(offset..duplicate.start));
-            offset = duplicate.end;
-        }
-        text.push_str(&merged_text[merged.get_byte_offset(offset)..]);
-        let lines = Lines::new(&text);
-        let regions = Vec::from_iter(
-            find_conflicting_lines(&base_text, side_texts, &text)
+        let merged = Lines::new(&merged_text);
+        let replacements = to_target.iter().chain(&to_source).chain(&to_base);
+        let mut windows = Vec::from_iter(replacements.map(|replacement| {
+            let lines = merged.find_lines(&replacement.range);
+            merged.get_range(
+                &(lines.start.saturating_sub(CONTEXT_LINE_COUNT)
+                    ..merged.get_count().min(lines.end + CONTEXT_LINE_COUNT)),
+            )
+        }));
+        join_ranges(&mut windows);
+        let (mut deletions, mut regions, mut deleted_count) = (Vec::new(), Vec::new(), 0);
+        for window in windows {
+            let [base, target, source] = [&to_base, &to_target, &to_source]
+                .map(|replacements| apply_replacements(&merged, &window, replacements));
+            let window_text = merged.get_text(window.clone());
+            if (source == base && target == window_text)
+                || (target == base && source == window_text)
+            {
+                continue;
+            }
+            let replacements = [&to_target, &to_source]
+                .map(|replacements| select_replacements(replacements, &window));
+            let duplicates = find_duplicates(
+                &merged,
+                window.start,
+                [&target, &source],
+                replacements,
+                |range| {
+                    let mut ids = Vec::<DeltaId>::new();
+                    if !range.is_empty() {
+                        weave.visit_spans(graph, clock, range, |span| ids.extend(span.origin))?;
+                    }
+                    Ok(ids.into_iter().min())
+                },
+            )?;
+            let start = window.start - deleted_count;
+            deleted_count += duplicates
                 .iter()
-                .map(|range| lines.get_range(range)),
-        );
-        if regions.is_empty() {
-            text = String::new();
+                .map(|range| range.len() as u32)
+                .sum::<u32>();
+            deletions.extend(duplicates.into_iter().map(|range| Replacement {
+                range,
+                text: String::new(),
+            }));
+            let text = apply_replacements(&merged, &window, &deletions);
+            let lines = Lines::new(&text);
+            for region in find_conflicting_lines(&base, [&target, &source], &text) {
+                regions.push(
+                    start + lines.get_start(region.start)..start + lines.get_start(region.end),
+                );
+            }
         }
+        let text = match regions.is_empty() {
+            true => String::new(),
+            false => apply_replacements(
+                &merged,
+                &merged.get_range(&(0..merged.get_count())),
+                &deletions,
+            ),
+        };
+        let duplicates = deletions
+            .into_iter()
+            .map(|deletion| deletion.range)
+            .collect();
         Ok(Some(FileCheck {
             state: state.clone(),
             duplicates,

@@ -6,6 +6,7 @@ mod edit_map;
 mod markers;
 mod merge_check;
 mod overlaps;
+mod replacements;
 mod three_way;
 
 pub use details::{ConflictDetail, ConflictSide};

@@ -97,13 +97,9 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         let text = std::io::read_to_string(std::io::stdin()).context("failed to read stdin")?;
         arguments.target.text = Some(text.trim_end_matches(['\r', '\n']).to_owned());
     }
-    let server = arguments
-        .server
-        .as_deref()
-        .map(|server| ServerConfig::from_environment(Some(server)));
     let mut redactor = Redactor {
         arguments: &arguments,
-        server: server.transpose()?,
+        server: ServerConfig::find(arguments.server.as_deref())?,
         blob_ranges: BTreeSet::new(),
         report: Report::default(),
     };
