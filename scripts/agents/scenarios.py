@@ -1,0 +1,152 @@
+#!/usr/bin/env python3
+"""Checks cdg's links under the real agents. `scripts/test-agents` isolates and runs it."""
+
+import argparse
+import contextlib
+import json
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from scripted_model import Reply, ScriptedModel, ToolCall
+from workspace import Programs, Workspace
+
+RATE_PATCH = "*** Begin Patch\n*** Update File: tax.py\n@@\n-RATE = 7\n+RATE = 9\n*** End Patch\n"
+SCRIPTED_PATCH = ToolCall("exec", f"await tools.apply_patch({json.dumps(RATE_PATCH)})")
+
+
+def create_write(path: str) -> ToolCall:
+    return ToolCall("Write", {"file_path": path, "content": f"content of {path}\n"})
+
+
+def create_shell_reply(text: str, command: str, is_background: bool = False) -> Reply:
+    arguments = {"command": command, "run_in_background": is_background}
+    return Reply(text, (ToolCall("Bash", arguments),))
+
+
+def check_claude_edits_survive_git(workspace: Workspace) -> None:
+    edit = ToolCall("Edit", {"file_path": "tax.py", "old_string": "7", "new_string": "9"})
+    prompt = workspace.run_claude(
+        Reply("I will look.", (ToolCall("Read", {"file_path": "tax.py"}),)),
+        # The first call ends before the model has streamed the second.
+        Reply("Two changes.", (edit, create_write("notes.md")), delay_seconds=3),
+        create_shell_reply("One more.", "echo LIMIT >> tax.py; false"),
+    )
+    workspace.run_claude(
+        create_shell_reply("Away.", "git stash -u"), create_shell_reply("Back.", "git stash pop")
+    )
+    workspace.assert_link("tax.py:1:8", "exact", "Edit", "Two changes.", prompt)
+    workspace.assert_link("notes.md:1:1", "exact", "Write", "Two changes.", prompt)
+    workspace.assert_link("tax.py:2:1", "inferred", "echo LIMIT", "One more.", prompt)
+
+
+def check_claude_background_command(workspace: Workspace) -> None:
+    producer = "until [ -e ../go ]; do sleep 0.1; done; echo LATE >> tax.py; touch ../done"
+    prompt = workspace.run_claude(
+        create_shell_reply("In the background.", producer, is_background=True),
+        create_shell_reply("Meanwhile.", "touch ../go; until [ -e ../done ]; do sleep 0.1; done"),
+    )
+    workspace.assert_link("tax.py:2:1", "inferred", "echo LATE", "In the background.", prompt)
+    assert workspace.list_roles("task-notification") == []
+
+
+def check_claude_subagents(workspace: Workspace) -> None:
+    tasks = {
+        path: workspace.model.add_script(Reply("Mine.", (create_write(path),)), Reply("Report."))
+        for path in ["first.md", "second.md"]
+    }
+    calls = [ToolCall("Agent", {"description": path, "prompt": tasks[path]}) for path in tasks]
+    prompt = workspace.run_claude(
+        Reply("Splitting up.", tuple(calls)),
+        Reply("They are running."),
+        Reply("Summing up.", (create_write("summary.md"),)),
+    )
+    for path, task in tasks.items():
+        workspace.assert_link(f"{path}:1:1", "exact", path, "Mine.", task, "Splitting up.", prompt)
+    workspace.assert_link("summary.md:1:1", "exact", "Write", "Summing up.", prompt)
+    assert workspace.list_roles("Report.") == ["assistant", "assistant"]
+
+
+def check_codex_scripts(workspace: Workspace) -> None:
+    command = ToolCall("exec", 'await tools.exec_command({cmd: "echo LIMIT >> tax.py"})')
+    prompt = workspace.run_codex(Reply("A patch.", (SCRIPTED_PATCH,)), Reply("A line.", (command,)))
+    workspace.assert_link("tax.py:1:8", "exact", "apply_patch", "A patch.", prompt)
+    workspace.assert_link("tax.py:2:1", "inferred", "echo LIMIT", "A line.", prompt)
+
+
+def check_codex_commands(workspace: Workspace) -> None:
+    commands = {
+        "A patch in a command.": f"apply_patch <<'END'\n{RATE_PATCH}END",
+        "An ignored file.": "name=keys; echo swordfish | dd of=$name.loc''al",
+    }
+    replies = [Reply(key, (ToolCall("exec_command", {"cmd": commands[key]}),)) for key in commands]
+    prompt = workspace.run_codex(*replies, model="gpt-5.5")
+    workspace.assert_link("tax.py:1:8", "exact", "apply_patch", "A patch in a command.", prompt)
+    assert (workspace.root / "keys.local").read_text() == "swordfish\n"
+    assert workspace.list_roles("swordfish") == []
+
+
+def check_codex_subagent(workspace: Workspace) -> None:
+    task = workspace.model.add_script(Reply("Mine.", (SCRIPTED_PATCH,)))
+    spawn = ToolCall("spawn_agent", {"task_name": "rate", "message": task}, "collaboration")
+    wait = ToolCall("wait_agent", {"timeout_ms": 120_000}, "collaboration")
+    prompt = workspace.run_codex(Reply("Splitting up.", (spawn,)), Reply("Waiting.", (wait,)))
+    texts = ["apply_patch", "Mine.", task, "Splitting up.", prompt]
+    workspace.assert_link("tax.py:1:8", "exact", *texts)
+
+
+SCENARIOS = [
+    check_claude_edits_survive_git,
+    check_claude_background_command,
+    check_claude_subagents,
+    check_codex_scripts,
+    check_codex_commands,
+    check_codex_subagent,
+]
+
+
+def run_scenario(programs: Programs, check: Callable[[Workspace], None], has_watcher: bool) -> None:
+    with contextlib.ExitStack() as stack:
+        home = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        model = stack.enter_context(ScriptedModel())
+        threading.Thread(target=model.serve_forever).start()
+        stack.callback(model.shutdown)
+        workspace = Workspace(programs, home.resolve(), model)
+        if has_watcher:
+            stack.callback(stack.enter_context(workspace.start_watcher()).kill)
+        check(workspace)
+        warnings = workspace.run_cdg("status")["warnings"]
+        assert warnings == [], warnings
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    for option in ["--cdg", "--claude", "--codex"]:
+        parser.add_argument(option, required=True, metavar="PATH")
+    parser.add_argument("names", nargs="*", default=[""], help="substrings of scenario names")
+    arguments = parser.parse_args()
+    if len(socket.if_nameindex()) != 1:
+        sys.exit("the agents must run in a network namespace that has only a loopback interface")
+    subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
+    programs = Programs(arguments.cdg, arguments.claude, arguments.codex)
+    checks = [check for check in SCENARIOS if any(map(check.__name__.count, arguments.names))]
+    failure_count = 0
+    for check in checks:
+        for has_watcher in [False, True]:
+            print(f"{check.__name__}, {has_watcher=}", flush=True)
+            try:
+                run_scenario(programs, check, has_watcher)
+            except (AssertionError, OSError, subprocess.SubprocessError):
+                traceback.print_exc()
+                failure_count += 1
+    print(f"{failure_count} of {2 * len(checks)} runs failed")
+    sys.exit(failure_count > 0 or not checks)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,101 @@
+"""A git checkout with cdg's hooks, and a home directory that points both agents at one model."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from scripted_model import Json, Reply, ScriptedModel
+
+TIMEOUT_SECONDS = 300
+CODEX_CONFIG = """
+approval_policy = "never"
+sandbox_mode = "workspace-write"
+model_provider = "scripted"
+model_providers.scripted = {{ name = "scripted", wire_api = "responses", base_url = "{url}/v1" }}
+projects."{root}".trust_level = "trusted"
+"""
+
+
+@dataclass
+class Programs:
+    cdg: str
+    claude: str
+    codex: str
+
+
+class Workspace:
+    def __init__(self, programs: Programs, home: Path, model: ScriptedModel) -> None:
+        self.programs = programs
+        self.model = model
+        self.root = home / "shop"
+        url = f"http://127.0.0.1:{model.server_port}"
+        self.environment = {
+            "HOME": str(home),
+            "TMPDIR": str(home / "tmp"),
+            "PATH": "/usr/bin:/bin",
+            "SHELL": "/bin/bash",
+            "USER": "joelle",
+            "ANTHROPIC_BASE_URL": url,
+            "ANTHROPIC_API_KEY": "unused",
+            "CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC": "1",
+        }
+        for name in ["shop", "tmp", ".codex"]:
+            (home / name).mkdir()
+        (home / ".codex/config.toml").write_text(CODEX_CONFIG.format(url=url, root=self.root))
+        (home / ".gitconfig").write_text("[user]\nname = Joelle\nemail = joelle@example.com\n")
+        (self.root / "tax.py").write_text("RATE = 7\n")
+        (self.root / ".gitignore").write_text("*.local\n")
+        self.run_program("sh", "-c", "git init -q && git add -A && git commit -qm start")
+        self.run_cdg("init", "--thread", "shop/tax")
+        self.run_cdg("hook", "install")
+
+    def run_program(self, *arguments: str) -> str:
+        result = subprocess.run(
+            arguments,
+            cwd=self.root,
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+        assert result.returncode == 0, result
+        return result.stdout
+
+    def run_cdg(self, *arguments: str) -> Json:
+        result: Json = json.loads(self.run_program(self.programs.cdg, *arguments, "--json"))
+        return result
+
+    def start_watcher(self) -> subprocess.Popen[bytes]:
+        command = [self.programs.cdg, "watch"]
+        return subprocess.Popen(
+            command, cwd=self.root, env=self.environment, stdout=subprocess.DEVNULL
+        )
+
+    def run_claude(self, *replies: Reply) -> str:
+        """Returns the prompt."""
+        prompt = self.model.add_script(*replies)
+        options = ["--permission-mode=acceptEdits", "--allowedTools=Agent,Bash,Edit,Read,Write"]
+        self.run_program(self.programs.claude, "--print", prompt, *options)
+        return prompt
+
+    def run_codex(self, *replies: Reply, model: str | None = None) -> str:
+        """Returns the prompt."""
+        prompt = self.model.add_script(*replies)
+        options = ["--dangerously-bypass-hook-trust", *([f"--model={model}"] if model else [])]
+        self.run_program(self.programs.codex, "exec", *options, prompt)
+        return prompt
+
+    def assert_link(self, location: str, certainty: str, *expected_texts: str) -> None:
+        """`expected_texts` has a substring of each message, from the cause to the prompt."""
+        blame = self.run_cdg("blame", location)
+        texts = [message["text"] for message in blame["messages"]]
+        assert len(texts) == len(expected_texts), (location, texts)
+        assert all(map(str.__contains__, texts, expected_texts)), (location, texts)
+        assert (blame["certainty"], blame["messages"][-1]["role"]) == (certainty, "user"), blame
+
+    def list_roles(self, text: str) -> list[str]:
+        """Lists the role of each message that contains `text`."""
+        messages = self.run_cdg("log", "--all", "--grep", text)["messages"]
+        return [message["role"] for message in messages]
