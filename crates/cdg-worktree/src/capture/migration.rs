@@ -73,8 +73,9 @@ fn replace_page_checksums(connection: &Connection, path: &Path) -> Result<()> {
             ))
         },
     )?;
+    // Without its fingerprint, each directory is listed again, which finds its ignored files.
     Ok(connection.execute_batch(&format!(
-        "UPDATE directories SET record = append_checksum(path, record);
+        "UPDATE directories SET record = append_checksum(path, CAST(zeroblob(8) || substr(record, 9) AS BLOB));
          UPDATE properties SET value = append_checksum(key, value);
          UPDATE spool SET observation = append_checksum('{ENTRY_KEY}', observation);
          UPDATE spool SET text = append_checksum('{ENTRY_KEY}', text) WHERE typeof(text) = 'blob';
@@ -85,7 +86,7 @@ fn replace_page_checksums(connection: &Connection, path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use crate::capture::database::Database;
-    use crate::disk::scan::Scope;
+    use crate::disk::index::DirectoryRecord;
     use crate::hooks::event::EventKind;
 
     /// Release 0.1 wrote a prompt, a changed file and a closing hook to the fixture's log.
@@ -120,7 +121,9 @@ mod tests {
             assert!(
                 matches!(&call.get_event().unwrap().kind, EventKind::ToolEnd(call) if call.paths == ["tax.py"])
             );
-            assert_eq!(database.read_directories(&Scope::All).unwrap().len(), 1);
+            let root =
+                DirectoryRecord::decode(&database.read_directory("").unwrap().unwrap()).unwrap();
+            assert_eq!(Vec::from_iter(root.files.keys()), ["n.txt", "tax.py"]);
         }
     }
 

@@ -3,7 +3,7 @@
 //! The spool keeps each intermediate state of a file, so two tool calls that edit one file stay
 //! distinct although no watcher runs. The `record` module turns the spool into deltas.
 
-mod checksum;
+pub mod checksum;
 pub mod database;
 pub mod event_files;
 mod file_rules;

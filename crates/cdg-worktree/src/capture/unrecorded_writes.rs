@@ -9,6 +9,7 @@ use std::io::{ErrorKind, Read};
 use std::path::Path;
 
 use super::Capture;
+use super::index_editor::IndexEditor;
 use crate::diff::{is_word_character, list_words};
 use crate::disk::handle::Metadata;
 use crate::disk::{join_path, split_path};
@@ -59,7 +60,12 @@ impl Capture {
                         if time_ms >= start_time_ms
                             && (is_named || may_hold_input(&absolute, input, filter)) =>
                     {
-                        return Ok(Some(path));
+                        // `cdg add` or git may have added the file since a scan noted it.
+                        let is_indexed =
+                            IndexEditor::new(&self.database).get_entry(&path)?.is_some();
+                        if !is_indexed || self.is_ignored(&path)? {
+                            return Ok(Some(path));
+                        }
                     }
                     Err(error) if error.kind() == ErrorKind::NotFound => {
                         self.database.remove_ignored_path(&path)?

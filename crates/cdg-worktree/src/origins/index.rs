@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use cdg_delta::BlobId;
 use cdg_graph::Frontier;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Params, params};
+use rusqlite::{Connection, OptionalExtension, Params, params};
 use serde::{Deserialize, Serialize};
 
 use super::TracedSpan;
 use super::matching::Lines;
-use crate::error::{Error, IoContext, Result};
+use crate::capture::checksum::{append_checksum, remove_checksum};
+use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 
 const RETENTION_MS: u64 = 30 * DAY_MS;
@@ -66,23 +67,7 @@ pub struct OriginIndex {
 }
 
 impl OriginIndex {
-    /// Replaces a damaged index by an empty one.
     pub fn open(path: &Path) -> Result<Self> {
-        match Self::open_existing(path) {
-            Err(Error::Database(error))
-                if matches!(
-                    error.sqlite_error_code(),
-                    Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt)
-                ) =>
-            {
-                std::fs::remove_file(path).add_context("remove", path)?;
-                Self::open_existing(path)
-            }
-            result => result,
-        }
-    }
-
-    fn open_existing(path: &Path) -> Result<Self> {
         let connection = Connection::open(path)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.execute_batch(SCHEMA)?;
@@ -109,7 +94,7 @@ impl OriginIndex {
                 path,
                 hash_text(lines.text),
                 *time_ms as i64,
-                encode_json(&version)
+                append_checksum("", encode_json(&version))
             ];
             let id = transaction.prepare_cached(sql)?.insert(values)?;
             let mut statement =
@@ -155,7 +140,7 @@ impl OriginIndex {
             .connection
             .prepare_cached("SELECT record FROM versions WHERE id = ?")?;
         let record: Vec<u8> = statement.query_row([id], |row| row.get(0))?;
-        decode_json(&record, "the origin index")
+        decode_json(&remove_checksum("", record)?, "the origin index")
     }
 
     pub fn find_first_version(&self, thread: &str) -> Result<Option<VersionId>> {
@@ -195,14 +180,16 @@ impl OriginIndex {
             .prepare_cached("SELECT spans FROM imports WHERE key = ?")?;
         let spans: Option<Vec<u8>> = statement.query_row([key], |row| row.get(0)).optional()?;
         spans
-            .map(|spans| decode_json(&spans, "the origin index"))
+            .map(|spans| decode_json(&remove_checksum(key, spans)?, "the origin index"))
             .transpose()
     }
 
     pub fn write_import(&self, key: &str, thread: &str, spans: &[TracedSpan]) -> Result<()> {
         let sql = "INSERT OR REPLACE INTO imports VALUES (?, ?, ?)";
-        self.connection
-            .execute(sql, params![key, thread, encode_json(&spans)])?;
+        self.connection.execute(
+            sql,
+            params![key, thread, append_checksum(key, encode_json(&spans))],
+        )?;
         Ok(())
     }
 }

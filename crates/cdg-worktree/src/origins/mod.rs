@@ -14,6 +14,7 @@ use cdg_client::{Document, ErrorKind};
 use cdg_core::Unit;
 use cdg_delta::{CharacterId, FileId, Operation, Origin, RunHeader};
 use cdg_graph::DeltaId;
+use rusqlite::ErrorCode;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,8 @@ pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
 pub(crate) use matching::Lines;
 pub(crate) use search::{LineStatus, RECENT_EDIT_MS, Search};
 
-use crate::error::Result;
-use crate::layout::Layout;
+use crate::capture::Capture;
+use crate::error::{Error, IoContext, Result};
 use crate::other_threads::OtherThreads;
 use crate::record::IMPORT_AUTHOR;
 use crate::worktree::Worktree;
@@ -88,7 +89,6 @@ pub(crate) fn slice_spans(
 pub(crate) struct OriginSources {
     index: OriginIndex,
     threads: OtherThreads,
-    thread: Arc<str>,
 }
 
 pub(crate) struct OriginFinder<'a> {
@@ -101,22 +101,53 @@ pub(crate) struct OriginFinder<'a> {
 }
 
 impl OriginSources {
-    pub fn open(layout: &Layout) -> Result<Self> {
-        Ok(Self {
-            index: OriginIndex::open(&layout.get_repository_directory().join("origins.sqlite"))?,
-            threads: OtherThreads::new(layout),
-            thread: layout.get_thread().into(),
-        })
-    }
-
-    pub fn create_finder<'a>(&'a mut self, document: &'a mut Document) -> OriginFinder<'a> {
-        OriginFinder {
-            index: &self.index,
-            thread: self.thread.clone(),
-            document,
-            other_threads: &mut self.threads,
-            import_depth: 0,
+    /// Calls `run` with `document` and the sources in `cache`, which it opens if necessary. A
+    /// damaged index is replaced by an empty one.
+    pub fn use_finder<T>(
+        cache: &mut Option<Self>,
+        capture: &Capture,
+        document: &mut Document,
+        mut run: impl FnMut(&mut OriginFinder<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let layout = capture.get_layout();
+        let path = layout.get_repository_directory().join("origins.sqlite");
+        let mut try_run = || {
+            let mut sources = match cache.take() {
+                Some(sources) => sources,
+                None => Self {
+                    index: OriginIndex::open(&path)?,
+                    threads: OtherThreads::new(layout),
+                },
+            };
+            let value = run(&mut OriginFinder {
+                index: &sources.index,
+                thread: layout.get_thread().into(),
+                document,
+                other_threads: &mut sources.threads,
+                import_depth: 0,
+            })?;
+            *cache = Some(sources);
+            Ok(value)
+        };
+        match try_run() {
+            Err(error) if is_index_damage(&error) => {
+                let message = "the origin index was damaged, so earlier text may lose its origin";
+                capture.get_database().add_warning(message, 1)?;
+                std::fs::remove_file(&path).add_context("remove", &path)?;
+                try_run()
+            }
+            result => result,
         }
+    }
+}
+
+fn is_index_damage(error: &Error) -> bool {
+    match error {
+        Error::Database(error) => matches!(
+            error.sqlite_error_code(),
+            None | Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt)
+        ),
+        error => matches!(error, Error::CorruptValue(_)),
     }
 }
 
@@ -129,11 +160,12 @@ impl Worktree {
         offset: u64,
         length: Option<u64>,
     ) -> Result<Vec<TracedSpan>> {
-        let mut sources = OriginSources::open(self.get_layout())?;
-        let thread = sources.thread.clone();
-        sources
-            .create_finder(self.get_document())
-            .trace_text(&thread, version, path, offset, length)
+        OriginSources::use_finder(
+            &mut None,
+            &self.capture,
+            self.replica.get_document(),
+            |finder| finder.trace_text(&finder.thread.clone(), version, path, offset, length),
+        )
     }
 }
 

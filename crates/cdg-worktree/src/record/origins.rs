@@ -30,16 +30,14 @@ impl Recorder<'_> {
     /// Origins never stop an edit from being recorded, so a failure of `run` is a warning.
     fn use_origin_finder(
         &mut self,
-        run: impl FnOnce(&mut OriginFinder<'_>) -> Result<()>,
+        run: impl FnMut(&mut OriginFinder<'_>) -> Result<()>,
     ) -> Result<()> {
-        let sources = self.origin_sources.take();
-        let sources = sources.map_or_else(|| OriginSources::open(self.capture.get_layout()), Ok);
-        let result = sources.and_then(|sources| {
-            run(&mut self
-                .origin_sources
-                .insert(sources)
-                .create_finder(self.replica.get_document()))
-        });
+        let result = OriginSources::use_finder(
+            &mut self.origin_sources,
+            self.capture,
+            self.replica.get_document(),
+            run,
+        );
         result.or_else(|error| {
             let message = format!(
                 "moved or restored text may have lost its origin: {}",

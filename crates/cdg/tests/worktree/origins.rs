@@ -179,3 +179,17 @@ fn text_survives_the_restore_of_a_version() {
     checkout.run_cdg(&format!("restore --source {version} ."));
     assert_origin(&checkout, "tax.py:1:8");
 }
+
+#[test]
+fn a_damaged_index_is_reported_and_replaced() {
+    let checkout = create_edited_checkout();
+    checkout.write_file(".git/cdg/origins.sqlite", "damaged".repeat(1000));
+    checkout.run_git("stash");
+    assert!(
+        checkout
+            .run_cdg("status")
+            .contains("the origin index was damaged")
+    );
+    checkout.run_git("stash pop");
+    assert_origin(&checkout, "tax.py:1:8");
+}
