@@ -43,4 +43,16 @@ because a node with an empty disk needs it before it can read anything.
 
 ## Planted bugs
 
-MUTATIONS
+Each bug was planted in the finished code. The first two restore the behaviour before these rules.
+
+| Bug | Failed scenarios | Failed of 1,000 seeds, without liveness failures |
+| --- | --- | --- |
+| A superseded process continues without recovery | 1 | 2 |
+| Histories never diverge | 3 | 24 |
+| One divergent report discards a history | 1 | 2 |
+| A command forces a replica repeatedly | 1 | 0 |
+| A report does not wait for the sync of incarnations | 1 | 0 |
+| A demotion takes effect only when committed | 1 | 0 |
+| A learner's acknowledgement counts after its promotion, whether it arrives before or after | 1 each | 0 |
+| A replica applies entries during a transfer | 0 | 1 |
+| A later offer skips the journal | 4 | 282 |

@@ -58,4 +58,9 @@ had kept a megabyte packet alive.
 Journaling at every checkpoint of an unhealthy shard was rejected on reading: deleting the journal is an erasure, which starts a checkpoint, which would journal again.
 The rule is that the log has not been truncated for 3 s.
 
-CATCHUP
+One run each, on local processes of an optimized debug build and a shared machine:
+
+| Event | Result |
+| --- | --- |
+| A node misses 505 MB, with 1,514 MB stored | Healthy after 6 s; it received 506 MB |
+| 1.5 GiB is uploaded beside live edits while a node is down | Peak memory 604 and 534 MiB, from over 2.1 GiB |

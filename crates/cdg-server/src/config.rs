@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use cdg_client::sync::ServerConfig;
 use cdg_node::{NodeConfig, NodeId};
@@ -205,6 +206,7 @@ impl Config {
         replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
         config.host.receipt_key = self.cluster_secret.derive_receipt_key();
+        config.host.start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         for (size_mib, size_bytes) in [
             (self.limits.backlog_mib, &mut config.host.max_pending_bytes),
             (

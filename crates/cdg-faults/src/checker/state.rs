@@ -32,6 +32,8 @@ pub(super) struct StateChecker<'a> {
     texts: HashMap<FileVersion<'a>, Vec<char>>,
     /// The first answer to each read, and its store.
     answers: HashMap<(&'a str, &'a Value, ErasedMessages<'a>), (&'a Value, StoreId)>,
+    /// The `relayed_by` of each message in the stores that downloaded it.
+    uploaders: HashMap<&'a str, &'a Value>,
     pub comparison_count: usize,
 }
 
@@ -46,6 +48,18 @@ fn get_file_version<'a>(params: &'a Value, path: &'a str) -> FileVersion<'a> {
 }
 
 impl<'a> StateChecker<'a> {
+    /// The writer's store cannot know who will upload `message`, but all others must agree.
+    pub fn compare_uploader(&mut self, message: &'a Value) -> CheckResult {
+        let (id, uploader) = (get_string(&message["message"]), &message["relayed_by"]);
+        let expected = *self.uploaders.entry(id).or_insert(uploader);
+        require!(
+            Convergence,
+            uploader == expected,
+            "message {id} was relayed by {uploader} and by {expected}"
+        );
+        Ok(())
+    }
+
     /// Applies the splices of the `edit_file` write with `index` to the text at its parents.
     pub fn add_edit(&mut self, graph: &Graph<'a>, index: usize) -> CheckResult {
         let write = &graph.writes[index];
@@ -171,7 +185,7 @@ impl<'a> StateChecker<'a> {
             .or_insert((result, store));
         require!(
             Convergence,
-            result == expected,
+            result == expected || remove_uploaders(result) == remove_uploaders(expected),
             "{} returned {result}, but {expected} on store {first_store}",
             call.method
         );
@@ -280,4 +294,18 @@ pub(super) fn check_listed_texts<'a>(
         expected_texts.keys()
     );
     Ok(erased)
+}
+
+/// Removes what depends on the uploads that a store has seen, and not on its deltas.
+fn remove_uploaders(result: &Value) -> Value {
+    let mut result = result.clone();
+    let messages = result.get_mut("messages").and_then(Value::as_array_mut);
+    for message in messages
+        .into_iter()
+        .flatten()
+        .filter_map(Value::as_object_mut)
+    {
+        message.retain(|field, _| field != "relayed_by" && field != "restored_by");
+    }
+    result
 }

@@ -309,6 +309,7 @@ impl<'a> StoreChecker<'a> {
                     check_listed_texts(&self.graph, &ancestors, &result["messages"], "message")?;
                 self.check_erasures(call, result, &erased)?;
                 self.compare_last_hash(call, &erased)?;
+                self.compare_uploaders(call, result)?;
             }
             "list_comments" => {
                 let erased =
@@ -449,6 +450,14 @@ impl<'a> StoreChecker<'a> {
             }
         }
         Ok(())
+    }
+
+    fn compare_uploaders(&mut self, call: &Call, result: &'a Value) -> CheckResult {
+        let local = self.get_store(call).local.clone();
+        let local_ids = BTreeSet::from_iter(local.ones().map(|index| self.graph.writes[index].id));
+        (list_elements(&result["messages"]).iter())
+            .filter(|message| !local_ids.contains(get_string(&message["message"])))
+            .try_for_each(|message| self.state.compare_uploader(message))
     }
 
     /// A hash is comparable if the listings before and after it show the same erasures.

@@ -26,6 +26,7 @@ pub(super) async fn export_metrics(
         format_samples("counter", list_client_counters(&metrics, &context.counters)),
         format_samples("counter", list_node_counters(&metrics, &context.counters)),
         format_node_states(&metrics, &status, &context.counters),
+        format_top_uploaders(&metrics.top_uploaders),
         format_samples("gauge", list_gauges(&metrics, &status, queued_event_count)),
         format_histogram(
             "acknowledgement_latency_seconds",
@@ -347,6 +348,19 @@ fn format_node_states(
     text + &format_samples("gauge", Vec::from_iter(expiry))
 }
 
+fn format_top_uploaders(uploaders: &[(Arc<str>, u64)]) -> String {
+    let help = "Bytes of deltas from each of the users who have uploaded the most to this node";
+    let mut text = format_header("top_uploader_bytes", help, "gauge");
+    for (user, byte_count) in uploaders {
+        let user = user
+            .replace('\\', r"\\")
+            .replace('"', "\\\"")
+            .replace('\n', r"\n");
+        text += &format!("cdg_top_uploader_bytes{{user=\"{user}\"}} {byte_count}\n");
+    }
+    text
+}
+
 fn format_header(name: &str, help: &str, metric_type: &str) -> String {
     format!("# HELP cdg_{name} {help}.\n# TYPE cdg_{name} {metric_type}\n")
 }
@@ -373,4 +387,18 @@ fn format_histogram(name: &str, help: &str, histogram: &LatencyHistogram) -> Str
     text + &format!(
         "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum}\n{name}_count {count}\n"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn user_names_are_escaped() {
+        let text = format_top_uploaders(&[(r#"a\b"c"#.into(), 7)]);
+        assert_eq!(
+            text.lines().last(),
+            Some(r#"cdg_top_uploader_bytes{user="a\\b\"c"} 7"#)
+        );
+    }
 }

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use cdg_protocol::ThreadName;
+use indicatif::HumanBytes;
 use serde_json::json;
 
 use super::connection::ConnectionArguments;
@@ -58,7 +59,12 @@ pub fn run_threads_command(arguments: Arguments) -> Result<()> {
             thread.name.to_string(),
             thread.creator,
             format_time(thread.created_ms),
+            format_time(thread.last_activity_ms),
+            HumanBytes(thread.byte_count).to_string(),
         ]
     });
-    Ok(print_table(["THREAD", "CREATOR", "CREATED"], rows)?)
+    Ok(print_table(
+        ["THREAD", "CREATOR", "CREATED", "LAST ACTIVITY", "SIZE"],
+        rows,
+    )?)
 }

@@ -37,6 +37,7 @@ fn metrics_follow_uploads_refusals_and_leader_changes() {
 
     upload_message(&cluster.get_endpoint(), THREAD, "text");
     assert_eq!(sum_metric(&cluster, "cdg_uploaded_deltas_total"), 1);
+    assert!(sum_metric(&cluster, r#"cdg_top_uploader_bytes{user="admin"}"#) > 0);
     assert!(sum_metric(&cluster, "cdg_acknowledgement_latency_seconds_count") >= 1);
     Client::start(&cluster.get_endpoint().with_token("wrong"), THREAD)
         .expect_sync_error("unauthorized");
