@@ -44,48 +44,6 @@ impl Clock {
         self.label == other.label
     }
 
-    /// If `other` differs only in the counts of this clock's pair of actors, returns whether it
-    /// ends with a delta of the second of them, and its count for the remaining one.
-    #[inline]
-    pub fn match_pair(self, other: Self) -> Option<(bool, u32)> {
-        let is_second = other.own.actor != self.own.actor;
-        let other = if is_second { other.swap_pair() } else { other };
-        let is_match = (self.label == other.label)
-            & (self.own.actor == other.own.actor)
-            & (self.peer.actor == other.peer.actor);
-        is_match.then_some((
-            is_second,
-            if is_second {
-                other.own.count
-            } else {
-                other.peer.count
-            },
-        ))
-    }
-
-    /// Returns the union with `other`, for which [`Self::match_pair`] succeeds.
-    #[must_use]
-    #[inline]
-    pub fn join_matching_pair(mut self, other: Self) -> Self {
-        let other = if other.own.actor == self.own.actor {
-            other
-        } else {
-            other.swap_pair()
-        };
-        self.own.count = self.own.count.max(other.own.count);
-        self.peer.count = self.peer.count.max(other.peer.count);
-        self
-    }
-
-    #[inline]
-    fn swap_pair(self) -> Self {
-        Self {
-            own: self.peer,
-            peer: self.own,
-            ..self
-        }
-    }
-
     #[inline]
     pub(crate) fn get_count(&self, labels: &LabelArena, actor: u32) -> u32 {
         if actor == self.own.actor {

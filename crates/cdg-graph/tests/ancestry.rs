@@ -78,15 +78,11 @@ fn random_graphs_match_the_model() {
             "seed {seed}"
         );
         let mut replayed = BTreeSet::new();
-        for (index, parent_clock) in graph.sort_for_replay(model.ids.iter().copied()) {
-            let id = model.ids[index];
+        let mut order = model.ids.clone();
+        graph.sort_for_replay(&mut order, |&id| graph.get_parent_clock(id).unwrap());
+        for id in order {
             replayed.insert(id);
             assert!(replayed.is_superset(&model.ancestors[&id]), "seed {seed}");
-            assert_eq!(
-                graph.get_parent_clock(id),
-                Some(parent_clock),
-                "seed {seed}"
-            );
         }
         assert_eq!(replayed.len(), model.ids.len(), "seed {seed}");
         for _ in 0..100 {

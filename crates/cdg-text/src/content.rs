@@ -1,169 +1,236 @@
-//! The inserted characters, addressed by scalar index.
+//! The inserted characters in the order of their merge, addressed by scalar index.
+//!
+//! They are in pages of a fixed length. A page that is in the snapshot stays there: a read decodes
+//! one page at a time and keeps only the characters that it returns.
+//!
+//! ```text
+//! page = varint(byte count) lz4(UTF-8)
+//! ```
 
-use std::ops::Range;
+use cdg_delta::binary::{Reader, write_varint};
+use cdg_delta::split_at_scalar;
 
-use cdg_delta::RunBody;
+use crate::storage::{BlockData, Storage};
+use crate::text_page::{COPY_BYTES, TextPage};
+use crate::{DamagedSnapshot, Result};
 
 /// Also bounds every right depth.
 pub const MAX_CONTENT_LENGTH: u32 = 4_000_000_000;
-const NON_ASCII: u8 = 0x80;
-const RANK_INTERVAL: usize = 64;
+pub const PAGE_LENGTH: u32 = if cfg!(test) { 16 } else { 1 << 15 };
 
-/// One byte for each character. Non-ASCII characters have a marker there and are stored apart.
+enum Page {
+    Resident(TextPage),
+    Packed(BlockData),
+}
+
 #[derive(Default)]
 pub struct Content {
-    bytes: Vec<u8>,
-    non_ascii: Vec<char>,
-    /// The number of markers before each multiple of `RANK_INTERVAL`, up to the last marker.
-    ranks: Vec<u32>,
+    pages: Vec<Page>,
+    length: u32,
+    resident_bytes: usize,
+}
+
+/// The start and the length of ranges of the content, each within one page.
+#[derive(Default)]
+pub struct ContentRanges(Vec<(u32, u32)>);
+
+impl ContentRanges {
+    #[inline(always)]
+    pub fn push(&mut self, mut start: u32, mut length: u32) {
+        loop {
+            let part_length = length.min(PAGE_LENGTH - start % PAGE_LENGTH);
+            self.0.push((start, part_length));
+            if part_length == length {
+                return;
+            }
+            (start, length) = (start + part_length, length - part_length);
+        }
+    }
 }
 
 impl Content {
+    /// Returns `length` characters that are in `pages`, of which there are as many as that needs.
+    pub fn from_pages(length: u32, pages: Vec<BlockData>) -> Self {
+        Self {
+            pages: pages.into_iter().map(Page::Packed).collect(),
+            length,
+            resident_bytes: 0,
+        }
+    }
+
     pub fn get_length(&self) -> u32 {
-        assert!(
-            self.bytes.len() <= MAX_CONTENT_LENGTH as usize,
-            "a file's history inserts at most {MAX_CONTENT_LENGTH} characters"
-        );
-        self.bytes.len() as u32
+        self.length
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.bytes.len() + 4 * (self.non_ascii.len() + self.ranks.len())
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.non_ascii.clear();
-        self.ranks.clear();
-    }
-
-    pub fn reserve_bytes(&mut self, byte_count: usize) {
-        self.bytes.reserve(byte_count + 32);
-    }
-
-    /// Appends `text` and returns its scalar range.
-    #[inline]
-    pub fn append_text(&mut self, text: &str) -> Range<u32> {
-        let start = self.get_length();
-        if text.is_ascii() {
-            self.bytes.extend_from_slice(text.as_bytes());
-        } else {
-            self.append_mixed_text(text);
-        }
-        start..self.get_length()
-    }
-
-    /// As [`Self::append_text`], for the text of `body`. A few keystrokes are one copy of fixed size.
-    #[inline]
-    pub fn append_body(&mut self, body: &RunBody) -> Range<u32> {
-        let Some((chunk, length)) = body
-            .get_padded_text()
-            .filter(|(chunk, _)| is_ascii_chunk(chunk))
-        else {
-            return self.append_text(body.get_text());
-        };
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(chunk);
-        self.bytes.truncate(start + length);
-        start as u32..self.get_length()
-    }
-
-    fn append_mixed_text(&mut self, mut remaining: &str) {
-        while !remaining.is_empty() {
-            let chunks = remaining.as_bytes().chunks(32);
-            let ascii_length = chunks
-                .take_while(|chunk| chunk.is_ascii())
-                .map(<[u8]>::len)
-                .sum();
-            self.bytes
-                .extend_from_slice(&remaining.as_bytes()[..ascii_length]);
-            let mut characters = remaining[ascii_length..].chars();
-            characters
-                .by_ref()
-                .take(32)
-                .for_each(|character| self.append_character(character));
-            remaining = characters.as_str();
-        }
-    }
-
-    /// Appends the `byte_count` bytes that `fill` writes, and returns their scalar range. Returns
-    /// `None` if `fill` returns false or the bytes are not UTF-8.
-    pub fn append_utf8(
-        &mut self,
-        byte_count: usize,
-        fill: impl FnOnce(&mut [u8]) -> bool,
-    ) -> Option<Range<u32>> {
-        let start = self.bytes.len();
-        self.bytes.resize(start + byte_count, 0);
-        let is_filled = fill(&mut self.bytes[start..]);
-        if is_filled && self.bytes[start..].is_ascii() {
-            return Some(start as u32..self.get_length());
-        }
-        let text = String::from_utf8(self.bytes[start..].to_vec());
-        self.bytes.truncate(start);
-        Some(self.append_text(&text.ok().filter(|_| is_filled)?))
+        self.resident_bytes + size_of_val(&self.pages[..])
     }
 
     #[inline]
-    fn append_character(&mut self, character: char) {
-        if character.is_ascii() {
-            return self.bytes.push(character as u8);
+    pub fn append_text(&mut self, mut text: &str, storage: &Storage) -> Result<()> {
+        while !text.is_empty() {
+            let room = (PAGE_LENGTH - self.length % PAGE_LENGTH) as usize;
+            let part;
+            (part, text) = split_at_scalar(text, room).unwrap_or((text, ""));
+            let page = self.load_last_page(storage)?;
+            let (previous_length, previous_bytes) = (page.get_length(), page.get_memory_bytes());
+            page.append_text(part);
+            let (length, byte_count) = (page.get_length(), page.get_memory_bytes());
+            self.length += length - previous_length;
+            self.resident_bytes += byte_count - previous_bytes;
         }
-        self.ranks.resize(
-            self.bytes.len() / RANK_INTERVAL + 1,
-            self.non_ascii.len() as u32,
+        Ok(())
+    }
+
+    /// Returns the page of the next character.
+    #[inline]
+    fn load_last_page(&mut self, storage: &Storage) -> Result<&mut TextPage> {
+        let index = (self.length / PAGE_LENGTH) as usize;
+        if index == self.pages.len() {
+            self.pages.push(Page::Resident(TextPage::with_capacity(
+                self.length.min(PAGE_LENGTH) as usize,
+            )));
+        } else if let Page::Packed(data) = &self.pages[index] {
+            let mut page = TextPage::default();
+            self.decode_page(index, storage.read_block(data, &mut Vec::new())?, &mut page)?;
+            self.resident_bytes += page.get_memory_bytes();
+            self.pages[index] = Page::Resident(page);
+        }
+        match &mut self.pages[index] {
+            Page::Resident(page) => Ok(page),
+            Page::Packed(_) => unreachable!("the page was decoded"),
+        }
+    }
+
+    fn decode_page(&self, index: usize, bytes: &[u8], page: &mut TextPage) -> Result<()> {
+        let length = (self.length - index as u32 * PAGE_LENGTH).min(PAGE_LENGTH);
+        let mut reader = Reader::new(bytes);
+        let byte_count = reader.read_u32()?.min(length * size_of::<char>() as u32) as usize;
+        let is_valid = page.replace_text(byte_count, |buffer| {
+            let result = lz4::block::decompress_to_buffer(
+                reader.get_remaining(),
+                Some(byte_count as i32),
+                buffer,
+            );
+            result.is_ok_and(|count| count == byte_count)
+        });
+        (is_valid && page.get_length() == length)
+            .then_some(())
+            .ok_or(DamagedSnapshot)
+    }
+
+    /// Lists the stored form of each page.
+    pub fn encode_pages(&self) -> impl Iterator<Item = BlockData> {
+        let (mut text, mut buffer) = (Vec::new(), Vec::new());
+        self.pages.iter().map(move |page| match page {
+            Page::Packed(data) => data.clone(),
+            Page::Resident(page) => {
+                text.clear();
+                page.copy_text(0, page.get_length(), &mut text);
+                buffer.clear();
+                write_varint(&mut buffer, text.len() as u64);
+                let start = buffer.len();
+                buffer.resize(
+                    start + lz4::block::compress_bound(text.len()).expect("a page is small"),
+                    0,
+                );
+                let length =
+                    lz4::block::compress_to_buffer(&text, None, false, &mut buffer[start..])
+                        .expect("compression into a buffer of the LZ4 bound succeeds");
+                BlockData::Memory(bytes::Bytes::copy_from_slice(&buffer[..start + length]))
+            }
+        })
+    }
+
+    /// Returns the concatenated text of `ranges`.
+    pub fn read_text(
+        &self,
+        ContentRanges(ranges): &ContentRanges,
+        storage: &Storage,
+    ) -> Result<String> {
+        let (mut length, mut end) = (0, 0);
+        for &(start, range_length) in ranges {
+            (length, end) = (
+                length + range_length as usize,
+                end.max(start + range_length),
+            );
+        }
+        if end > self.length {
+            return Err(DamagedSnapshot);
+        }
+        let (packed_text, packed_ranges) = self.gather_packed_text(ranges, storage)?;
+        // The margin covers a few non-ASCII characters, and copies of fixed size.
+        let mut text = Vec::with_capacity(length + length / 64 + COPY_BYTES);
+        for (index, &(start, length)) in ranges.iter().enumerate() {
+            if let Page::Resident(page) = &self.pages[(start / PAGE_LENGTH) as usize] {
+                page.copy_text(start % PAGE_LENGTH, length, &mut text);
+                continue;
+            }
+            let (bytes, byte_count) = (
+                &packed_text[packed_ranges[index].0..],
+                packed_ranges[index].1,
+            );
+            let end = text.len() + byte_count;
+            match bytes.first_chunk::<COPY_BYTES>() {
+                Some(chunk) if byte_count <= COPY_BYTES => text.extend_from_slice(chunk),
+                _ => text.extend_from_slice(&bytes[..byte_count]),
+            }
+            text.truncate(end);
+        }
+        Ok(String::from_utf8(text).expect("copied text consists of whole characters"))
+    }
+
+    /// Returns the text of those of `ranges` whose pages are packed, and the byte offset and the byte
+    /// count of each in it.
+    fn gather_packed_text(
+        &self,
+        ranges: &[(u32, u32)],
+        storage: &Storage,
+    ) -> Result<(Vec<u8>, Vec<ByteRange>)> {
+        let get_page = |&(start, _): &(u32, u32)| (start / PAGE_LENGTH) as usize;
+        if storage.0.is_none()
+            || ranges
+                .iter()
+                .all(|range| matches!(self.pages[get_page(range)], Page::Resident(_)))
+        {
+            return Ok(Default::default());
+        }
+        // Until a range is copied, its entry links to the previous range of its page.
+        let (mut last_ranges, mut byte_ranges) = (
+            vec![usize::MAX; self.pages.len()],
+            Vec::with_capacity(ranges.len()),
         );
-        self.non_ascii.push(character);
-        self.bytes.push(NON_ASCII);
-    }
-
-    /// Appends the UTF-8 form of `length` characters from `start` to `output`.
-    #[inline(always)]
-    pub fn copy_text(&self, start: u32, length: u32, output: &mut Vec<u8>) {
-        let (start, length) = (start as usize, length as usize);
-        // Most pieces are short, and a copy of fixed size does not branch on the length.
-        match self.bytes[start..].first_chunk::<32>() {
-            Some(chunk) if length <= 32 && is_ascii_chunk(chunk) => {
-                let end = output.len() + length;
-                output.extend_from_slice(chunk);
-                output.truncate(end);
-            }
-            _ => self.copy_any_text(start, length, output),
+        for (index, range) in ranges.iter().enumerate() {
+            byte_ranges.push((
+                std::mem::replace(&mut last_ranges[get_page(range)], index),
+                0,
+            ));
         }
-    }
-
-    fn copy_any_text(&self, start: usize, length: usize, output: &mut Vec<u8>) {
-        let bytes = &self.bytes[start..start + length];
-        if bytes.is_ascii() {
-            return output.extend_from_slice(bytes);
-        }
-        let first_marker = start + bytes.iter().take_while(|byte| byte.is_ascii()).count();
-        let interval = first_marker / RANK_INTERVAL;
-        let preceding = &self.bytes[interval * RANK_INTERVAL..first_marker];
-        let mut rank = self.ranks[interval] as usize
-            + preceding.iter().filter(|byte| !byte.is_ascii()).count();
-        for &byte in bytes {
-            if byte.is_ascii() {
-                output.push(byte);
-            } else {
-                output.extend_from_slice(self.non_ascii[rank].encode_utf8(&mut [0; 4]).as_bytes());
-                rank += 1;
+        let pages = self
+            .pages
+            .iter()
+            .enumerate()
+            .filter_map(|(index, page)| match page {
+                Page::Packed(data) if last_ranges[index] != usize::MAX => Some((index, data)),
+                _ => None,
+            });
+        storage.prefetch_blocks(pages.clone().map(|(_, data)| data));
+        let (mut text, mut buffer, mut page) = (Vec::new(), Vec::new(), TextPage::default());
+        for (page_index, data) in pages {
+            self.decode_page(
+                page_index,
+                storage.read_block(data, &mut buffer)?,
+                &mut page,
+            )?;
+            let mut index = last_ranges[page_index];
+            while let Some(&(start, length)) = ranges.get(index) {
+                let offset = text.len();
+                page.copy_text(start % PAGE_LENGTH, length, &mut text);
+                index = std::mem::replace(&mut byte_ranges[index], (offset, text.len() - offset)).0;
             }
         }
+        Ok((text, byte_ranges))
     }
 }
 
-#[inline(always)]
-fn is_ascii_chunk(chunk: &[u8; 32]) -> bool {
-    let words = chunk
-        .as_chunks::<8>()
-        .0
-        .iter()
-        .map(|word| u64::from_ne_bytes(*word));
-    words.fold(0, |bits, word| bits | word) & u64::from_ne_bytes([NON_ASCII; 8]) == 0
-}
-
-/// Converts the output of [`Content::copy_text`].
-pub fn convert_to_string(bytes: Vec<u8>) -> String {
-    String::from_utf8(bytes).expect("copied text consists of whole characters")
-}
+type ByteRange = (usize, usize);

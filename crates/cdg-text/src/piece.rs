@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use crate::stretches::{BASE_STRETCH, NO_STRETCH};
 
-/// Keeps lengths and delta indexes within 16 bits. Small in tests, so that they cross it.
-pub const MAX_PIECE_LENGTH: u32 = if cfg!(test) { 5 } else { 1 << 14 };
+/// Leaves 3 of 16 bits for flags. Small in tests, so that they cross it.
+pub const MAX_PIECE_LENGTH: u32 = if cfg!(test) { 5 } else { (1 << 13) - 1 };
 
 /// The deltas that inserted or deleted the characters of a piece: character `k` belongs to the
 /// delta at `index + step * k` in `stretch`.
@@ -61,6 +61,30 @@ impl Stamp {
             1 - included_count,
             whole_end,
         ));
+    }
+}
+
+/// The two depths of a character; see [`Piece`].
+#[derive(Clone, Copy)]
+pub struct Depths {
+    pub right: u32,
+    pub left: u32,
+}
+
+impl Depths {
+    /// Returns the depths of a new character with the right depth `right`. It is the left child of
+    /// `next`, the following piece in its version, if both have the same left neighbor. Otherwise it is
+    /// that neighbor's right child.
+    #[inline(always)]
+    pub fn from_successor(right: u32, next: &Piece) -> Self {
+        Self {
+            right,
+            left: select_unpredictable(
+                next.right_depth == right,
+                next.left_depth.wrapping_add(1),
+                0,
+            ),
+        }
     }
 }
 
@@ -133,17 +157,6 @@ impl Piece {
         self.deletion_step = stamp.step;
     }
 
-    /// Makes this piece the left child of `next`, the following piece in its version, if both have
-    /// the same left neighbor. Otherwise it is that neighbor's right child.
-    #[inline]
-    pub fn set_left_depth(&mut self, next: &Self) {
-        self.left_depth = select_unpredictable(
-            next.right_depth == self.right_depth,
-            next.left_depth.wrapping_add(1),
-            0,
-        );
-    }
-
     /// Returns the `right_depth` of a character whose left neighbor at insertion was the last one.
     #[inline]
     pub fn get_child_depth(&self) -> u32 {
@@ -172,8 +185,8 @@ impl Piece {
             & (self.insertion_step == next.insertion_step)
             && self.insertion_stretch == next.insertion_stretch
             && self.content_start + u32::from(self.length) == next.content_start
-            && next.left_depth == 0
-            && !self.has_deletion()
+            && (next.right_depth, next.left_depth) == (self.get_child_depth(), 0)
+            && !(self.has_deletion() | next.has_deletion())
             && u32::from(self.length + next.length) <= MAX_PIECE_LENGTH;
         if is_continuation {
             self.length += next.length;
@@ -195,6 +208,49 @@ impl Piece {
         };
         self.length = length;
         suffix
+    }
+}
+
+const IS_TYPED: u16 = 1 << 15;
+
+/// Adjacent visible characters of one piece.
+#[derive(Clone, Copy, Default)]
+pub struct Slice {
+    pub content_start: u32,
+    stretch: u32,
+    index: u16,
+    /// The length, with the flag `IS_TYPED`.
+    packed_length: u16,
+}
+
+impl Slice {
+    #[inline]
+    pub fn new(insertion: Stamp, content_start: u32, range: Range<u16>) -> Self {
+        Self {
+            content_start: content_start + u32::from(range.start),
+            stretch: insertion.stretch,
+            index: insertion.shift_by(range.start).index,
+            packed_length: (range.end - range.start) | (insertion.step as u16 * IS_TYPED),
+        }
+    }
+
+    #[inline]
+    pub fn from_piece(piece: &Piece, range: Range<u16>) -> Self {
+        Self::new(piece.get_insertion(), piece.content_start, range)
+    }
+
+    #[inline]
+    pub fn get_length(&self) -> u32 {
+        (self.packed_length & !IS_TYPED).into()
+    }
+
+    #[inline]
+    pub fn get_insertion(&self) -> Stamp {
+        Stamp {
+            stretch: self.stretch,
+            index: self.index,
+            step: (self.packed_length / IS_TYPED) as i8,
+        }
     }
 }
 

@@ -1,172 +1,145 @@
-//! Queues runs until a read needs them, and reports damage that the read finds.
+//! The runs that wait for their merge, grouped into linear segments.
 
-use std::ops::Range;
-
-use bytes::Bytes;
+use cdg_delta::RunBody;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
 
-use crate::{BlockSource, Fragment, MergedWeave, Span, SpliceRun, TextChange};
+use crate::content::MAX_CONTENT_LENGTH;
+use crate::patch::{Composer, Patch};
+use crate::stretches::MAX_STRETCH_LENGTH;
 
-/// A stored block is missing or malformed. The weave must be dropped and rebuilt from its deltas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a file's snapshot is damaged")]
-pub struct DamagedSnapshot;
+/// A segment takes no further run once it has this much text, so that lengths stay far below 2^32.
+const MAX_SEGMENT_BYTES: usize = 1 << 24;
+/// The allocations of a run's body.
+const RUN_OVERHEAD_BYTES: usize = 128;
+/// A shorter segment takes less time to compose than its patch takes to store.
+const MIN_PREPARED_EDIT_COUNT: u32 = if cfg!(test) { 2 } else { 8 };
 
-type Result<T> = std::result::Result<T, DamagedSnapshot>;
-
-/// Every version of one file.
-pub struct Weave {
-    merged: MergedWeave,
-    runs: Vec<SpliceRun>,
-    end_sequences: FxHashMap<ActorId, u32>,
-    delta_count: u64,
-    character_count: u32,
-    queued_bytes: usize,
+/// A run of `count` splices on the weave's file.
+#[derive(Clone, Debug)]
+pub struct SpliceRun {
+    pub id: DeltaId,
+    pub count: u32,
+    pub body: RunBody,
 }
 
-impl Weave {
-    pub fn new(base_text: &str) -> Self {
-        Self::from_merged(MergedWeave::new(base_text))
+/// Runs of one actor, between which it merged nothing. They fit in one stretch.
+pub struct Segment {
+    pub runs: SmallVec<[SpliceRun; 1]>,
+    pub parent_clock: Clock,
+    pub edit_count: u32,
+    text_bytes: u32,
+    /// The patch for a file that is long enough, if it was composed in advance.
+    patch: Option<Box<Patch>>,
+}
+
+impl Segment {
+    pub fn get_id(&self) -> DeltaId {
+        self.runs[0].id
     }
 
-    fn from_merged(merged: MergedWeave) -> Self {
-        Self {
-            runs: Vec::new(),
-            end_sequences: FxHashMap::default(),
-            delta_count: merged.get_delta_count(),
-            character_count: merged.get_character_count(),
-            queued_bytes: 0,
-            merged,
+    pub fn get_end_sequence(&self) -> u32 {
+        let last = &self.runs[self.runs.len() - 1];
+        last.id.sequence + last.count
+    }
+
+    /// Sets `patch` to the effect of the segment on a file of `file_length` characters.
+    #[inline]
+    pub fn take_patch(&mut self, composer: &mut Composer, file_length: u32, patch: &mut Patch) {
+        match self.patch.take() {
+            Some(prepared) if prepared.min_file_length <= file_length => *patch = *prepared,
+            _ => composer.compose(&self.runs, file_length, patch),
         }
     }
+}
 
-    pub fn decode_snapshot(source: Box<dyn BlockSource>, has_base_text: bool) -> Result<Self> {
-        MergedWeave::decode_snapshot(source, has_base_text)
-            .map(Self::from_merged)
-            .or(Err(DamagedSnapshot))
+#[derive(Default)]
+pub struct RunQueue {
+    /// Ancestors first.
+    pub segments: Vec<Segment>,
+    last_segments: FxHashMap<ActorId, u32>,
+    /// The segments before this index have not changed since the last preparation.
+    prepared_count: usize,
+    pub character_count: u32,
+    pub byte_count: usize,
+}
+
+impl RunQueue {
+    pub fn get_actor_count(&self) -> usize {
+        self.last_segments.len()
     }
 
-    pub fn queue_run(&mut self, _graph: &Graph, run: SpliceRun) {
-        self.end_sequences
-            .insert(run.id.actor, run.id.sequence + run.count);
-        self.delta_count += u64::from(run.count);
+    pub fn get_end_sequence(&self, actor: ActorId) -> Option<u32> {
+        Some(self.segments[*self.last_segments.get(&actor)? as usize].get_end_sequence())
+    }
+
+    #[inline]
+    pub fn push_run(&mut self, graph: &Graph, run: SpliceRun) {
+        let parent_clock = graph
+            .get_parent_clock(run.id)
+            .expect("the graph has the run");
         self.character_count += run.body.get_text().chars().count() as u32;
-        self.queued_bytes += size_of_val(&run) + run.body.get_byte_count();
-        self.runs.push(run);
-    }
-
-    pub fn get_end_sequence(&self, actor: ActorId) -> u32 {
-        self.end_sequences
-            .get(&actor)
-            .copied()
-            .unwrap_or_else(|| self.merged.tree.stretches.get_end_sequence(actor))
-    }
-
-    pub fn get_delta_count(&self) -> u64 {
-        self.delta_count
-    }
-
-    pub fn get_character_count(&self) -> u32 {
-        self.character_count
-    }
-
-    pub fn get_queued_bytes(&self) -> usize {
-        self.queued_bytes
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        self.merged.get_memory_bytes() + self.queued_bytes
-    }
-
-    pub fn get_total_bytes(&self) -> usize {
-        self.merged.get_total_bytes() + self.queued_bytes
-    }
-
-    pub fn is_within_graph(&self, graph: &Graph) -> bool {
-        self.merged.is_within_graph(graph)
-    }
-
-    fn read_merged<T>(
-        &mut self,
-        graph: &Graph,
-        read: impl FnOnce(&mut MergedWeave) -> T,
-    ) -> Result<T> {
-        if std::mem::take(&mut self.queued_bytes) > 0 {
-            self.merged
-                .merge_runs(graph, &std::mem::take(&mut self.runs));
+        if run.count <= MAX_STRETCH_LENGTH {
+            return self.push_short_run(parent_clock, run);
         }
-        let value = read(&mut self.merged);
-        self.merged
-            .check_intact()
-            .map(|()| value)
-            .or(Err(DamagedSnapshot))
+        let starts = (0..run.count).step_by(MAX_STRETCH_LENGTH as usize);
+        let get_count = |start: u32| (run.count - start).min(MAX_STRETCH_LENGTH);
+        for (start, body) in starts
+            .clone()
+            .zip(run.body.split_splices(starts.map(get_count)))
+        {
+            let (id, count) = (run.id.advance_by(start), get_count(start));
+            self.push_short_run(
+                parent_clock.advance_by(start),
+                SpliceRun { id, count, body },
+            );
+        }
     }
 
-    pub fn encode_snapshot(&mut self, graph: &Graph) -> Result<Vec<Bytes>> {
-        self.read_merged(graph, |weave| weave.encode_snapshot())?
-            .or(Err(DamagedSnapshot))
+    #[inline]
+    fn push_short_run(&mut self, parent_clock: Clock, run: SpliceRun) {
+        let (edit_count, text_bytes) = (
+            run.body.get_edit_count().clamp(1, run.count as usize) as u32,
+            run.body.get_text().len(),
+        );
+        self.byte_count += size_of::<Segment>() + RUN_OVERHEAD_BYTES + run.body.get_byte_count();
+        let index = self.last_segments.entry(run.id.actor).or_insert(u32::MAX);
+        if let Some(segment) = self.segments.get_mut(*index as usize)
+            && let distance = run.id.sequence - segment.get_id().sequence
+            && segment.parent_clock.advance_by(distance) == parent_clock
+            && distance + run.count <= MAX_STRETCH_LENGTH
+            && segment.text_bytes as usize + text_bytes <= MAX_SEGMENT_BYTES
+        {
+            self.byte_count -= segment
+                .patch
+                .take()
+                .map_or(0, |patch| patch.get_memory_bytes());
+            self.prepared_count = self.prepared_count.min(*index as usize);
+            segment.edit_count += edit_count;
+            segment.text_bytes += text_bytes as u32;
+            return segment.runs.push(run);
+        }
+        *index = self.segments.len() as u32;
+        self.segments.push(Segment {
+            runs: smallvec![run],
+            parent_clock,
+            edit_count,
+            text_bytes: text_bytes as u32,
+            patch: None,
+        });
     }
 
-    pub fn list_invalid_deltas(&mut self, graph: &Graph) -> Result<Vec<DeltaId>> {
-        self.read_merged(graph, |weave| weave.list_invalid_deltas().to_vec())
-    }
-
-    pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> Result<u32> {
-        self.read_merged(graph, |weave| weave.get_length(graph, clock))
-    }
-
-    pub fn read_text(&mut self, graph: &Graph, clock: Clock) -> Result<String> {
-        self.read_merged(graph, |weave| weave.read_text(graph, clock))
-    }
-
-    pub fn visit_spans(
-        &mut self,
-        graph: &Graph,
-        clock: Clock,
-        range: Range<u32>,
-        visit: impl FnMut(Span),
-    ) -> Result<()> {
-        self.read_merged(graph, |weave| weave.visit_spans(graph, clock, range, visit))
-    }
-
-    pub fn visit_fragments(
-        &mut self,
-        graph: &Graph,
-        clock: Clock,
-        visit: impl FnMut(Fragment<'_>),
-    ) -> Result<()> {
-        self.read_merged(graph, |weave| weave.visit_fragments(graph, clock, visit))
-    }
-
-    pub fn visit_changed_fragments(
-        &mut self,
-        graph: &Graph,
-        clock: Clock,
-        base: Clock,
-        is_boundary: impl Fn(Span) -> bool,
-        visit: impl FnMut(Fragment<'_>),
-    ) -> Result<()> {
-        self.read_merged(graph, |weave| {
-            weave.visit_changed_fragments(graph, clock, base, is_boundary, visit)
-        })
-    }
-
-    pub fn diff_versions(
-        &mut self,
-        graph: &Graph,
-        from: Clock,
-        to: Clock,
-    ) -> Result<Vec<TextChange>> {
-        self.read_merged(graph, |weave| weave.diff_versions(graph, from, to))
-    }
-
-    pub fn map_anchors(
-        &mut self,
-        graph: &Graph,
-        anchors: &[(Clock, u32)],
-        to: Clock,
-    ) -> Result<Vec<Option<(u32, bool)>>> {
-        self.read_merged(graph, |weave| weave.map_anchors(graph, anchors, to))
+    /// Composes the patches of the new segments.
+    pub fn prepare_patches(&mut self) {
+        let (mut composer, mut patch) = (Composer::default(), Patch::default());
+        let start = std::mem::replace(&mut self.prepared_count, self.segments.len());
+        for segment in &mut self.segments[start..] {
+            if segment.patch.is_none() && segment.edit_count >= MIN_PREPARED_EDIT_COUNT {
+                composer.compose(&segment.runs, MAX_CONTENT_LENGTH, &mut patch);
+                self.byte_count += patch.get_memory_bytes();
+                segment.patch = Some(Box::new(patch.clone()));
+            }
+        }
     }
 }

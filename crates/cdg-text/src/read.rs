@@ -2,16 +2,13 @@
 
 use std::ops::Range;
 
-use cdg_delta::DecodeError;
+use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 
-use crate::MergedWeave;
-use crate::content::{Content, convert_to_string};
-use crate::piece::{DeletionLists, Piece, Stamp};
-use crate::snapshot::BlockList;
+use crate::content::ContentRanges;
+use crate::piece::{DeletionLists, Piece, Slice, Stamp};
 use crate::stretches::{BASE_STRETCH, Stretches};
-use crate::tree::{ChangedLeaf, PieceTree};
-use crate::view::Slice;
+use crate::{Result, Weave};
 
 /// Adjacent characters and the deltas that inserted them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,27 +61,25 @@ fn get_span(stretches: &Stretches, slice: Slice) -> Span {
     }
 }
 
-impl MergedWeave {
+impl Weave {
     /// Returns the number of Unicode scalar values at `clock`.
-    pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> u32 {
-        if let Some(length) = self.map_blocks(graph, clock, BlockList::compute_length) {
-            return length;
-        }
-        self.prepare_read(graph, clock);
-        self.view
-            .as_ref()
-            .map_or_else(|| self.tree.get_text_length(), |view| view.length)
+    pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> Result<u32> {
+        self.select_version(graph, clock)?;
+        Ok(self.tree.get_text_length())
     }
 
-    pub fn read_text(&mut self, graph: &Graph, clock: Clock) -> String {
-        if let Some(text) = self.map_blocks(graph, clock, BlockList::read_text) {
-            return text;
-        }
-        let mut text = Vec::with_capacity(self.get_length(graph, clock) as usize + 32);
-        self.visit_slices(graph, clock, 0..u32::MAX, |_, content, slice| {
-            content.copy_text(slice.content_start, slice.get_length(), &mut text);
-        });
-        convert_to_string(text)
+    pub fn read_text(&mut self, graph: &Graph, clock: Clock) -> Result<String> {
+        self.read_range(graph, clock, 0..u32::MAX)
+    }
+
+    /// Returns the characters of `clock` that are in `range`.
+    pub fn read_range(&mut self, graph: &Graph, clock: Clock, range: Range<u32>) -> Result<String> {
+        self.select_version(graph, clock)?;
+        let mut ranges = ContentRanges::default();
+        self.tree.visit_slices(range, |_, slice| {
+            ranges.push(slice.content_start, slice.get_length())
+        })?;
+        self.content.read_text(&ranges, &self.tree.storage)
     }
 
     /// Visits the visible characters in `range`, in order. Spans are not maximal.
@@ -94,35 +89,10 @@ impl MergedWeave {
         clock: Clock,
         range: Range<u32>,
         mut visit: impl FnMut(Span),
-    ) {
-        let result = self.map_blocks(graph, clock, |blocks, stretches| {
-            blocks.visit_slices(stretches, range.clone(), |slice| {
-                visit(get_span(stretches, slice))
-            })
-        });
-        if result.is_none() {
-            self.visit_slices(graph, clock, range, |tree, _, slice| {
-                visit(get_span(&tree.stretches, slice))
-            });
-        }
-    }
-
-    #[inline]
-    fn visit_slices(
-        &mut self,
-        graph: &Graph,
-        clock: Clock,
-        range: Range<u32>,
-        mut visit: impl FnMut(&PieceTree, &Content, Slice),
-    ) {
-        let range = range.start..range.end.min(self.get_length(graph, clock));
-        match &self.view {
-            _ if range.is_empty() => {}
-            Some(view) => view.visit_slices(range, |slice| visit(&self.tree, &self.content, slice)),
-            None => self
-                .tree
-                .visit_slices(range, |tree, slice| visit(tree, &self.content, slice)),
-        }
+    ) -> Result<()> {
+        self.select_version(graph, clock)?;
+        self.tree
+            .visit_slices(range, |tree, slice| visit(get_span(&tree.stretches, slice)))
     }
 
     /// Visits the characters that are inserted at `clock`, deleted ones included, in order.
@@ -131,114 +101,86 @@ impl MergedWeave {
         graph: &Graph,
         clock: Clock,
         mut visit: impl FnMut(Fragment<'_>),
-    ) {
-        self.select_version(graph, clock);
-        visit_piece_fragments(
-            &self.tree.stretches,
-            &self.tree.deletions,
-            0,
-            self.tree.list_pieces(),
-            &mut visit,
-        );
+    ) -> Result<()> {
+        self.select_version(graph, clock)?;
+        let (tree, mut offset) = (&self.tree, 0);
+        tree.list_leaves(0).try_for_each(|leaf| {
+            tree.map_pieces(leaf, |pieces, deletions| {
+                offset =
+                    visit_piece_fragments(&tree.stretches, deletions, offset, pieces, &mut visit)
+            })
+        })
     }
 
-    /// As [`Self::visit_fragments`], but may skip text that is far from the characters that the
-    /// deltas outside `base` inserted or deleted. On both sides of each such character, the visit
-    /// reaches at least to a visible span that satisfies `is_boundary`.
+    /// As [`Self::visit_fragments`].
     pub fn visit_changed_fragments(
         &mut self,
         graph: &Graph,
         clock: Clock,
-        base: Clock,
-        is_boundary: impl Fn(Span) -> bool,
-        mut visit: impl FnMut(Fragment<'_>),
-    ) {
-        let result =
-            self.map_changed_blocks(graph, base, clock, |blocks, stretches, _, indexes| {
-                let indexes =
-                    blocks.expand_blocks(&indexes, &stretches.counts, |piece, range| {
-                        is_boundary(get_span(stretches, Slice::from_piece(piece, range)))
-                    })?;
-                for (offset, pieces) in blocks.list_blocks(indexes) {
-                    visit_piece_fragments(
-                        stretches,
-                        &blocks.deletions,
-                        offset,
-                        pieces.iter(),
-                        &mut visit,
-                    );
-                }
-                Ok(())
-            });
-        if result.is_some() {
-            return;
-        }
-        self.select_version(graph, clock);
-        let changed_leaves = self.tree.list_changed_leaves(graph, base);
-        let leaves = self
-            .tree
-            .expand_leaves(changed_leaves, |tree, piece, range| {
-                is_boundary(get_span(&tree.stretches, Slice::from_piece(piece, range)))
-            });
-        for (leaf, offset) in leaves {
-            visit_piece_fragments(
-                &self.tree.stretches,
-                &self.tree.deletions,
-                offset,
-                self.tree.list_leaf_pieces(leaf),
-                &mut visit,
-            );
-        }
+        _base: Clock,
+        _is_boundary: impl Fn(Span) -> bool,
+        visit: impl FnMut(Fragment<'_>),
+    ) -> Result<()> {
+        self.visit_fragments(graph, clock, visit)
     }
 
-    /// Calls `read` with the snapshot's blocks at `to`, the counts of `from`, and the blocks that
-    /// differ. Returns `None` if the tree must be used instead.
-    fn map_changed_blocks<T>(
+    /// Returns the changes that turn the text at `from` into the text at `to`.
+    pub fn diff_versions(
         &mut self,
         graph: &Graph,
         from: Clock,
         to: Clock,
-        read: impl FnOnce(&mut BlockList, &Stretches, &[u16], Vec<usize>) -> Result<T, DecodeError>,
-    ) -> Option<T> {
-        let from_counts =
-            self.map_blocks(graph, from, |_, stretches| Ok(stretches.counts.clone()))?;
-        self.map_blocks(graph, to, |blocks, stretches| {
-            let indexes = blocks.load_changed_blocks(stretches, &from_counts)?;
-            indexes
-                .map(|indexes| read(blocks, stretches, &from_counts, indexes))
-                .transpose()
-        })?
-    }
-
-    /// Returns the changes that turn the text at `from` into the text at `to`.
-    pub fn diff_versions(&mut self, graph: &Graph, from: Clock, to: Clock) -> Vec<TextChange> {
-        let changes = self.map_changed_blocks(
-            graph,
-            from,
-            to,
-            |blocks, stretches, from_counts, indexes| {
-                let compare_piece = |piece: &Piece| {
-                    let [old, new] = [from_counts, &stretches.counts]
-                        .map(|counts| blocks.deletions.get_visible_range(piece, counts));
-                    (*piece, old, new)
-                };
-                let leaves = blocks
-                    .list_blocks(indexes)
-                    .map(|(offset, pieces)| ChangedLeaf {
-                        start: offset + 1,
-                        pieces: pieces.iter().map(compare_piece).collect(),
-                    });
-                Ok(collect_changes(leaves, &blocks.content))
-            },
-        );
-        if let Some(changes) = changes {
-            return changes;
+    ) -> Result<Vec<TextChange>> {
+        self.select_version(graph, from)?;
+        let tree = &mut self.tree;
+        let (mut leaves, mut old_ranges) = (Vec::new(), Vec::new());
+        for leaf in tree.list_changed_leaves(graph, to)? {
+            tree.map_pieces(tree.get_leaf(leaf), |pieces, deletions| {
+                leaves.push((leaf, old_ranges.len()..old_ranges.len() + pieces.len()));
+                old_ranges.extend(
+                    pieces
+                        .iter()
+                        .map(|piece| deletions.get_visible_range(piece, &tree.stretches.counts)),
+                )
+            })?;
         }
-        self.select_version(graph, from);
-        collect_changes(
-            self.tree.select_version_with_changes(graph, to),
-            &self.content,
-        )
+        tree.select_version_with(graph, to, |_| {})?;
+        let mut collector = ChangeCollector::default();
+        for (first_leaf, indexes) in leaves {
+            collector.offset = tree.compute_leaf_offset(tree.get_leaf(first_leaf));
+            // The selection may have expanded the leaf into several.
+            let (mut leaves, mut old_ranges) =
+                (tree.list_leaves(first_leaf), old_ranges[indexes].iter());
+            while old_ranges.len() > 0
+                && let Some(leaf) = leaves.next()
+            {
+                tree.map_pieces(leaf, |pieces, deletions| {
+                    for (piece, old) in pieces.iter().zip(&mut old_ranges) {
+                        collector.add_piece(
+                            piece,
+                            old.clone(),
+                            deletions.get_visible_range(piece, &tree.stretches.counts),
+                        );
+                    }
+                })?;
+            }
+        }
+        let text = self.content.read_text(&collector.inserted, &tree.storage)?;
+        let mut remaining_text = &text[..];
+        let changes = collector
+            .changes
+            .into_iter()
+            .map(|(offset, delete_count, insert_count)| {
+                let text;
+                (text, remaining_text) = split_at_scalar(remaining_text, insert_count as usize)
+                    .expect("the text has all insertions");
+                TextChange {
+                    offset,
+                    delete_count,
+                    text: text.to_owned(),
+                }
+            });
+        Ok(changes.collect())
     }
 
     /// Follows characters, each given as a version and an offset, to the version `to`. Returns for
@@ -249,38 +191,39 @@ impl MergedWeave {
         graph: &Graph,
         anchors: &[(Clock, u32)],
         to: Clock,
-    ) -> Vec<Option<(u32, bool)>> {
-        let locate_anchor = |&(clock, offset): &(Clock, u32)| {
-            self.select_version(graph, clock);
-            (offset < self.tree.get_text_length()).then(|| {
-                let (position, range) = self.tree.seek_character(offset + 1);
-                (position, range.start)
-            })
-        };
-        let characters: Vec<_> = anchors.iter().map(locate_anchor).collect();
-        self.select_version(graph, to);
-        let map_character = |character: Option<(_, u16)>| {
-            let (position, index) = character?;
-            let range = self.tree.get_visible_range(position);
-            let preceding_count = index.clamp(range.start, range.end) - range.start;
+    ) -> Result<Vec<Option<(u32, bool)>>> {
+        let mut characters = Vec::with_capacity(anchors.len());
+        for &(clock, offset) in anchors {
+            let is_in_range = offset < self.get_length(graph, clock)?;
+            characters.push(
+                is_in_range
+                    .then(|| self.tree.seek_character(offset + 1))
+                    .transpose()?,
+            );
+        }
+        self.select_version(graph, to)?;
+        let map_character = |character: Option<(_, Range<u16>)>| {
+            let (position, Range { start, .. }) = character?;
+            let offset = self.tree.scan_offsets().compute_offset(position, start) - 1;
             Some((
-                self.tree.compute_offset(position) - 1 + u32::from(preceding_count),
-                range.contains(&index),
+                offset,
+                self.tree.get_visible_range(position).contains(&start),
             ))
         };
-        characters.into_iter().map(map_character).collect()
+        Ok(characters.into_iter().map(map_character).collect())
     }
 }
 
-fn visit_piece_fragments<'a>(
+/// Visits the fragments of `pieces`, which start at `offset`. Returns the offset after them.
+fn visit_piece_fragments(
     stretches: &Stretches,
     deletions: &DeletionLists,
     mut offset: u32,
-    pieces: impl Iterator<Item = &'a Piece>,
+    pieces: &[Piece],
     visit: &mut impl FnMut(Fragment<'_>),
-) {
+) -> u32 {
     let mut deleters = Vec::new();
-    for piece in pieces {
+    for piece in pieces.iter().filter(|piece| !piece.is_sentinel()) {
         let inserted_length = piece.get_inserted_length(&stretches.counts);
         let mut start = 0;
         while start < inserted_length {
@@ -318,44 +261,49 @@ fn visit_piece_fragments<'a>(
             start += length;
         }
     }
+    offset
 }
 
-fn collect_changes(
-    changed_leaves: impl IntoIterator<Item = ChangedLeaf>,
-    content: &Content,
-) -> Vec<TextChange> {
-    let mut changes: Vec<(u32, u32, Vec<u8>)> = Vec::new();
-    let mut change_end = None;
-    for leaf in changed_leaves {
-        let mut offset = leaf.start;
-        for (piece, old, new) in leaf.pieces {
-            let mut bounds = [old.start, old.end, new.start, new.end];
-            bounds.sort_unstable();
-            for (start, length) in bounds
-                .windows(2)
-                .map(|pair| (pair[0], u32::from(pair[1] - pair[0])))
-            {
-                let (was_visible, is_visible) = (old.contains(&start), new.contains(&start));
-                let end = offset + if is_visible { length } else { 0 };
-                if was_visible != is_visible && length > 0 {
-                    if change_end.replace(end) != Some(offset) {
-                        changes.push((offset - 1, 0, Vec::new()));
-                    }
-                    let (_, delete_count, text) = changes.last_mut().expect("a change was pushed");
-                    if is_visible {
-                        content.copy_text(piece.content_start + u32::from(start), length, text);
-                    } else {
-                        *delete_count += length;
-                    }
+#[derive(Default)]
+struct ChangeCollector {
+    /// The text offset, the delete count and the insert count of each change.
+    changes: Vec<(u32, u32, u32)>,
+    inserted: ContentRanges,
+    /// The tree offset of the next piece at the new version.
+    offset: u32,
+}
+
+impl ChangeCollector {
+    /// Adds `piece`, whose visible characters change from `old` to `new`.
+    #[inline]
+    fn add_piece(&mut self, piece: &Piece, old: Range<u16>, new: Range<u16>) {
+        if old == new {
+            return self.offset += new.len() as u32;
+        }
+        let mut bounds = [old.start, old.end, new.start, new.end];
+        bounds.sort_unstable();
+        for &[start, end] in bounds.array_windows() {
+            let (length, is_visible) = (u32::from(end - start), new.contains(&start));
+            if old.contains(&start) != is_visible && length > 0 {
+                let offset = self.offset - 1;
+                if self
+                    .changes
+                    .last()
+                    .is_none_or(|&(start, _, insert_count)| start + insert_count != offset)
+                {
+                    self.changes.push((offset, 0, 0));
                 }
-                offset = end;
+                let (_, delete_count, insert_count) =
+                    self.changes.last_mut().expect("a change was pushed");
+                if is_visible {
+                    self.inserted
+                        .push(piece.content_start + u32::from(start), length);
+                    *insert_count += length;
+                } else {
+                    *delete_count += length;
+                }
             }
+            self.offset += if is_visible { length } else { 0 };
         }
     }
-    let convert_change = |(offset, delete_count, text)| TextChange {
-        offset,
-        delete_count,
-        text: convert_to_string(text),
-    };
-    changes.into_iter().map(convert_change).collect()
 }

@@ -16,6 +16,12 @@ pub const RESERVED_STRETCH_COUNT: usize = 2;
 
 pub const MAX_STRETCH_LENGTH: u32 = if cfg!(test) { 12 } else { u16::MAX as u32 };
 
+/// New deltas continue their actor's stretch if that has touched at most this many leaves. Live
+/// co-editing selects a version at almost every run boundary, so these stretches must stay small.
+const MAX_CONTINUED_LEAF_COUNT: usize = 1;
+/// Up to this many actors are looked up one by one, instead of from the difference of two versions.
+const MAX_SCANNED_ACTOR_COUNT: usize = if cfg!(test) { 4 } else { 16 };
+
 /// The persistent part of a stretch.
 #[derive(Clone, Copy)]
 pub struct Stretch {
@@ -47,7 +53,10 @@ struct ActorStretches {
     started_counts: [u32; 2],
 }
 
+#[derive(Default)]
 pub struct Stretches {
+    /// Whether a stored piece may belong to the base text.
+    has_base_text: bool,
     stretches: Vec<Stretch>,
     /// For each stretch, the number of its deltas in the selected version.
     pub counts: Vec<u16>,
@@ -60,9 +69,10 @@ pub struct Stretches {
     is_swapped: bool,
 }
 
-impl Default for Stretches {
-    fn default() -> Self {
+impl Stretches {
+    pub fn new(has_base_text: bool) -> Self {
         Self {
+            has_base_text,
             stretches: vec![
                 Stretch {
                     start: DeltaId::new(ActorId(0), 0),
@@ -72,23 +82,21 @@ impl Default for Stretches {
             ],
             counts: vec![0, 1],
             touches: vec![SmallVec::new(); RESERVED_STRETCH_COUNT],
-            actors: FxHashMap::default(),
-            clock: Clock::default(),
-            alternate_counts: Vec::new(),
-            alternate_clock: Clock::default(),
-            is_swapped: false,
+            ..Self::default()
         }
     }
-}
 
-impl Stretches {
+    /// Returns the stretches that a stored stamp may name.
+    pub fn get_valid_range(&self) -> std::ops::Range<u32> {
+        BASE_STRETCH + u32::from(!self.has_base_text)..self.counts.len() as u32
+    }
+
     pub fn list_stretches(&self) -> &[Stretch] {
         &self.stretches
     }
 
-    /// Returns whether no delta is merged.
-    pub fn is_empty(&self) -> bool {
-        self.actors.is_empty()
+    pub fn list_actors(&self) -> impl Iterator<Item = ActorId> {
+        self.actors.keys().copied()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -104,7 +112,7 @@ impl Stretches {
 
     /// Returns the actor's latest stretch.
     #[inline]
-    pub fn find_last_stretch(&self, actor: ActorId) -> Option<u32> {
+    fn find_last_stretch(&self, actor: ActorId) -> Option<u32> {
         self.actors.get(&actor)?.stretches.last().copied()
     }
 
@@ -136,48 +144,35 @@ impl Stretches {
         number
     }
 
-    /// Adds `count` deltas from `id` to the selected version and returns the index of the first.
-    /// They join `*stretch`, the actor's latest, if it has room and has touched at most
-    /// `max_leaf_count` leaves. Otherwise `*stretch` becomes a new one.
-    #[inline(always)]
-    pub fn append_deltas(
-        &mut self,
-        stretch: &mut u32,
-        id: DeltaId,
-        count: u32,
-        max_leaf_count: usize,
-    ) -> u16 {
-        let mut index = id.sequence - self.stretches[*stretch as usize].start.sequence;
-        if *stretch == NO_STRETCH
-            || index + count > MAX_STRETCH_LENGTH
-            || self.touches[*stretch as usize].len() > max_leaf_count
-        {
-            *stretch = self.start_stretch(id);
-            index = 0;
-        }
-        self.stretches[*stretch as usize].length = (index + count) as u16;
-        self.counts[*stretch as usize] = (index + count) as u16;
-        index as u16
-    }
-
-    #[inline(never)]
-    fn start_stretch(&mut self, start: DeltaId) -> u32 {
-        self.actors.entry(start.actor).or_default().started_counts[usize::from(self.is_swapped)] +=
-            1;
-        self.add_stretch(Stretch { start, length: 0 })
+    /// Adds `count` deltas from `id`, whose parents are the selected version, to that version. Returns
+    /// their stretch and the index of the first.
+    #[inline]
+    pub fn append_deltas(&mut self, id: DeltaId, count: u32) -> (u32, u16) {
+        let is_continued = |&number: &u32| {
+            id.sequence + count - self.stretches[number as usize].start.sequence
+                <= MAX_STRETCH_LENGTH
+                && self.touches[number as usize].len() <= MAX_CONTINUED_LEAF_COUNT
+        };
+        let number = self
+            .find_last_stretch(id.actor)
+            .filter(is_continued)
+            .unwrap_or_else(|| {
+                self.actors.entry(id.actor).or_default().started_counts
+                    [usize::from(self.is_swapped)] += 1;
+                self.add_stretch(Stretch {
+                    start: id,
+                    length: 0,
+                })
+            });
+        let stretch = &mut self.stretches[number as usize];
+        let index = id.sequence - stretch.start.sequence;
+        stretch.length = (index + count) as u16;
+        (self.counts[number as usize], self.clock) = (stretch.length, self.clock.advance_by(count));
+        (number, index as u16)
     }
 
     pub fn get_clock(&self) -> Clock {
         self.clock
-    }
-
-    /// Records that `clock` describes the version after [`Self::append_deltas`].
-    pub fn set_clock(&mut self, clock: Clock) {
-        self.clock = clock;
-    }
-
-    pub fn get_alternate_clock(&self) -> Clock {
-        self.alternate_clock
     }
 
     pub fn get_alternate_counts(&self) -> &[u16] {
@@ -258,7 +253,7 @@ impl Stretches {
         };
         // The difference from the empty version has every actor of the thread, not only of this file.
         if !clock.is_near(previous_clock)
-            && (self.actors.len() <= 4 || previous_clock == Clock::default())
+            && (self.actors.len() <= MAX_SCANNED_ACTOR_COUNT || previous_clock == Clock::default())
         {
             for (&id, actor) in &mut self.actors {
                 update_actor(actor, graph.get_included_count(clock, id));

@@ -29,27 +29,29 @@ impl<'a> Translator<'a> {
         let (id, count) = (run.header.id, run.header.get_delta_count());
         let weave = self.weaves.entry(name).or_insert_with(|| Weave::new(""));
         let (mut ids, mut next_ids) = (VecDeque::new(), FxHashMap::default());
-        weave.visit_fragments(&self.graph, self.graph.get_parent_clock(id)?, |fragment| {
-            let (span, is_visible) = (fragment.span, fragment.deleters.is_empty());
-            let origin = span.origin.expect("the weave has no base text");
-            let indexes = 0..span.length * u32::from(is_visible);
-            if span.is_typed {
-                ids.extend(indexes.map(|index| self.first_ids[&origin.advance_by(index)]));
-            } else {
-                let next_id = next_ids
-                    .entry(origin)
-                    .or_insert_with(|| self.first_ids[&origin]);
-                ids.extend(indexes.map(|index| next_id.inc(index as i32)));
-                *next_id = next_id.inc(span.length as i32);
-            }
-        });
-        weave.merge_runs(
+        weave
+            .visit_fragments(&self.graph, self.graph.get_parent_clock(id)?, |fragment| {
+                let (span, is_visible) = (fragment.span, fragment.deleters.is_empty());
+                let origin = span.origin.expect("the weave has no base text");
+                let indexes = 0..span.length * u32::from(is_visible);
+                if span.is_typed {
+                    ids.extend(indexes.map(|index| self.first_ids[&origin.advance_by(index)]));
+                } else {
+                    let next_id = next_ids
+                        .entry(origin)
+                        .or_insert_with(|| self.first_ids[&origin]);
+                    ids.extend(indexes.map(|index| next_id.inc(index as i32)));
+                    *next_id = next_id.inc(span.length as i32);
+                }
+            })
+            .ok()?;
+        weave.queue_run(
             &self.graph,
-            &[SpliceRun {
+            SpliceRun {
                 id,
                 count,
                 body: run.body.clone(),
-            }],
+            },
         );
         Some(ids)
     }

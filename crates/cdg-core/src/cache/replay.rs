@@ -204,9 +204,13 @@ impl<S: Source> Document<S> {
     /// not affect. Call it during a large download. Returns whether there was any work.
     pub fn prepare_merges(&mut self) -> Result<bool> {
         let (mut files, mut cost) = (FxHashMap::<FileId, DeltaId>::default(), 0);
-        let mut end = self.index.runs.get_next_number();
+        let (mut end, mut previous_actor) = (self.index.runs.get_next_number(), None);
         for (number, run) in self.index.runs.list_records(self.next_unprepared_run) {
-            if cost >= STEP_COST {
+            // Extending a segment composes it again, so a step does not end between two runs of one actor.
+            if previous_actor.replace(run.get_id().actor) != Some(run.get_id().actor)
+                && cost >= STEP_COST
+                || cost >= 2 * STEP_COST
+            {
                 end = number;
                 break;
             }
@@ -233,7 +237,8 @@ impl<S: Source> Document<S> {
             .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs)?;
-        for cached in weaves {
+        for mut cached in weaves {
+            cached.weave.prepare_merge();
             let byte_count = cached.get_memory_bytes();
             self.weaves.insert(cached.file, cached, byte_count);
         }

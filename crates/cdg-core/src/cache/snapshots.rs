@@ -41,6 +41,12 @@ fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> B
     Bytes::copy_from_slice(hasher.finalize().as_bytes())
 }
 
+fn list_blocks(snapshot: cdg_text::Snapshot) -> Result<Vec<Bytes>, DamagedSnapshot> {
+    (0..snapshot.get_block_count())
+        .map(|index| snapshot.get_block(index).ok_or(DamagedSnapshot))
+        .collect()
+}
+
 fn estimate_replay_cost(record: &FileRecord) -> u64 {
     let is_near =
         |left: &RunNumber, right: &RunNumber| left.get_distance(*right) < CHUNK_RECORD_COUNT;
@@ -114,7 +120,15 @@ impl<S: Source> Document<S> {
         let encoded = map_items(
             std::mem::take(weaves),
             self.options.is_parallel,
-            |mut cached| (cached.weave.encode_snapshot(&index.graph), cached),
+            |mut cached| {
+                (
+                    cached
+                        .weave
+                        .encode_snapshot(&index.graph)
+                        .and_then(list_blocks),
+                    cached,
+                )
+            },
         );
         let mut snapshots = Vec::new();
         for (blocks, cached) in encoded {
@@ -135,7 +149,10 @@ impl<S: Source> Document<S> {
     /// in memory if the source cannot store that.
     pub(super) fn spill_weave(&mut self, cached: &mut CachedWeave) -> Result<(), DamagedSnapshot> {
         let (file, base) = (cached.file, cached.base);
-        let result = cached.weave.encode_snapshot(&self.index.graph);
+        let result = cached
+            .weave
+            .encode_snapshot(&self.index.graph)
+            .and_then(list_blocks);
         let mut blocks = result.inspect_err(|_| self.reject_snapshot(file))?;
         blocks.push(compute_fingerprint(&self.index, file, base));
         let (name, root) = (file.to_string(), blocks[0].clone());
@@ -174,7 +191,10 @@ impl<S: Source> Document<S> {
         let files = files.into_iter().take(max_count);
         let mut weaves = Vec::from_iter(files.filter_map(|(_, file)| self.weaves.remove(file)));
         let result = self.save_weaves(&mut weaves).map(|()| weaves.len());
-        self.cache_weaves(weaves);
+        // A weave that is loaded from its snapshot takes far less memory.
+        if result.is_err() {
+            self.cache_weaves(weaves);
+        }
         result
     }
 

@@ -167,11 +167,6 @@ impl<S: Source> Document<S> {
         self.find_scoped_message(external_id, scope)
     }
 
-    /// As [`Self::find_message_by_external_id`] on all branches. A failed read is a miss.
-    pub fn find_external_message(&mut self, external_id: &str) -> Option<DeltaId> {
-        self.find_scoped_message(external_id, None).ok()?
-    }
-
     pub(crate) fn find_scoped_message(
         &mut self,
         external_id: &str,

@@ -9,9 +9,8 @@ mod append;
 mod bounds;
 
 use std::cmp::Reverse;
-use std::hash::BuildHasher;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::append::LastMerge;
@@ -24,6 +23,8 @@ use crate::{ActorId, DeltaId, Frontier};
 const MAX_JOINED_CLOCK_COUNT: usize = 256;
 /// Up to this many groups of segments replay in arrival order, which needs no traversal.
 const MAX_UNORDERED_GROUP_COUNT: usize = 16;
+/// Scanning this many groups takes about as long as one change to a distant version.
+const MAX_SCANNED_GROUPS_PER_ITEM: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {
@@ -295,12 +296,6 @@ impl Graph {
         Some(segment.get_clock(number, id.sequence))
     }
 
-    /// Returns a key that is close for deltas whose actors last merged similar versions.
-    pub fn get_fork_key(&self, id: DeltaId) -> Option<impl Ord + use<>> {
-        let (_, segment) = self.find_segment(id)?;
-        Some((segment.start_depth, segment.latest_parent_group))
-    }
-
     pub fn get_arrival(&self, id: DeltaId) -> Option<Arrival> {
         let (_, segment) = self.find_segment(id)?;
         Some(Arrival {
@@ -309,83 +304,51 @@ impl Graph {
         })
     }
 
-    /// Reorders `ids`, in which ancestors come first, so that branches also stay together. Returns
-    /// the index in `ids` and the parent clock of each. Unknown IDs are omitted.
-    pub fn sort_for_replay(
-        &self,
-        ids: impl Iterator<Item = DeltaId>,
-    ) -> impl Iterator<Item = (usize, Clock)> {
-        struct Entry {
-            rank: u32,
-            index: u32,
-            actor: u32,
-            sequence: u32,
-            segment: u32,
+    /// Reorders `items`, in which ancestors come first, so that neighbors have similar parents: branches
+    /// stay together, and follow each other in the order of their latest ancestors outside `items`.
+    /// `get_clock` returns the result of [`Self::get_parent_clock`] for an item's first delta.
+    pub fn sort_for_replay<T: Copy>(&self, items: &mut [T], get_clock: impl Fn(&T) -> Clock) {
+        if items.len() <= 2 {
+            return;
         }
-        // IDs mostly ascend within an actor, so each search starts where the actor's last one ended.
-        let mut hints = [(usize::MAX, 0); 64];
-        let mut entries = Vec::with_capacity(ids.size_hint().0);
-        for (index, id) in ids.enumerate() {
-            let (actor, segment) = &mut hints[FxBuildHasher.hash_one(id.actor) as usize % 64];
-            if self
-                .chains
-                .get(*actor)
-                .is_none_or(|chain| chain.actor != id.actor)
-            {
-                let Some(&number) = self.actor_numbers.get(&id.actor) else {
-                    continue;
-                };
-                *actor = number as usize;
-            }
-            let chain = &self.chains[*actor];
-            if id.sequence < chain.length {
-                *segment = chain.find_segment_from(*segment, id.sequence);
-                entries.push(Entry {
-                    rank: chain.segments[*segment].group,
-                    index: index as u32,
-                    actor: *actor as u32,
-                    sequence: id.sequence,
-                    segment: *segment as u32,
-                });
-            }
-        }
-        if entries
-            .chunk_by(|left, right| left.rank == right.rank)
-            .nth(MAX_UNORDERED_GROUP_COUNT)
-            .is_some()
-        {
-            let (first, last) = entries.iter().fold((u32::MAX, 0), |(first, last), entry| {
-                (entry.rank.min(first), entry.rank.max(last))
-            });
+        // Sequence numbers ascend within an actor, so each search starts where the actor's last one ended.
+        let mut hints = [0; 64];
+        let mut entries = Vec::from_iter(items.iter().map(|item| {
+            let Prefix { actor, count } = get_clock(item).own;
+            let (chain, segment) = (
+                &self.chains[actor as usize],
+                &mut hints[actor as usize % 64],
+            );
+            *segment = chain.find_segment_from(*segment, count);
+            (u64::from(chain.segments[*segment].group), *item)
+        }));
+        let group_count = entries.chunk_by(|left, right| left.0 == right.0).count();
+        if group_count > MAX_UNORDERED_GROUP_COUNT {
+            let groups = entries.iter().map(|&(group, _)| group as u32);
+            let (first, last) = (
+                groups.clone().fold(u32::MAX, u32::min),
+                groups.fold(0, u32::max),
+            );
             let order = self.groups.get_order(first, last);
-            entries
-                .iter_mut()
-                .for_each(|entry| entry.rank = order.get_rank(entry.rank));
+            let is_sparse = (last - first) as usize > group_count * MAX_SCANNED_GROUPS_PER_ITEM;
+            let bases = if is_sparse {
+                Vec::new()
+            } else {
+                self.groups.list_latest_ancestors(first, last)
+            };
+            for (key, _) in &mut entries {
+                let base = bases
+                    .get(*key as usize - first as usize)
+                    .copied()
+                    .unwrap_or(0);
+                *key = u64::from(base) << 32 | u64::from(order.get_rank(*key as u32));
+            }
         }
-        entries.sort_by_key(|entry| entry.rank);
-        entries.into_iter().map(|entry| {
-            let segment = &self.chains[entry.actor as usize].segments[entry.segment as usize];
-            (
-                entry.index as usize,
-                segment.get_clock(entry.actor, entry.sequence),
-            )
-        })
-    }
-
-    /// Returns, for each of the non-empty `clock`'s pair of actors, the first ID that it lacks.
-    pub fn get_pair_ends(&self, clock: Clock) -> [DeltaId; 2] {
-        [clock.own.actor, clock.peer.actor].map(|actor| {
-            DeltaId::new(
-                self.chains[actor as usize].actor,
-                clock.get_count(&self.labels, actor),
-            )
-        })
-    }
-
-    /// Returns whether `clock` includes the delta whose parent clock is `parent_clock`.
-    #[inline]
-    pub fn includes_successor(&self, clock: Clock, parent_clock: Clock) -> bool {
-        parent_clock.own.count < clock.get_count(&self.labels, parent_clock.own.actor)
+        entries.sort_by_key(|&(key, _)| key);
+        items
+            .iter_mut()
+            .zip(entries)
+            .for_each(|(item, entry)| *item = entry.1);
     }
 
     #[inline]

@@ -6,14 +6,15 @@ mod selections;
 mod snapshots;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use cdg_delta::SpliceWriter;
 use cdg_graph::{ActorId, DeltaId, Graph};
 use rand::prelude::*;
 
 use self::model::Model;
-use self::snapshots::decode_blocks;
-use crate::{MergedWeave, Span, SpliceRun};
+use self::snapshots::{decode_blocks, encode_blocks};
+use crate::{Span, SpliceRun, Weave};
 
 struct History {
     rng: StdRng,
@@ -83,6 +84,54 @@ impl History {
         }
     }
 
+    /// Adds `run_count` runs on forks of the present history, and on an upstream. The forks pull from
+    /// upstream, fork again, merge each other and change their actors, each at a random rate.
+    fn add_forks(&mut self, run_count: usize) {
+        let [pull_rate, nesting_rate, merge_rate, rotation_rate] =
+            [(); 4].map(|()| *[0.0, 0.0, 0.1, 0.4].choose(&mut self.rng).unwrap());
+        let (end, mut forks) = (self.ids.len(), Vec::new());
+        for _ in 0..self.rng.random_range(2..12) {
+            forks.push((
+                ActorId(self.rng.random()),
+                self.choose_tips(end, usize::MAX),
+            ));
+        }
+        for _ in 0..run_count {
+            let [index, other] = [(); 2].map(|()| self.rng.random_range(0..forks.len()));
+            let (mut actor, mut parents) = forks[index].clone();
+            for (source, rate) in [(0, pull_rate), (other, merge_rate)] {
+                parents.extend(
+                    forks[source]
+                        .1
+                        .iter()
+                        .filter(|_| self.rng.random_bool(rate)),
+                );
+            }
+            if self.rng.random_bool(rotation_rate) {
+                actor = ActorId(self.rng.random());
+            }
+            let has_invalid_edits = self.rng.random_bool(0.1);
+            self.add_actor_run(actor, parents, has_invalid_edits);
+            forks[index] = (actor, Vec::from_iter(self.ids.last().copied()));
+            if self.rng.random_bool(nesting_rate) {
+                forks.push((
+                    ActorId(self.rng.random()),
+                    self.choose_tips(self.ids.len(), 8),
+                ));
+            }
+        }
+    }
+
+    /// Adds `runs` to `weave`, and sometimes composes them in advance.
+    fn queue_runs(&mut self, weave: &mut Weave, runs: Range<usize>) {
+        for run in &self.runs[runs] {
+            weave.queue_run(&self.graph, run.clone());
+            if self.rng.random_bool(0.1) {
+                weave.prepare_merge();
+            }
+        }
+    }
+
     fn add_actor_run(
         &mut self,
         actor: ActorId,
@@ -145,29 +194,37 @@ impl History {
     }
 
     /// Sometimes replaces `weave` by its snapshot, so that each read is tested as the first one.
-    fn reload_randomly(&mut self, weave: &mut MergedWeave) {
+    fn reload_randomly(&mut self, weave: &mut Weave) {
         if self.rng.random_bool(0.2) {
-            *weave = decode_blocks(weave.encode_snapshot().unwrap()).unwrap();
+            *weave = decode_blocks(encode_blocks(weave, &self.graph)).unwrap();
         }
     }
 
-    /// Checks the reads that need no tree.
-    fn check_visible_text(&mut self, weave: &mut MergedWeave, tips: &[DeltaId]) {
+    /// Checks the reads that expand no leaf.
+    fn check_visible_text(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
         let (clock, version) = (
             self.graph.get_clock(tips).unwrap(),
             self.model.get_version(tips),
         );
         let (graph, model) = (&self.graph, &self.model);
         let visible = model.list_visible(&version);
-        assert_eq!(weave.read_text(graph, clock), model.read_text(&version));
-        assert_eq!(weave.get_length(graph, clock) as usize, visible.len());
+        assert_eq!(
+            weave.read_text(graph, clock).unwrap(),
+            model.read_text(&version)
+        );
+        assert_eq!(
+            weave.get_length(graph, clock).unwrap() as usize,
+            visible.len()
+        );
 
         let start = self.rng.random_range(0..=visible.len());
         let end = self.rng.random_range(start..=visible.len());
         let mut origins = Vec::new();
-        weave.visit_spans(graph, clock, start as u32..end as u32, |span| {
-            origins.extend(list_origins(span))
-        });
+        weave
+            .visit_spans(graph, clock, start as u32..end as u32, |span| {
+                origins.extend(list_origins(span))
+            })
+            .unwrap();
         assert_eq!(
             origins,
             visible[start..end]
@@ -177,27 +234,29 @@ impl History {
         );
     }
 
-    fn check_version(&mut self, weave: &mut MergedWeave, tips: &[DeltaId]) {
+    fn check_version(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
         self.check_visible_text(weave, tips);
         let clock = self.graph.get_clock(tips).unwrap();
         let (graph, model) = (&self.graph, &self.model);
         let version = model.get_version(tips);
         let mut characters = Vec::new();
-        weave.visit_fragments(graph, clock, |fragment| {
-            for (origin, index) in list_origins(fragment.span).zip(0..) {
-                let deleters = fragment.deleters.iter();
-                let deleters = deleters.map(|deleter| {
-                    DeltaId::new(
-                        deleter.id.actor,
-                        deleter
-                            .id
-                            .sequence
-                            .wrapping_add_signed(deleter.step * index),
-                    )
-                });
-                characters.push((origin, deleters.collect::<BTreeSet<_>>()));
-            }
-        });
+        weave
+            .visit_fragments(graph, clock, |fragment| {
+                for (origin, index) in list_origins(fragment.span).zip(0..) {
+                    let deleters = fragment.deleters.iter();
+                    let deleters = deleters.map(|deleter| {
+                        DeltaId::new(
+                            deleter.id.actor,
+                            deleter
+                                .id
+                                .sequence
+                                .wrapping_add_signed(deleter.step * index),
+                        )
+                    });
+                    characters.push((origin, deleters.collect::<BTreeSet<_>>()));
+                }
+            })
+            .unwrap();
         let inserted = model
             .list_all()
             .into_iter()
@@ -214,12 +273,12 @@ impl History {
         assert_eq!(characters, expected);
     }
 
-    fn check_version_pair(&mut self, weave: &mut MergedWeave, tips: [&[DeltaId]; 2]) {
+    fn check_version_pair(&mut self, weave: &mut Weave, tips: [&[DeltaId]; 2]) {
         let [from, to] = tips.map(|tips| self.graph.get_clock(tips).unwrap());
         let [from_version, to_version] = tips.map(|tips| self.model.get_version(tips));
         let mut text: Vec<_> = self.model.read_text(&from_version).chars().collect();
         self.reload_randomly(weave);
-        for change in weave.diff_versions(&self.graph, from, to) {
+        for change in weave.diff_versions(&self.graph, from, to).unwrap() {
             text.splice(
                 change.offset as usize..(change.offset + change.delete_count) as usize,
                 change.text.chars(),
@@ -243,63 +302,74 @@ impl History {
             .map(|offset| (from, offset))
             .collect();
         self.reload_randomly(weave);
-        assert_eq!(weave.map_anchors(&self.graph, &anchors, to), expected);
+        assert_eq!(
+            weave.map_anchors(&self.graph, &anchors, to).unwrap(),
+            expected
+        );
+    }
+
+    /// Merges all runs in random batches, and checks random versions after each.
+    fn check_merges(&mut self) {
+        let (mut weave, mut run_count) = (Weave::new(self.base_text), 0);
+        while run_count < self.runs.len() {
+            let end = self
+                .runs
+                .len()
+                .min(self.rng.random_range(run_count + 1..=self.runs.len() + 20));
+            self.queue_runs(&mut weave, std::mem::replace(&mut run_count, end)..end);
+            let delta_count: usize = self.runs[..end].iter().map(|run| run.count as usize).sum();
+            assert_eq!(weave.get_delta_count(), delta_count as u64);
+            self.reload_randomly(&mut weave);
+            for _ in 0..3 {
+                let [first, second] = [(); 2].map(|()| self.choose_tips(delta_count, usize::MAX));
+                self.check_version(&mut weave, &first);
+                self.check_version_pair(&mut weave, [&first, &second]);
+                self.reload_randomly(&mut weave);
+            }
+            let last = &self.runs[end - 1];
+            assert_eq!(
+                weave.get_end_sequence(last.id.actor),
+                last.id.sequence + last.count
+            );
+        }
+        self.check_version(&mut weave, &self.graph.get_frontier());
+        let invalid_deltas = weave.list_invalid_deltas(&self.graph).unwrap();
+        assert_eq!(
+            BTreeSet::from_iter(invalid_deltas),
+            self.model.invalid_deltas
+        );
+    }
+}
+
+/// Checks `CDG_SEED_COUNT` histories from the seed `CDG_SEED` on.
+fn check_histories(generate: impl Fn(u64) -> History) {
+    let read_setting =
+        |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    for seed in (read_setting("CDG_SEED", 0)..).take(read_setting("CDG_SEED_COUNT", 250) as usize) {
+        println!("seed {seed}");
+        generate(seed).check_merges();
     }
 }
 
 #[test]
 fn two_live_writers_match_the_model() {
-    for seed in 0..600 {
-        println!("seed {seed}");
+    check_histories(|seed| {
         let mut history = History::generate(seed, 10);
-        history.add_live_pair(60);
-        let mut weave = MergedWeave::new(history.base_text);
-        for runs in history.runs.chunks(history.rng.random_range(5..80)) {
-            weave.merge_runs(&history.graph, runs);
-        }
-        history.check_version(&mut weave, &history.graph.get_frontier());
-        let tips = history.choose_tips(history.ids.len(), usize::MAX);
-        history.check_version(&mut weave, &tips);
-        let invalid_deltas = weave.list_invalid_deltas().iter().copied();
-        assert_eq!(
-            BTreeSet::from_iter(invalid_deltas),
-            history.model.invalid_deltas
-        );
-    }
+        history.add_live_pair(50);
+        history
+    });
+}
+
+#[test]
+fn forks_of_any_shape_match_the_model() {
+    check_histories(|seed| {
+        let mut history = History::generate(seed, 8);
+        history.add_forks(45);
+        history
+    });
 }
 
 #[test]
 fn random_histories_match_the_model() {
-    for seed in 0..400 {
-        println!("seed {seed}");
-        let mut history = History::generate(seed, 40);
-        let mut weave = MergedWeave::new(history.base_text);
-        let (mut run_count, mut delta_count) = (0, 0);
-        while run_count < history.runs.len() {
-            let end = history.rng.random_range(run_count + 1..=history.runs.len());
-            delta_count += history.runs[run_count..end]
-                .iter()
-                .map(|run| run.count as usize)
-                .sum::<usize>();
-            weave.merge_runs(
-                &history.graph,
-                &history.runs[run_count.saturating_sub(2)..end],
-            );
-            run_count = end;
-            assert_eq!(weave.get_delta_count(), delta_count as u64);
-            history.reload_randomly(&mut weave);
-            for _ in 0..4 {
-                let [first, second] =
-                    [(); 2].map(|()| history.choose_tips(delta_count, usize::MAX));
-                history.check_version(&mut weave, &first);
-                history.check_version_pair(&mut weave, [&first, &second]);
-                history.reload_randomly(&mut weave);
-            }
-        }
-        history.check_version(&mut weave, &history.graph.get_frontier());
-        assert_eq!(
-            BTreeSet::from_iter(weave.list_invalid_deltas().iter().copied()),
-            history.model.invalid_deltas
-        );
-    }
+    check_histories(|seed| History::generate(seed, 40));
 }

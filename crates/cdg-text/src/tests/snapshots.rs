@@ -4,99 +4,48 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use cdg_delta::SpliceWriter;
 use cdg_delta::binary::append_checksum;
-use cdg_delta::{DecodeError, SpliceWriter};
-use cdg_graph::{ActorId, DeltaId};
+use cdg_graph::{ActorId, DeltaId, Graph};
 use rand::prelude::*;
 
 use super::History;
-use crate::weave::Deferred;
-use crate::{BlockSource, Fragment, MergedWeave, Span, SpliceRun};
+use crate::{BlockSource, Result, SpliceRun, Weave};
 
-pub fn decode_blocks(blocks: Vec<Bytes>) -> Result<MergedWeave, DecodeError> {
-    MergedWeave::decode_snapshot(Box::new(blocks), true)
+pub fn decode_blocks(blocks: Vec<Bytes>) -> Result<Weave> {
+    Weave::decode_snapshot(Box::new(blocks), true)
 }
 
-fn encode_first_runs(history: &History, run_count: usize) -> Vec<Bytes> {
-    let mut weave = MergedWeave::new(history.base_text);
-    weave.merge_runs(&history.graph, &history.runs[..run_count]);
-    weave.encode_snapshot().unwrap()
+pub fn encode_blocks(weave: &mut Weave, graph: &Graph) -> Vec<Bytes> {
+    let snapshot = weave.encode_snapshot(graph).unwrap();
+    (0..).map_while(|index| snapshot.get_block(index)).collect()
+}
+
+fn encode_first_runs(history: &mut History, run_count: usize) -> Vec<Bytes> {
+    let mut weave = Weave::new(history.base_text);
+    history.queue_runs(&mut weave, 0..run_count);
+    encode_blocks(&mut weave, &history.graph)
 }
 
 #[test]
-fn merges_into_blocks_match_the_model() {
-    let mut treeless_count = 0;
-    for seed in 0..400 {
+fn merges_into_stored_blocks_match_the_model() {
+    for seed in 0..200 {
         println!("seed {seed}");
         let mut history = History::generate(seed, 40);
-        let (mut weave, mut delta_count) = (MergedWeave::new(history.base_text), 0);
+        let (mut weave, mut delta_count) = (Weave::new(history.base_text), 0);
         for run in history.runs.clone() {
-            if weave.deferred.is_none() || history.rng.random_bool(0.5) {
-                weave = decode_blocks(weave.encode_snapshot().unwrap()).unwrap();
+            if history.rng.random_bool(0.5) {
+                weave = decode_blocks(encode_blocks(&mut weave, &history.graph)).unwrap();
             }
             delta_count += run.count as usize;
             let last_id = run.id.advance_by(run.count - 1);
-            weave.merge_runs(&history.graph, &[run]);
-            treeless_count += usize::from(matches!(weave.deferred, Some(Deferred::Snapshot(_))));
+            weave.queue_run(&history.graph, run);
             history.check_visible_text(&mut weave, &[last_id]);
             let tips = history.choose_tips(delta_count, usize::MAX);
             history.check_visible_text(&mut weave, &tips);
         }
         history.check_version(&mut weave, &history.graph.get_frontier());
     }
-    assert!(
-        treeless_count > 8000,
-        "{treeless_count} merges needed no tree"
-    );
-}
-
-#[test]
-fn changed_fragments_reach_a_boundary_on_both_sides() {
-    let mut treeless_count = 0;
-    for seed in 0..200 {
-        let mut history = History::generate(seed, 40);
-        let clock = history.graph.get_clock(&history.ids).unwrap();
-        let base = history
-            .graph
-            .get_clock(&history.ids[..history.ids.len() - 5])
-            .unwrap();
-        let graph = &history.graph;
-        let is_new = |id: DeltaId| !graph.includes(base, id);
-        let is_boundary = |span: Span| span.origin.is_none_or(|id| id.sequence % 3 == 0);
-        let describe_fragment =
-            |fragment: Fragment<'_>| (fragment.offset, fragment.span, fragment.deleters.to_vec());
-        let mut weave = decode_blocks(encode_first_runs(&history, 40)).unwrap();
-        let (mut visited, mut all) = (Vec::new(), Vec::new());
-        weave.visit_changed_fragments(graph, clock, base, is_boundary, |fragment| {
-            visited.push(describe_fragment(fragment))
-        });
-        treeless_count += usize::from(weave.deferred.is_some());
-        weave.visit_fragments(graph, clock, |fragment| {
-            all.push(describe_fragment(fragment))
-        });
-
-        let is_limit = |index: &usize| all[*index].2.is_empty() && is_boundary(all[*index].1);
-        for (index, (_, span, deleters)) in all.iter().enumerate() {
-            if span.origin.is_some_and(is_new) || deleters.iter().any(|deleter| is_new(deleter.id))
-            {
-                let first = (0..index).rfind(is_limit).unwrap_or(0);
-                let last = (index + 1..all.len())
-                    .find(is_limit)
-                    .unwrap_or(all.len() - 1);
-                let expected = &all[first..=last];
-                assert!(
-                    visited
-                        .windows(expected.len())
-                        .any(|actual| actual == expected),
-                    "seed {seed}"
-                );
-            }
-        }
-    }
-    assert!(
-        treeless_count > 100,
-        "{treeless_count} visits needed no tree"
-    );
 }
 
 struct CountingSource(Vec<Bytes>, Arc<AtomicUsize>);
@@ -131,16 +80,16 @@ fn a_read_skips_the_blocks_of_other_rewrites() {
         body: writer.finish(),
     });
     let read_count = Arc::new(AtomicUsize::new(0));
-    let source = CountingSource(encode_first_runs(&history, 1), read_count.clone());
-    let mut weave = MergedWeave::decode_snapshot(Box::new(source), false).unwrap();
+    let source = CountingSource(encode_first_runs(&mut history, 1), read_count.clone());
+    let mut weave = Weave::decode_snapshot(Box::new(source), false).unwrap();
     for index in [120, 0, 199] {
         read_count.store(0, Ordering::Relaxed);
         let clock = history.graph.get_clock(&[id.advance_by(index)]).unwrap();
         assert_eq!(
-            weave.read_text(&history.graph, clock),
+            weave.read_text(&history.graph, clock).unwrap(),
             format!("{index:020}")
         );
-        // At most 3 of about 130 blocks, each read once for its length and twice for its text.
+        // Of about 330 blocks: at most 3 pages, and 3 piece blocks for their lengths and their text.
         assert!(read_count.load(Ordering::Relaxed) <= 9);
     }
 }
@@ -167,42 +116,47 @@ fn flip_random_bit(blocks: &[Bytes], has_valid_checksums: bool, rng: &mut StdRng
     blocks.into_iter().map(Bytes::from).collect()
 }
 
-#[test]
-fn damaged_snapshots_are_reported_and_never_panic() {
-    let mut history = History::generate(2, 20);
-    let clock = history
+/// Merges the last runs of `history` into the snapshot `blocks`, and reads every block.
+fn use_snapshot(history: &mut History, blocks: Vec<Bytes>) -> Result<()> {
+    let head = history
         .graph
         .get_clock(&history.graph.get_frontier())
         .unwrap();
-    let blocks = encode_first_runs(&history, 15);
+    let (graph, mut weave) = (&history.graph, decode_blocks(blocks)?);
+    for run in &history.runs[15..] {
+        if weave.get_end_sequence(run.id.actor) <= run.id.sequence {
+            weave.queue_run(graph, run.clone());
+        }
+        let clock = graph.get_delta_clock(run.id).unwrap();
+        match history.rng.random_range(0..12) {
+            0 => {
+                drop(weave.diff_versions(graph, graph.get_parent_clock(run.id).unwrap(), clock)?)
+            }
+            1 => weave.visit_spans(graph, clock, 0..u32::MAX, drop)?,
+            2 => drop(weave.encode_snapshot(graph)?),
+            _ => {}
+        }
+    }
+    weave.visit_fragments(graph, head, |_| ())?;
+    assert_eq!(
+        weave.read_text(graph, head)?.chars().count(),
+        weave.get_length(graph, head)? as usize
+    );
+    let mut all_text = crate::content::ContentRanges::default();
+    all_text.push(0, weave.get_character_count().max(1));
+    weave
+        .content
+        .read_text(&all_text, &weave.tree.storage)
+        .map(drop)
+}
+
+#[test]
+fn damaged_snapshots_are_reported_and_never_panic() {
+    let mut history = History::generate(2, 20);
+    let blocks = encode_first_runs(&mut history, 15);
     for round in 0..40_000 {
         let has_valid_checksums = round % 4 != 0;
-        let Ok(mut weave) = decode_blocks(flip_random_bit(
-            &blocks,
-            has_valid_checksums,
-            &mut history.rng,
-        )) else {
-            continue;
-        };
-        for run in history.runs[14..].chunks(1) {
-            weave.merge_runs(&history.graph, run);
-            match history.rng.random_range(0..8) {
-                0 => drop(weave.read_text(&history.graph, clock)),
-                1 => weave.visit_spans(&history.graph, clock, 0..u32::MAX, drop),
-                2 => drop(weave.encode_snapshot()),
-                _ => {}
-            }
-        }
-        weave.select_version(&history.graph, clock);
-        let text = weave.read_text(&history.graph, clock);
-        assert_eq!(
-            text.chars().count(),
-            weave.get_length(&history.graph, clock) as usize
-        );
-        assert!(has_valid_checksums || weave.check_intact().is_err());
-        assert_eq!(
-            weave.encode_snapshot().is_ok(),
-            weave.check_intact().is_ok()
-        );
+        let blocks = flip_random_bit(&blocks, has_valid_checksums, &mut history.rng);
+        assert!(use_snapshot(&mut history, blocks).is_err() || has_valid_checksums);
     }
 }

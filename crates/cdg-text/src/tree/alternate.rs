@@ -40,11 +40,16 @@ pub(super) struct RequestHistory {
 }
 
 impl PieceTree {
-    /// As [`Self::select_version`], in the selection that is likely the nearer one for `requester`.
+    /// As [`Self::select_version_with`], in the selection that is likely the nearer one for `requester`.
     #[inline]
-    pub fn select_version_for(&mut self, graph: &Graph, clock: Clock, requester: Requester) {
+    pub fn select_version_for(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        requester: Requester,
+    ) -> crate::Result<()> {
         if self.is_counted && clock == self.stretches.get_clock() {
-            return;
+            return Ok(());
         }
         let (requester, current) = (Some(requester), self.requests.current);
         if requester != current {
@@ -65,25 +70,7 @@ impl PieceTree {
             }
             (self.requests.previous, self.requests.current) = (current, requester);
         }
-        self.select_version(graph, clock);
-    }
-
-    /// Selects `parent_clock` in order to apply a run of `actor` there.
-    #[inline(never)]
-    pub fn select_parents(&mut self, graph: &Graph, parent_clock: Clock, actor: ActorId) {
-        self.select_version_for(graph, parent_clock, Requester::Writer(actor));
-        self.exclude_from_alternate(graph, parent_clock);
-    }
-
-    /// Precedes the edits after `parent_clock`. They count only in the current selection, so the
-    /// other one must not contain them.
-    #[inline]
-    pub fn exclude_from_alternate(&mut self, graph: &Graph, parent_clock: Clock) {
-        if self.alternate.exists
-            && graph.includes_successor(self.stretches.get_alternate_clock(), parent_clock)
-        {
-            self.copy_selection();
-        }
+        self.select_version_with(graph, clock, |_| {})
     }
 
     /// Makes the alternate selection equal to the current one.

@@ -6,7 +6,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::piece::DeletionLists;
+use crate::piece::{DeletionLists, Piece};
 
 /// About one node in this many can have a shortcut, and shorter paths get none.
 const NODE_INTERVAL: u32 = if cfg!(test) { 2 } else { 32 };
@@ -27,9 +27,23 @@ impl DeletionSkips {
         }
     }
 
+    /// Returns the number of characters of `piece` that are visible at the version `counts`.
+    #[inline(always)]
+    pub fn compute_visible_length(
+        &mut self,
+        piece: &Piece,
+        lists: &DeletionLists,
+        counts: &[u16],
+    ) -> u16 {
+        let range = lists.get_visible_range_with(piece, counts, |head| {
+            self.skip_excluded(head, lists, counts)
+        });
+        range.end - range.start
+    }
+
     /// Returns a node of the list at `head`, or 0, such that `counts` excludes all nodes before it.
     #[inline(never)]
-    pub fn skip_excluded(&mut self, head: u32, lists: &DeletionLists, counts: &[u16]) -> u32 {
+    fn skip_excluded(&mut self, head: u32, lists: &DeletionLists, counts: &[u16]) -> u32 {
         let list_stretches = |head| {
             let nodes = lists.list_nodes(head);
             nodes.map(|(node, deletion)| (node, deletion.get_stamp(0).stretch))

@@ -2,15 +2,18 @@
 //!
 //! An edit changes only its leaf. The ancestors are updated when the cursor leaves that leaf.
 
+use cdg_graph::ActorId;
+
 use super::{Cursor, LEAF_CAPACITY, PieceTree, Position};
-use crate::piece::{Piece, Stamp};
+use crate::Result;
+use crate::piece::{Depths, Piece, Stamp};
 
 impl PieceTree {
     /// As [`Self::seek_offset`], but the piece is wholly visible and its leaf has room for an edit.
     #[inline(always)]
-    pub fn seek_for_edit(&mut self, offset: u32) -> (Position, u16) {
+    fn seek_for_edit(&mut self, offset: u32) -> Result<(Position, u16)> {
         loop {
-            let (position, piece_offset) = self.seek_offset(offset);
+            let (position, piece_offset) = self.seek_offset(offset)?;
             let leaf = &self.leaves[position.leaf as usize];
             if leaf.is_full() {
                 self.split_cursor_leaf();
@@ -19,7 +22,7 @@ impl PieceTree {
             {
                 self.split_partly_visible_piece(position);
             } else {
-                return (position, piece_offset);
+                return Ok((position, piece_offset));
             }
         }
     }
@@ -37,7 +40,7 @@ impl PieceTree {
 
     /// Splits the wholly visible piece at the cursor after `length` characters.
     #[inline(always)]
-    pub fn split_at_cursor(&mut self, length: u16) {
+    fn split_at_cursor(&mut self, length: u16) {
         let Cursor { leaf, index, .. } = self.cursor;
         let position = Position { leaf, index };
         let suffix_length = self.get_piece(position).length - length;
@@ -87,44 +90,81 @@ impl PieceTree {
         leaf.is_edited = true;
     }
 
-    /// Inserts the visible `piece` after the wholly visible piece at the cursor.
+    /// Moves the cursor to where a subtree by `actor` goes whose left neighbor has the tree offset
+    /// `offset`. Returns the depths of its root.
     #[inline(always)]
-    pub fn insert_after_cursor(&mut self, piece: Piece) {
-        let Cursor { leaf, index, .. } = self.cursor;
-        let data = &mut *self.leaves[leaf as usize].data;
-        let visible_length = &mut data.visible_lengths[self.selection.get_index()][index];
-        if data.pieces[index].try_append(&piece) {
-            *visible_length += piece.length;
-        } else {
-            self.cursor.piece_start += u32::from(*visible_length);
-            self.cursor.index += 1;
-            self.insert_piece(leaf, index + 1, piece, piece.length);
+    pub fn seek_insertion_point(&mut self, offset: u32, actor: ActorId) -> Result<Depths> {
+        let (left, piece_offset) = self.seek_for_edit(offset)?;
+        let point = self.find_insertion_point(left, piece_offset + 1, actor)?;
+        let (mut successor, successor_offset) = point.successor;
+        if successor_offset > 0 {
+            self.split_at_cursor(successor_offset);
+            successor.index += 1;
         }
-        self.record_edit(piece.get_insertion().stretch, piece.length.into());
+        if successor
+            == (Position {
+                index: left.index + 1,
+                ..left
+            })
+        {
+            (self.cursor.index, self.cursor.piece_start) = (successor.index, offset + 1);
+        } else {
+            self.move_cursor(successor);
+        }
+        Ok(point.root)
     }
 
-    /// Inserts the visible `piece` before the piece at `position`.
-    pub fn insert_before(&mut self, mut position: Position, piece: Piece) {
-        self.release_cursor();
-        if self.leaves[position.leaf as usize].is_full() {
-            let right = self.split_leaf(position.leaf, LEAF_CAPACITY / 2);
-            if let Some(index) = position.index.checked_sub(LEAF_CAPACITY / 2) {
-                position = Position { leaf: right, index };
-            }
+    fn move_cursor(&mut self, position: Position) {
+        let left = &self.leaves[self.cursor.leaf as usize];
+        // Staying at the end of the leaf lets typing continue its last piece.
+        if position
+            == (Position {
+                leaf: left.next,
+                index: 0,
+            })
+        {
+            self.cursor.index = left.piece_count.into();
+            self.cursor.piece_start = self.cursor.leaf_start + self.cursor.leaf_length;
+            return;
         }
-        self.insert_piece(position.leaf, position.index, piece, piece.length);
-        self.stretches
-            .record_touch(piece.get_insertion().stretch, position.leaf, u32::MAX);
-        let length = self.leaves[position.leaf as usize].sum_lengths(self.selection.get_index());
-        self.update_ancestors(position.leaf, length);
-        self.visible_length += u32::from(piece.length);
+        self.release_cursor();
+        let leaf = &self.leaves[position.leaf as usize];
+        self.cursor = Cursor::new(
+            position.leaf,
+            self.compute_leaf_offset(leaf),
+            self.get_leaf_length(leaf),
+        );
+        let lengths = leaf.get_lengths(self.selection)[..position.index].iter();
+        self.cursor.piece_start += lengths.map(|&length| u32::from(length)).sum::<u32>();
+        self.cursor.index = position.index;
+    }
+
+    /// Inserts `piece`, whose stamps are in the selected version, before the cursor.
+    #[inline(always)]
+    pub fn insert_at_cursor(&mut self, piece: Piece) {
+        if usize::from(self.leaves[self.cursor.leaf as usize].piece_count) == LEAF_CAPACITY {
+            self.split_cursor_leaf();
+        }
+        let Cursor { leaf, index, .. } = self.cursor;
+        let (data, length) = (
+            &mut *self.leaves[leaf as usize].data,
+            u16::from(!piece.has_deletion()) * piece.length,
+        );
+        if index > 0 && data.pieces[index - 1].try_append(&piece) {
+            data.visible_lengths[self.selection.get_index()][index - 1] += length;
+        } else {
+            self.cursor.index += 1;
+            self.insert_piece(leaf, index, piece, length);
+        }
+        self.cursor.piece_start += u32::from(length);
+        self.record_edit(piece.get_insertion().stretch, length.into());
     }
 
     /// Deletes `count` visible characters from the tree offset `offset`.
     #[inline(always)]
-    pub fn delete_range(&mut self, offset: u32, mut count: u32, mut deletion: Stamp) {
+    pub fn delete_range(&mut self, offset: u32, mut count: u32, mut deletion: Stamp) -> Result<()> {
         while count > 0 {
-            let (position, piece_offset) = self.seek_for_edit(offset);
+            let (position, piece_offset) = self.seek_for_edit(offset)?;
             let mut length = self.get_piece(position).length - piece_offset;
             if piece_offset > 0 {
                 self.split_at_cursor(piece_offset);
@@ -142,6 +182,7 @@ impl PieceTree {
             deletion = deletion.shift_by(length);
             count -= u32::from(length);
         }
+        Ok(())
     }
 
     /// Records that `stretch` changed the cursor's leaf.

@@ -5,31 +5,29 @@
 //! a left neighbor. The last piece is an empty sentinel that ends every search.
 
 mod alternate;
-mod builder;
 mod deletion_skips;
 mod edit;
+mod insertion;
+mod packed;
+mod scan;
 mod search;
 mod split;
 mod version;
-mod window;
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 pub use self::alternate::Requester;
 use self::alternate::{Alternate, RequestHistory, Selection};
-pub use self::builder::TreeBuilder;
 use self::deletion_skips::DeletionSkips;
 pub use self::search::OrderKey;
 use self::search::Summary;
-pub use self::version::ChangedLeaf;
+use crate::Result;
+use crate::block::Block;
 use crate::piece::{DeletionLists, Piece};
-use crate::prefetch::prefetch_value;
+use crate::storage::Storage;
 use crate::stretches::{NO_STRETCH, Stretches};
-use crate::view::Slice;
 
-const LEAF_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
+pub const LEAF_CAPACITY: usize = if cfg!(test) { 8 } else { 32 };
 const BRANCH_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
 /// One insertion or deletion adds at most this many pieces to a leaf.
 const MAX_ADDED_PIECE_COUNT: usize = 2;
@@ -56,8 +54,14 @@ struct LeafPieces {
     visible_lengths: [[u16; LEAF_CAPACITY]; 2],
 }
 
-struct Leaf {
+pub struct Leaf {
+    /// Empty if the leaf is packed.
     data: Box<LeafPieces>,
+    pub block: Option<Box<Block>>,
+    /// The number of versions that the summary of `block` did not answer.
+    decode_count: u8,
+    /// See [`PieceTree::rank_leaves`].
+    pub rank: u32,
     parent: ParentLink,
     next: u32,
     piece_count: u8,
@@ -115,6 +119,7 @@ struct PreviousCursor {
     visible_length: Option<u32>,
 }
 
+#[derive(Default)]
 pub struct PieceTree {
     leaves: Vec<Leaf>,
     branches: Vec<Branch>,
@@ -136,6 +141,9 @@ pub struct PieceTree {
     has_touch_index: bool,
     pub stretches: Stretches,
     pub deletions: DeletionLists,
+    pub storage: Storage,
+    packed_bytes: usize,
+    packed_piece_count: usize,
 }
 
 #[inline]
@@ -147,13 +155,6 @@ fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Lists the indexes of one leaf's nonzero lengths, without an unpredictable branch for each.
-#[inline]
-pub fn list_visible_indexes(visible_lengths: &[u16]) -> impl Iterator<Item = usize> + use<> {
-    let lengths = visible_lengths.iter().rev();
-    list_set_bits(lengths.fold(0, |mask, &length| mask << 1 | u32::from(length != 0)))
-}
-
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
         let data = LeafPieces {
@@ -162,6 +163,9 @@ impl Leaf {
         };
         Self {
             data: Box::new(data),
+            block: None,
+            decode_count: 0,
+            rank: 0,
             parent,
             next,
             piece_count: 0,
@@ -171,7 +175,7 @@ impl Leaf {
     }
 
     #[inline]
-    fn get_pieces(&self) -> &[Piece] {
+    pub fn get_pieces(&self) -> &[Piece] {
         &self.data.pieces[..self.piece_count.into()]
     }
 
@@ -216,28 +220,13 @@ impl PieceTree {
         self.visible_length - 1
     }
 
-    pub fn get_leaf_count(&self) -> usize {
-        self.leaves.len()
-    }
-
-    /// Returns, by leaf number, the number of pieces before each leaf.
-    pub fn compute_leaf_ordinals(&self) -> Vec<u32> {
-        let mut ordinals = vec![0; self.leaves.len()];
-        let (mut number, mut ordinal) = (0, 0);
-        while let Some(leaf) = self.leaves.get(number) {
-            ordinals[number] = ordinal;
-            ordinal += u32::from(leaf.piece_count);
-            number = leaf.next as usize;
-        }
-        ordinals
-    }
-
     pub fn get_memory_bytes(&self) -> usize {
         // The constant covers each leaf's entries in the lists of touched leaves.
         self.leaves.len() * (size_of::<Leaf>() + size_of::<LeafPieces>() + 64)
             + size_of_val(&self.branches[..])
             + self.stretches.get_memory_bytes()
             + self.deletions.get_memory_bytes()
+            + self.packed_bytes
     }
 
     #[inline]
@@ -247,68 +236,41 @@ impl PieceTree {
 
     /// Returns the position after `position`, which is not the last.
     #[inline]
-    pub fn get_next_position(&self, position: Position) -> Position {
-        let leaf = &self.leaves[position.leaf as usize];
-        if position.index + 1 < leaf.piece_count.into() {
-            Position {
+    fn get_next_position(&mut self, position: Position) -> Result<Position> {
+        let Leaf {
+            piece_count, next, ..
+        } = self.leaves[position.leaf as usize];
+        if position.index + 1 < piece_count.into() {
+            return Ok(Position {
                 index: position.index + 1,
                 ..position
-            }
-        } else {
-            Position {
-                leaf: leaf.next,
-                index: 0,
-            }
+            });
         }
-    }
-
-    /// Lists the pieces and their visible lengths from `start` on, one leaf at a time.
-    pub fn list_leaves(&self, mut start: Position) -> impl Iterator<Item = (&[Piece], &[u16])> {
-        std::iter::from_fn(move || {
-            let leaf = self.leaves.get(start.leaf as usize)?;
-            let range = start.index..leaf.piece_count.into();
-            start = Position {
-                leaf: leaf.next,
-                index: 0,
-            };
-            Some((
-                &leaf.data.pieces[range.clone()],
-                &leaf.get_lengths(self.selection)[range],
-            ))
+        if self.leaves[next as usize].block.is_some() {
+            self.expand_leaf(next)?;
+        }
+        Ok(Position {
+            leaf: next,
+            index: 0,
         })
     }
 
-    /// Visits the non-empty `range` of text offsets, which is within the text.
-    #[inline]
-    pub fn visit_slices(&mut self, range: Range<u32>, mut visit: impl FnMut(&Self, Slice)) {
-        let mut remaining_count = range.end - range.start;
-        let (position, mut skipped_count) = self.seek_offset(range.start + 1);
-        for (pieces, visible_lengths) in self.list_leaves(position) {
-            for index in list_visible_indexes(visible_lengths) {
-                let (piece, visible_length) = (&pieces[index], visible_lengths[index]);
-                let length = remaining_count.min((visible_length - skipped_count).into()) as u16;
-                let mut start = std::mem::take(&mut skipped_count);
-                if visible_length != piece.length {
-                    start += self
-                        .deletions
-                        .get_visible_range(piece, &self.stretches.counts)
-                        .start;
-                }
-                visit(self, Slice::from_piece(piece, start..start + length));
-                remaining_count -= u32::from(length);
-                if remaining_count == 0 {
-                    return;
-                }
-            }
-        }
+    pub fn get_leaf(&self, number: u32) -> &Leaf {
+        &self.leaves[number as usize]
     }
 
-    /// Lists all pieces of text in order.
-    pub fn list_pieces(&self) -> impl Iterator<Item = &Piece> {
-        let pieces = self
-            .list_leaves(Position { leaf: 0, index: 0 })
-            .flat_map(|(pieces, _)| pieces);
-        pieces.filter(|piece| !piece.is_sentinel())
+    /// Lists the leaves in order, from the leaf `first` on. The first of all is leaf 0.
+    pub fn list_leaves(&self, first: u32) -> impl Iterator<Item = &Leaf> + Clone {
+        std::iter::successors(self.leaves.get(first as usize), |leaf| {
+            self.leaves.get(leaf.next as usize)
+        })
+    }
+
+    /// Returns the visible length of `leaf`. Its edits must be published.
+    #[inline]
+    fn get_leaf_length(&self, leaf: &Leaf) -> u32 {
+        self.branches[leaf.parent.branch as usize].visible_lengths[self.selection.get_index()]
+            [leaf.parent.slot as usize]
     }
 
     /// Returns the visible characters of the piece at `position`.
@@ -317,15 +279,10 @@ impl PieceTree {
             .get_visible_range(self.get_piece(position), &self.stretches.counts)
     }
 
-    /// Returns the tree offset of the piece at `position`.
-    pub fn compute_offset(&mut self, position: Position) -> u32 {
-        self.release_cursor();
-        let leaf = &self.leaves[position.leaf as usize];
-        let mut offset = leaf.get_lengths(self.selection)[..position.index]
-            .iter()
-            .map(|&length| u32::from(length))
-            .sum();
-        let mut link = leaf.parent;
+    /// Returns the tree offset of `leaf`. All edits must be published.
+    #[inline]
+    pub fn compute_leaf_offset(&self, leaf: &Leaf) -> u32 {
+        let (mut offset, mut link) = (0, leaf.parent);
         while let Some(branch) = self.branches.get(link.branch as usize) {
             offset += branch.visible_lengths[self.selection.get_index()][..link.slot as usize]
                 .iter()
@@ -338,10 +295,11 @@ impl PieceTree {
     /// Stores the `visible_length` of `leaf` in its ancestors, and invalidates their summaries of it.
     #[inline]
     fn update_ancestors(&mut self, leaf: u32, visible_length: u32) {
-        let link = self.leaves[leaf as usize].parent;
-        let lengths = &self.branches[link.branch as usize].visible_lengths;
-        let previous_length = lengths[self.selection.get_index()][link.slot as usize];
-        self.add_to_ancestors(link, visible_length.wrapping_sub(previous_length));
+        let leaf = &self.leaves[leaf as usize];
+        self.add_to_ancestors(
+            leaf.parent,
+            visible_length.wrapping_sub(self.get_leaf_length(leaf)),
+        );
     }
 
     #[inline(always)]
@@ -373,9 +331,9 @@ impl PieceTree {
     /// Moves the cursor to the piece with the visible character at the tree offset `offset`.
     /// Returns the number of visible characters before it in the piece.
     #[inline(always)]
-    pub fn seek_offset(&mut self, offset: u32) -> (Position, u16) {
+    fn seek_offset(&mut self, offset: u32) -> Result<(Position, u16)> {
         if offset.wrapping_sub(self.cursor.leaf_start) >= self.cursor.leaf_length {
-            self.seek_leaf(offset);
+            self.seek_leaf(offset)?;
         }
         let Cursor {
             leaf,
@@ -393,57 +351,22 @@ impl PieceTree {
             index += 1;
         }
         (self.cursor.index, self.cursor.piece_start) = (index, piece_start);
-        (Position { leaf, index }, (offset - piece_start) as u16)
+        Ok((Position { leaf, index }, (offset - piece_start) as u16))
     }
 
     /// As [`Self::seek_offset`], but returns the piece's visible characters from that one on.
     #[inline(always)]
-    pub fn seek_character(&mut self, offset: u32) -> (Position, Range<u16>) {
-        let (position, skipped_count) = self.seek_offset(offset);
+    pub fn seek_character(&mut self, offset: u32) -> Result<(Position, Range<u16>)> {
+        let (position, skipped_count) = self.seek_offset(offset)?;
         let leaf = &self.leaves[position.leaf as usize].data;
         let mut range = 0..leaf.visible_lengths[self.selection.get_index()][position.index];
         if range.end != leaf.pieces[position.index].length {
             range = self.get_visible_range(position);
         }
-        (position, range.start + skipped_count..range.end)
+        Ok((position, range.start + skipped_count..range.end))
     }
 
-    /// Prefetches the pieces at the ascending tree offsets `offsets`. Seeking them one by one would
-    /// wait for two cache misses each.
-    pub fn prefetch_offsets(&mut self, offsets: impl Iterator<Item = u32>) {
-        self.release_cursor();
-        let mut targets = SmallVec::<[_; 32]>::new();
-        let mut leaf_end = 0;
-        for offset in offsets {
-            if offset >= leaf_end {
-                let cursor = self.find_leaf(offset);
-                let leaf = &*self.leaves[cursor.leaf as usize].data;
-                prefetch_value(&leaf.visible_lengths[self.selection.get_index()]);
-                targets.push((leaf, Some(offset - cursor.leaf_start)));
-                leaf_end = cursor.leaf_start + cursor.leaf_length;
-            } else if let Some((_, only_offset)) = targets.last_mut() {
-                *only_offset = None;
-            }
-        }
-        for (leaf, only_offset) in targets {
-            let Some(offset) = only_offset else {
-                leaf.pieces.iter().step_by(2).for_each(prefetch_value);
-                continue;
-            };
-            let mut end = 0;
-            let pieces = leaf
-                .pieces
-                .iter()
-                .zip(&leaf.visible_lengths[self.selection.get_index()])
-                .skip_while(|(_, length)| {
-                    end += u32::from(**length);
-                    end <= offset
-                });
-            pieces.take(2).for_each(|(piece, _)| prefetch_value(piece));
-        }
-    }
-
-    fn seek_leaf(&mut self, offset: u32) {
+    fn seek_leaf(&mut self, offset: u32) -> Result<()> {
         self.publish_edits();
         let PreviousCursor {
             mut cursor,
@@ -456,11 +379,16 @@ impl PieceTree {
             cursor = self
                 .find_next_sibling(offset)
                 .unwrap_or_else(|| self.find_leaf(offset));
+            if self.leaves[cursor.leaf as usize].block.is_some() {
+                self.expand_leaf(cursor.leaf)?;
+                cursor = self.find_leaf(offset);
+            }
         }
         self.previous_cursor = PreviousCursor {
             visible_length: (offset < self.cursor.leaf_start).then_some(self.visible_length),
             cursor: std::mem::replace(&mut self.cursor, cursor),
         };
+        Ok(())
     }
 
     /// As [`Self::find_leaf`], but tries only the leaves after the cursor's that share its parent.

@@ -3,7 +3,10 @@
 use cdg_graph::ActorId;
 
 use super::{BRANCH_CAPACITY, PieceTree, Position};
+use crate::Result;
+use crate::block::BlockReader;
 use crate::piece::Piece;
+use crate::stretches::Stretches;
 
 /// Orders characters by Fugue depth, and siblings by actor. Siblings never share an actor.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,6 +14,17 @@ pub struct OrderKey {
     pub right_depth: u32,
     pub left_depth: u32,
     pub actor: ActorId,
+}
+
+impl OrderKey {
+    #[inline]
+    pub fn from_piece(piece: &Piece, stretches: &Stretches) -> Self {
+        Self {
+            right_depth: piece.right_depth,
+            left_depth: piece.left_depth,
+            actor: stretches.get_delta(piece.get_insertion().stretch, 0).actor,
+        }
+    }
 }
 
 /// Describes the first characters of one or more pieces.
@@ -46,17 +60,9 @@ fn find_index(
 
 impl PieceTree {
     #[inline]
-    pub fn summarize_piece(&self, piece: &Piece) -> Summary {
-        let actor = self
-            .stretches
-            .get_delta(piece.get_insertion().stretch, 0)
-            .actor;
+    fn summarize_piece(&self, piece: &Piece) -> Summary {
         Summary {
-            min_key: OrderKey {
-                right_depth: piece.right_depth,
-                left_depth: piece.left_depth,
-                actor,
-            },
+            min_key: OrderKey::from_piece(piece, &self.stretches),
             has_inserted: piece.is_inserted(&self.stretches.counts),
         }
     }
@@ -68,7 +74,17 @@ impl PieceTree {
             return branch.summaries[index];
         }
         let child = branch.children[slot];
-        let summary = if branch.has_leaf_children {
+        let summary = if branch.has_leaf_children
+            && let Some(block) = &self.leaves[child as usize].block
+        {
+            let has_inserted = BlockReader::take()
+                .summary
+                .has_inserted(&block.summary, &self.stretches.counts);
+            Some(Summary {
+                min_key: block.min_key,
+                has_inserted,
+            })
+        } else if branch.has_leaf_children {
             let pieces = self.leaves[child as usize].get_pieces().iter();
             pieces
                 .map(|piece| self.summarize_piece(piece))
@@ -89,7 +105,11 @@ impl PieceTree {
 
     /// Returns the first piece after `start` that matches. `is_match` holds for a sentinel, and for
     /// a combined summary exactly if it holds for one of the parts.
-    pub fn find_next(&mut self, start: Position, is_match: impl Fn(Summary) -> bool) -> Position {
+    pub fn find_next(
+        &mut self,
+        start: Position,
+        is_match: impl Fn(Summary) -> bool,
+    ) -> Result<Position> {
         self.find_piece(start, true, is_match)
     }
 
@@ -98,7 +118,7 @@ impl PieceTree {
         &mut self,
         start: Position,
         is_match: impl Fn(Summary) -> bool,
-    ) -> Position {
+    ) -> Result<Position> {
         self.find_piece(start, false, is_match)
     }
 
@@ -108,7 +128,7 @@ impl PieceTree {
         start: Position,
         is_forward: bool,
         is_match: impl Fn(Summary) -> bool,
-    ) -> Position {
+    ) -> Result<Position> {
         let search_leaf = |tree: &Self, leaf: u32, start| {
             let pieces = tree.leaves[leaf as usize].get_pieces();
             find_index(start, pieces.len(), is_forward, |index| {
@@ -117,11 +137,14 @@ impl PieceTree {
             .map(|index| Position { leaf, index })
         };
         if let Some(position) = search_leaf(self, start.leaf, Some(start.index)) {
-            return position;
+            return Ok(position);
         }
-        self.release_cursor();
-        let link = self.leaves[start.leaf as usize].parent;
-        let (mut number, mut start) = (link.branch, Some(link.slot as usize));
+        self.publish_edits();
+        let get_start = |tree: &Self| {
+            let link = tree.leaves[start.leaf as usize].parent;
+            (link.branch, Some(link.slot as usize))
+        };
+        let (mut number, mut start) = get_start(self);
         loop {
             let child_count = self.branches[number as usize].child_count;
             let slot = find_index(start, child_count, is_forward, |slot| {
@@ -131,8 +154,13 @@ impl PieceTree {
             (number, start) = match slot {
                 None => (branch.parent.branch, Some(branch.parent.slot as usize)),
                 Some(slot) if branch.has_leaf_children => {
-                    return search_leaf(self, branch.children[slot], None)
-                        .expect("a matching leaf has a matching piece");
+                    let leaf = branch.children[slot];
+                    if self.leaves[leaf as usize].block.is_none() {
+                        return Ok(search_leaf(self, leaf, None)
+                            .expect("a matching leaf has a matching piece"));
+                    }
+                    self.expand_leaf(leaf)?;
+                    get_start(self)
                 }
                 Some(slot) => (branch.children[slot], None),
             };

@@ -21,21 +21,43 @@ impl PieceTree {
     }
 
     /// Moves the pieces from `index` on to a new leaf, and returns its number.
-    pub(super) fn split_leaf(&mut self, leaf: u32, index: usize) -> u32 {
-        let number = self.leaves.len() as u32;
-        let left = &mut self.leaves[leaf as usize];
-        let mut right = Leaf::new(left.parent, left.next);
-        let moved = index..usize::from(left.piece_count);
+    fn split_leaf(&mut self, leaf: u32, index: usize) -> u32 {
+        let left = &self.leaves[leaf as usize];
+        let (moved, selection_count) = (
+            index..usize::from(left.piece_count),
+            1 + usize::from(self.alternate.exists),
+        );
+        let mut moved_lengths = [0; 2];
+        for (sum, lengths) in moved_lengths
+            .iter_mut()
+            .zip(&left.data.visible_lengths[..selection_count])
+        {
+            *sum = lengths[moved.clone()]
+                .iter()
+                .map(|&length| u32::from(length))
+                .sum();
+        }
+        let number = self.add_leaf_after(leaf, moved_lengths);
+        let [left, right] = self
+            .leaves
+            .get_disjoint_mut([leaf as usize, number as usize])
+            .expect("the leaves differ");
         right.data.pieces[..moved.len()].copy_from_slice(&left.data.pieces[moved.clone()]);
-        for selection_index in 0..=usize::from(self.alternate.exists) {
-            right.data.visible_lengths[selection_index][..moved.len()]
-                .swap_with_slice(&mut left.data.visible_lengths[selection_index][moved.clone()]);
+        for selection in 0..selection_count {
+            right.data.visible_lengths[selection][..moved.len()]
+                .swap_with_slice(&mut left.data.visible_lengths[selection][moved.clone()]);
         }
         (left.piece_count, right.piece_count) = (index as u8, moved.len() as u8);
-        left.next = number;
-        let (link, moved_lengths) = (left.parent, [right.sum_lengths(0), right.sum_lengths(1)]);
-        self.leaves.push(right);
         self.record_touches(number);
+        number
+    }
+
+    /// Adds an empty leaf after `leaf`, from which it takes `moved_lengths`, and returns its number.
+    pub(super) fn add_leaf_after(&mut self, leaf: u32, moved_lengths: [u32; 2]) -> u32 {
+        let number = self.leaves.len() as u32;
+        let left = &mut self.leaves[leaf as usize];
+        let (link, next) = (left.parent, std::mem::replace(&mut left.next, number));
+        self.leaves.push(Leaf::new(link, next));
         self.insert_sibling(link, number, moved_lengths);
         number
     }

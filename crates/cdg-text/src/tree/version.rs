@@ -1,34 +1,33 @@
 //! Changes of the selected version. Their cost follows the difference between the two versions.
 
-use std::ops::Range;
-
 use cdg_graph::{Clock, Graph};
 
-use super::{LEAF_CAPACITY, LeafPieces, PieceTree, Position, list_set_bits};
-use crate::piece::Piece;
+use super::{LEAF_CAPACITY, LeafPieces, PieceTree, list_set_bits};
+use crate::block::BlockReader;
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
-
-/// A leaf that a change of version may have affected.
-pub struct ChangedLeaf {
-    /// The tree offset at the new version.
-    pub start: u32,
-    /// Each piece with its visible range at the old and at the new version.
-    pub pieces: Vec<(Piece, Range<u16>, Range<u16>)>,
-}
+use crate::{DamagedSnapshot, Result};
 
 impl PieceTree {
+    /// Selects `clock`, and passes each stretch whose count changes to `handle_change`.
     #[inline]
-    pub fn select_version(&mut self, graph: &Graph, clock: Clock) {
+    pub fn select_version_with(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        mut handle_change: impl FnMut(u32),
+    ) -> Result<()> {
         if !self.is_counted {
-            self.stretches.select_version(graph, clock, |_| {});
+            self.stretches
+                .select_version(graph, clock, |change| handle_change(change.stretch));
             return self.count_all_leaves();
         }
         if clock == self.stretches.get_clock() {
-            return;
+            return Ok(());
         }
-        self.index_touches();
+        self.index_touches()?;
         let (selection_index, mut min_stretch) = (self.selection.get_index(), u32::MAX);
         self.stretches.select_version(graph, clock, |change| {
+            handle_change(change.stretch);
             min_stretch = min_stretch.min(change.stretch);
             if change.is_retreat {
                 self.has_retreated = true;
@@ -69,13 +68,15 @@ impl PieceTree {
                     mask << 1 | u32::from((stretch >= min_stretch) | (piece.later_deletions != 0))
                 });
             }
-            self.recount_leaf(leaf);
+            self.recount_leaf(leaf)?;
         }
+        Ok(())
     }
 
     /// Lists in order the leaves that selecting `clock` would affect.
-    pub fn list_changed_leaves(&mut self, graph: &Graph, clock: Clock) -> Vec<u32> {
-        self.index_touches();
+    pub fn list_changed_leaves(&mut self, graph: &Graph, clock: Clock) -> Result<Vec<u32>> {
+        self.publish_edits();
+        self.index_touches()?;
         let (old_clock, mut leaves) = (self.stretches.get_clock(), Vec::new());
         self.stretches.select_version(graph, clock, |change| {
             leaves.extend(change.touches.iter().map(|touch| touch.leaf));
@@ -84,43 +85,7 @@ impl PieceTree {
         leaves.sort_unstable();
         leaves.dedup();
         leaves.sort_by_cached_key(|&leaf| self.get_path_key(leaf));
-        leaves
-    }
-
-    /// As [`Self::select_version`], and returns the affected leaves in order.
-    pub fn select_version_with_changes(&mut self, graph: &Graph, clock: Clock) -> Vec<ChangedLeaf> {
-        let leaves = self.list_changed_leaves(graph, clock);
-        let pieces = leaves
-            .iter()
-            .flat_map(|&leaf| self.leaves[leaf as usize].get_pieces());
-        let old_ranges: Vec<_> = pieces
-            .map(|piece| {
-                self.deletions
-                    .get_visible_range(piece, &self.stretches.counts)
-            })
-            .collect();
-        let mut old_ranges = old_ranges.into_iter();
-        self.select_version(graph, clock);
-        let describe_leaf = |leaf: u32| {
-            let start = self.compute_offset(Position { leaf, index: 0 });
-            let pieces = self.leaves[leaf as usize]
-                .get_pieces()
-                .iter()
-                .zip(&mut old_ranges);
-            let pieces = pieces.map(|(piece, old)| {
-                (
-                    *piece,
-                    old,
-                    self.deletions
-                        .get_visible_range(piece, &self.stretches.counts),
-                )
-            });
-            ChangedLeaf {
-                start,
-                pieces: pieces.collect(),
-            }
-        };
-        leaves.into_iter().map(describe_leaf).collect()
+        Ok(leaves)
     }
 
     /// Returns a key that sorts leaves in document order: their slots from the root down.
@@ -135,26 +100,51 @@ impl PieceTree {
 
     /// Lets each stretch learn its leaves, which the first change of version needs.
     #[inline]
-    pub fn index_touches(&mut self) {
-        if !std::mem::replace(&mut self.has_touch_index, true) {
-            self.release_cursor();
-            self.stretches.clear_touches();
-            (0..self.leaves.len() as u32).for_each(|leaf| self.record_touches(leaf));
+    fn index_touches(&mut self) -> Result<()> {
+        if std::mem::replace(&mut self.has_touch_index, true) {
+            Ok(())
+        } else {
+            self.record_all_touches()
         }
     }
 
-    pub(super) fn count_all_leaves(&mut self) {
-        self.is_counted = true;
-        for leaf in 0..self.leaves.len() {
-            self.leaves[leaf].recount_mask = u32::MAX;
-            self.recount_leaf(leaf as u32);
+    #[cold]
+    fn record_all_touches(&mut self) -> Result<()> {
+        self.release_cursor();
+        self.stretches.clear_touches();
+        let mut reader = BlockReader::take();
+        for leaf in 0..self.leaves.len() as u32 {
+            self.record_touches(leaf);
+            let Some(block) = &self.leaves[leaf as usize].block else {
+                continue;
+            };
+            for &stretch in reader.summary.read_stretches(&block.summary)? {
+                self.stretches
+                    .counts
+                    .get(stretch as usize)
+                    .ok_or(DamagedSnapshot)?;
+                self.stretches.record_touch(stretch, leaf, u32::MAX);
+            }
         }
+        Ok(())
+    }
+
+    fn count_all_leaves(&mut self) -> Result<()> {
+        self.is_counted = true;
+        (0..self.leaves.len()).try_for_each(|leaf| {
+            self.leaves[leaf].recount_mask = u32::MAX;
+            self.recount_leaf(leaf as u32)
+        })
     }
 
     /// Recounts the pieces in the leaf's `recount_mask`.
     #[inline]
-    fn recount_leaf(&mut self, number: u32) {
+    fn recount_leaf(&mut self, number: u32) -> Result<()> {
         let leaf = &mut self.leaves[number as usize];
+        if leaf.block.is_some() {
+            leaf.recount_mask = 0;
+            return self.recount_packed_leaf(number);
+        }
         let all_pieces = u32::MAX >> (32 - leaf.piece_count);
         let piece_mask = std::mem::take(&mut leaf.recount_mask) & all_pieces;
         let LeafPieces {
@@ -165,16 +155,11 @@ impl PieceTree {
         let mut change = 0u32;
         for index in list_set_bits(piece_mask) {
             let piece = &pieces[index % LEAF_CAPACITY];
-            let range = self
-                .deletions
-                .get_visible_range_with(piece, counts, |head| {
-                    self.deletion_skips[selection_index].skip_excluded(
-                        head,
-                        &self.deletions,
-                        counts,
-                    )
-                });
-            let length = range.end - range.start;
+            let length = self.deletion_skips[selection_index].compute_visible_length(
+                piece,
+                &self.deletions,
+                counts,
+            );
             let previous_length = std::mem::replace(
                 &mut visible_lengths[selection_index][index % LEAF_CAPACITY],
                 length,
@@ -186,5 +171,6 @@ impl PieceTree {
         let link = leaf.parent;
         self.add_to_ancestors(link, change);
         self.visible_length = self.visible_length.wrapping_add(change);
+        Ok(())
     }
 }

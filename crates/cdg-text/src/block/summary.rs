@@ -11,11 +11,12 @@
 //!
 //! ```text
 //! summary = table(stretch, first index, last index - first index, zigzag(length change))
-//!           table(entry of a first deletion, entry of a later deletion of the same character)?
+//!           table(entry of a first deletion, entry of a later deletion of the same character)
 //! ```
 //!
-//! Entries are numbered from 1, and 0 stands for no stretch. Without the second table, which is
-//! omitted if it is too large, the summary answers no version.
+//! Entries are numbered from 1, and 0 stands for no stretch. If there are too many pairs, the second
+//! table instead has each such first and each later deletion once, with 0 in the other column. Any of
+//! the later ones may then belong to any of the first ones.
 
 use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
@@ -25,7 +26,7 @@ use crate::piece::Stamp;
 use crate::stretches::NO_STRETCH;
 
 /// Testing more pairs of deletions takes longer than decoding the block.
-const MAX_PAIR_COUNT: usize = if cfg!(test) { 3 } else { 4096 };
+const MAX_PAIR_COUNT: usize = if cfg!(test) { 3 } else { 256 };
 
 const OUT_OF_RANGE: DecodeError = DecodeError::Invalid("summary entry is out of range");
 
@@ -35,6 +36,8 @@ struct Entry {
     first_index: u16,
     last_index: u16,
     length_change: i32,
+    /// Whether the stretch is the first, and whether it is a later one, of several to delete a character.
+    shared_deletions: [bool; 2],
 }
 
 impl Entry {
@@ -44,6 +47,7 @@ impl Entry {
             first_index: u16::MAX,
             last_index: 0,
             length_change: 0,
+            shared_deletions: [false; 2],
         }
     }
 }
@@ -83,9 +87,17 @@ impl SummaryWriter {
         *number
     }
 
+    /// As [`Self::add_stamp`], for a deletion that is not the first of its characters.
+    pub fn add_later_deletion(&mut self, stamp: Stamp, length: u16) -> u32 {
+        let entry = self.add_stamp(stamp, length, 0);
+        self.entries[entry as usize].shared_deletions[1] = true;
+        entry
+    }
+
     /// Records that `later_stretches`, whose stamps are added, also deleted a character that the
     /// entry `first_entry` deleted first.
     pub fn add_pairs(&mut self, first_entry: u32, later_stretches: impl Iterator<Item = u32>) {
+        self.entries[first_entry as usize].shared_deletions[0] = true;
         if self.has_excess_pairs {
             return;
         }
@@ -104,12 +116,22 @@ impl SummaryWriter {
         self.pairs
             .sort_unstable_by_key(|&[first, later]| u64::from(first) << 32 | u64::from(later));
         self.pairs.dedup();
-        self.has_excess_pairs = self.pairs.len() > MAX_PAIR_COUNT;
+        self.has_excess_pairs |= self.pairs.len() > MAX_PAIR_COUNT;
     }
 
     /// Encodes the summary, and starts that of the next block.
     pub fn take_summary(&mut self) -> Vec<u8> {
         let (mut output, mut entries, mut pairs) = Default::default();
+        self.deduplicate_pairs();
+        if std::mem::take(&mut self.has_excess_pairs) {
+            self.pairs.clear();
+            for (entry, number) in self.entries.iter().zip(0..) {
+                self.pairs
+                    .extend(entry.shared_deletions[0].then_some([number, 0]));
+                self.pairs
+                    .extend(entry.shared_deletions[1].then_some([0, number]));
+            }
+        }
         for entry in self.entries.drain(1..) {
             self.entry_numbers[entry.stretch as usize] = 0;
             let Entry {
@@ -117,6 +139,7 @@ impl SummaryWriter {
                 first_index,
                 last_index,
                 length_change,
+                ..
             } = entry;
             let zigzag = (length_change << 1 ^ length_change >> 31) as u32;
             push_row(
@@ -130,7 +153,6 @@ impl SummaryWriter {
             );
         }
         write_table(&mut output, &entries);
-        self.deduplicate_pairs();
         self.pairs
             .drain(..)
             .for_each(|pair| push_row(&mut pairs, pair));
@@ -156,26 +178,18 @@ impl SummaryReader {
         Ok(&self.entries[0])
     }
 
-    /// Returns whether the two `versions` differ within the range of an entry.
-    pub fn is_changed(
-        &mut self,
-        summary: &[u8],
-        versions: [&[u16]; 2],
-    ) -> Result<bool, DecodeError> {
-        read_table(&mut Reader::new(summary), &mut self.entries)?;
-        list_rows(&self.entries).try_fold(
-            false,
-            |is_changed, [stretch, first_index, index_span, _]| {
-                let [Some(&left), Some(&right)] =
-                    versions.map(|counts| counts.get(stretch as usize))
-                else {
-                    return Err(OUT_OF_RANGE);
-                };
-                let [left, right] =
-                    [left, right].map(|count| u32::from(count).saturating_sub(first_index));
-                Ok(is_changed | (left != right && left.min(right) <= index_span))
-            },
-        )
+    /// Returns false only if no character of the block is inserted at the version `counts`.
+    pub fn has_inserted(&mut self, summary: &[u8], counts: &[u16]) -> bool {
+        let columns = self
+            .entries
+            .first_chunk_mut::<2>()
+            .expect("a summary has more columns");
+        read_table(&mut Reader::new(summary), columns).is_err()
+            || list_rows(columns).any(|[stretch, first_index]| {
+                counts
+                    .get(stretch as usize)
+                    .is_some_and(|&count| u32::from(count) > first_index)
+            })
     }
 
     /// Returns the visible length at the version `counts`, or `None` if that needs the pieces.
@@ -186,7 +200,7 @@ impl SummaryReader {
     ) -> Result<Option<u32>, DecodeError> {
         let mut reader = Reader::new(summary);
         let entry_count = read_table(&mut reader, &mut self.entries)?;
-        let (mut length, mut is_exact) = (0u32, !reader.is_empty());
+        let (mut length, mut is_exact) = (0u32, true);
         self.inclusions.resize(1 + entry_count, false);
         for ([stretch, first_index, index_span, zigzag], is_included) in
             list_rows(&self.entries).zip(&mut self.inclusions[1..])
@@ -204,14 +218,18 @@ impl SummaryReader {
             return Ok(None);
         }
         read_table(&mut reader, &mut self.pairs)?;
+        let (mut lacks_unpaired_first, mut has_unpaired_later) = (false, false);
         for pair in list_rows(&self.pairs) {
             let [Some(has_first), Some(has_later)] =
                 pair.map(|entry| self.inclusions.get(entry as usize))
             else {
                 return Err(OUT_OF_RANGE);
             };
-            is_exact &= has_first | !has_later;
+            is_exact &= has_first | !has_later | (pair[0] == 0);
+            lacks_unpaired_first |= !has_first & (pair[1] == 0);
+            has_unpaired_later |= has_later & (pair[0] == 0);
         }
+        is_exact &= !(lacks_unpaired_first & has_unpaired_later);
         Ok(is_exact.then_some(length))
     }
 }

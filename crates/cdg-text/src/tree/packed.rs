@@ -1,0 +1,194 @@
+//! Packed leaves, each of which stands for a whole [`Block`].
+//!
+//! A packed leaf is counted from its summary, and a read decodes it into a temporary buffer. Only
+//! a seek or a search that ends in it *expands* it, into as many ordinary leaves as it needs.
+
+use super::{Branch, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree, Position};
+use crate::block::{Block, BlockReader};
+use crate::piece::{DeletionLists, Piece, Stamp, list_base_pieces};
+use crate::storage::Storage;
+use crate::stretches::Stretches;
+use crate::{DamagedSnapshot, Result};
+
+/// A leaf is expanded when its summary has failed to answer this many versions.
+const MAX_DECODE_COUNT: u8 = if cfg!(test) { 3 } else { 8 };
+
+impl PieceTree {
+    /// Returns a tree with only the root sentinel.
+    fn with_root(stretches: Stretches, storage: Storage) -> Self {
+        let mut tree = Self {
+            leaves: vec![Leaf::new(ParentLink { branch: 0, slot: 0 }, NO_NODE)],
+            branches: vec![Branch::new(true)],
+            stretches,
+            storage,
+            ..Self::default()
+        };
+        tree.stretches.clear_touches();
+        tree.push_piece(Piece::new(Stamp::BASE, 0, 1));
+        tree
+    }
+
+    /// Appends `piece` to a tree that is not counted.
+    fn push_piece(&mut self, piece: Piece) {
+        let mut last = self.leaves.len() - 1;
+        if usize::from(self.leaves[last].piece_count) == LEAF_CAPACITY
+            || self.leaves[last].block.is_some()
+        {
+            last = self.add_leaf_after(last as u32, [0; 2]) as usize;
+        }
+        let leaf = &mut self.leaves[last];
+        leaf.data.pieces[usize::from(leaf.piece_count)] = piece;
+        leaf.piece_count += 1;
+    }
+
+    /// Returns a tree of the first `length` characters of the content.
+    pub fn with_base_text(length: u32) -> Self {
+        let mut tree = Self::with_root(Stretches::new(true), Storage::default());
+        list_base_pieces(length).for_each(|piece| tree.push_piece(piece));
+        tree.push_piece(Piece::new(Stamp::BASE, 0, 0));
+        tree
+    }
+
+    pub fn from_blocks(blocks: Vec<Block>, stretches: Stretches, storage: Storage) -> Self {
+        let mut tree = Self::with_root(stretches, storage);
+        for block in blocks {
+            let leaf = tree.add_leaf_after(tree.leaves.len() as u32 - 1, [0; 2]);
+            tree.packed_bytes += block.get_memory_bytes();
+            tree.packed_piece_count += block.piece_count as usize;
+            tree.leaves[leaf as usize].block = Some(Box::new(block));
+        }
+        tree.push_piece(Piece::new(Stamp::BASE, 0, 0));
+        tree
+    }
+
+    pub fn get_packed_piece_count(&self) -> usize {
+        self.packed_piece_count
+    }
+
+    /// Returns about the number of pieces that packing the tree encodes or passes.
+    pub fn estimate_packing_cost(&self) -> usize {
+        self.leaves.len() * LEAF_CAPACITY
+    }
+
+    /// Gives the leaves ascending ranks, with gaps for the expansion of packed ones. Returns the number
+    /// of ranks and the position of the end sentinel.
+    pub fn rank_leaves(&mut self) -> (usize, Position) {
+        let (mut number, mut rank) = (0, 0);
+        loop {
+            let leaf = &mut self.leaves[number as usize];
+            leaf.rank = rank;
+            rank += leaf
+                .block
+                .as_ref()
+                .map_or(1, |block| block.piece_count.div_ceil(LEAF_CAPACITY as u32));
+            if leaf.next == NO_NODE {
+                return (
+                    rank as usize,
+                    Position {
+                        leaf: number,
+                        index: usize::from(leaf.piece_count) - 1,
+                    },
+                );
+            }
+            number = leaf.next;
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_leaf_rank(&self, leaf: u32) -> usize {
+        self.leaves[leaf as usize].rank as usize
+    }
+
+    /// Calls `read` with the pieces of `leaf`, packed or not, and with their later deletions.
+    #[inline]
+    pub fn map_pieces<T>(
+        &self,
+        leaf: &Leaf,
+        read: impl FnOnce(&[Piece], &DeletionLists) -> T,
+    ) -> Result<T> {
+        let Some(block) = &leaf.block else {
+            return Ok(read(leaf.get_pieces(), &self.deletions));
+        };
+        let (mut reader, mut deletions) = (BlockReader::take(), DeletionLists::default());
+        let pieces = reader.decode_pieces(block, &self.storage, &self.stretches, &mut deletions)?;
+        Ok(read(pieces, &deletions))
+    }
+
+    /// Counts the packed leaf `number` at the selected version.
+    #[inline(never)]
+    pub(super) fn recount_packed_leaf(&mut self, number: u32) -> Result<()> {
+        let (leaf, counts) = (&self.leaves[number as usize], &self.stretches.counts[..]);
+        let block = leaf.block.as_ref().expect("the leaf is packed");
+        let summary_length = BlockReader::take().evaluate_summary(block, counts)?;
+        let length = match summary_length {
+            Some(length) => length,
+            None => self.map_pieces(leaf, |pieces, deletions| {
+                pieces
+                    .iter()
+                    .map(|piece| deletions.get_visible_range(piece, counts).len() as u32)
+                    .sum()
+            })?,
+        };
+        self.visible_length = (self.visible_length - self.get_leaf_length(leaf))
+            .checked_add(length)
+            .ok_or(DamagedSnapshot)?;
+        self.update_ancestors(number, length);
+        let decode_count = &mut self.leaves[number as usize].decode_count;
+        *decode_count += u8::from(summary_length.is_none());
+        if *decode_count == MAX_DECODE_COUNT {
+            self.expand_leaf(number)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the packed leaf `number` by ordinary leaves, of which the first keeps its number.
+    #[cold]
+    pub(super) fn expand_leaf(&mut self, mut number: u32) -> Result<()> {
+        let leaf = &mut self.leaves[number as usize];
+        let (block, link, first_rank) = (
+            leaf.block.take().expect("the leaf is packed"),
+            leaf.parent,
+            leaf.rank,
+        );
+        self.packed_bytes -= block.get_memory_bytes();
+        self.packed_piece_count -= block.piece_count as usize;
+        self.add_to_ancestors(link, 0);
+        let mut reader = BlockReader::take();
+        let pieces =
+            reader.decode_pieces(&block, &self.storage, &self.stretches, &mut self.deletions)?;
+        let mut remaining_lengths = self.branches[link.branch as usize]
+            .visible_lengths
+            .each_ref()
+            .map(|lengths| lengths[link.slot as usize]);
+        for (pieces, rank) in pieces.chunks(LEAF_CAPACITY).zip(first_rank..) {
+            if rank > first_rank {
+                number = self.add_leaf_after(number, remaining_lengths);
+            }
+            let leaf = &mut self.leaves[number as usize];
+            leaf.data.pieces[..pieces.len()].copy_from_slice(pieces);
+            (leaf.piece_count, leaf.rank) = (pieces.len() as u8, rank);
+            let selections = [
+                (self.selection.get_index(), &self.stretches.counts[..]),
+                (
+                    self.selection.get_other_index(),
+                    self.stretches.get_alternate_counts(),
+                ),
+            ];
+            for &(selection, counts) in &selections[..=usize::from(self.alternate.exists)] {
+                let skips = &mut self.deletion_skips[selection];
+                for (length, piece) in leaf.data.visible_lengths[selection].iter_mut().zip(pieces) {
+                    *length = skips.compute_visible_length(piece, &self.deletions, counts);
+                }
+                let remaining_length =
+                    remaining_lengths[selection].checked_sub(leaf.sum_lengths(selection));
+                remaining_lengths[selection] = remaining_length.ok_or(DamagedSnapshot)?;
+            }
+            if rank > first_rank {
+                self.record_touches(number);
+            }
+        }
+        (remaining_lengths == [0; 2])
+            .then_some(())
+            .ok_or(DamagedSnapshot)
+    }
+}

@@ -1,0 +1,117 @@
+//! Passes over the selected version in order. They expand no packed leaf.
+
+use std::ops::Range;
+
+use super::{NO_NODE, PieceTree, Position, list_set_bits};
+use crate::block::BlockReader;
+use crate::piece::Slice;
+use crate::{DamagedSnapshot, Result};
+
+/// Computes the tree offsets of ascending positions.
+pub struct OffsetScanner<'a> {
+    tree: &'a PieceTree,
+    position: Position,
+    offset: u32,
+}
+
+impl<'a> OffsetScanner<'a> {
+    pub fn get_tree(&self) -> &'a PieceTree {
+        self.tree
+    }
+
+    /// Returns the number of visible characters before character `offset` of the piece at `position`.
+    #[inline(always)]
+    pub fn compute_offset(&mut self, position: Position, offset: u16) -> u32 {
+        let leaf = &self.tree.leaves[position.leaf as usize];
+        if position.leaf != self.position.leaf {
+            (self.position.index, self.offset) = (0, self.tree.compute_leaf_offset(leaf));
+        }
+        let lengths = leaf.get_lengths(self.tree.selection);
+        let passed =
+            &lengths[std::mem::replace(&mut self.position, position).index..position.index];
+        self.offset += passed.iter().map(|&length| u32::from(length)).sum::<u32>();
+        if offset == 0 || lengths[position.index] == leaf.data.pieces[position.index].length {
+            return self.offset + u32::from(offset);
+        }
+        let visible = self.tree.get_visible_range(position);
+        self.offset + u32::from(offset.clamp(visible.start, visible.end) - visible.start)
+    }
+}
+
+impl PieceTree {
+    pub fn scan_offsets(&mut self) -> OffsetScanner<'_> {
+        self.publish_edits();
+        OffsetScanner {
+            tree: self,
+            position: Position {
+                leaf: NO_NODE,
+                index: 0,
+            },
+            offset: 0,
+        }
+    }
+
+    /// Visits the visible characters in `range`, which counts text offsets.
+    #[inline]
+    pub fn visit_slices(
+        &mut self,
+        range: Range<u32>,
+        mut visit: impl FnMut(&Self, Slice),
+    ) -> Result<()> {
+        let range = range.start.saturating_add(1)..range.end.min(self.get_text_length()) + 1;
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.publish_edits();
+        let first = self.find_leaf(range.start);
+        let leaves = self
+            .list_leaves(first.leaf)
+            .scan(first.leaf_start, |end, leaf| {
+                let start = std::mem::replace(end, *end + self.get_leaf_length(leaf));
+                (start < range.end).then_some((start..*end, leaf))
+            });
+        let leaves = leaves.filter(|(offsets, _)| !offsets.is_empty());
+        self.storage.prefetch_blocks(
+            leaves
+                .clone()
+                .filter_map(|(_, leaf)| Some(&leaf.block.as_ref()?.data)),
+        );
+        let (mut reader, mut slices) = (BlockReader::take(), Vec::new());
+        for (offsets, leaf) in leaves {
+            slices.clear();
+            if let Some(block) = &leaf.block {
+                reader.list_slices(block, &self.storage, &self.stretches, &mut slices)?;
+                if slices.iter().map(Slice::get_length).sum::<u32>() != offsets.end - offsets.start
+                {
+                    return Err(DamagedSnapshot);
+                }
+            } else {
+                let lengths = leaf.get_lengths(self.selection).iter().rev();
+                let pieces = list_set_bits(
+                    lengths.fold(0, |mask, &length| mask << 1 | u32::from(length != 0)),
+                )
+                .map(|index| &leaf.data.pieces[index]);
+                slices.extend(pieces.map(|piece| {
+                    Slice::from_piece(
+                        piece,
+                        self.deletions
+                            .get_visible_range(piece, &self.stretches.counts),
+                    )
+                }));
+            }
+            if offsets.start < range.start || offsets.end > range.end {
+                let mut end = offsets.start;
+                slices.retain_mut(|slice| {
+                    let start = end;
+                    end += slice.get_length();
+                    let [first, last] = [range.start, range.end]
+                        .map(|offset| (offset.clamp(start, end) - start) as u16);
+                    *slice = Slice::new(slice.get_insertion(), slice.content_start, first..last);
+                    first < last
+                });
+            }
+            slices.iter().for_each(|&slice| visit(self, slice));
+        }
+        Ok(())
+    }
+}
