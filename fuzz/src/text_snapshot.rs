@@ -34,7 +34,7 @@ pub fn check_input(input: &[u8]) {
         static FILE: FileId = RUNS.with(|runs| create_snapshot(runs).unwrap().0);
     }
     let mut document = RUNS.with(|runs| create_document(runs));
-    let snapshots = vec![(FILE.with(FileId::to_string), split_parts(input))];
+    let snapshots = vec![(FILE.with(FileId::to_string), split_parts(input).into())];
     let source = document.get_source_mut();
     source.write_snapshots(snapshots, 0).unwrap();
     let _ = run_queries(&mut document);

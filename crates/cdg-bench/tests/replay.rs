@@ -58,11 +58,9 @@ fn check_trace_file(path: &Path) {
 }
 
 #[test]
+#[cfg_attr(not(has_traces), ignore = "CDG_TRACE_DIR is not set")]
 fn every_trace_gives_its_published_result_in_any_order() {
-    let Some(directory) = std::env::var_os("CDG_TRACE_DIR") else {
-        eprintln!("skipped: CDG_TRACE_DIR is not set");
-        return;
-    };
+    let directory = std::env::var_os("CDG_TRACE_DIR").expect("CDG_TRACE_DIR is set");
     let paths: Vec<PathBuf> = std::fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path())

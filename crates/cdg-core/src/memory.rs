@@ -84,10 +84,15 @@ impl Source for MemorySource {
 
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(String, Vec<Bytes>)>,
+        snapshots: Vec<(String, cdg_text::Snapshot)>,
         _redaction_count: usize,
     ) -> Result<(), SourceError> {
-        self.snapshots.extend(snapshots);
+        for (name, snapshot) in snapshots {
+            self.snapshots.insert(
+                name,
+                (0..).map_while(|index| snapshot.get_block(index)).collect(),
+            );
+        }
         Ok(())
     }
 }

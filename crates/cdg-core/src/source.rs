@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk};
 use cdg_graph::DeltaId;
-use cdg_text::BlockSource;
+use cdg_text::{BlockSource, Snapshot};
 
 use crate::ErrorKind;
 
@@ -35,7 +35,7 @@ pub trait Source {
     /// `redaction_count` redactions must drop them, because they may contain redacted text.
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(String, Vec<Bytes>)>,
+        snapshots: Vec<(String, Snapshot)>,
         redaction_count: usize,
     ) -> Result<(), SourceError>;
 }

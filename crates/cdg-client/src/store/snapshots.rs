@@ -15,14 +15,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use cdg_core::BlockSource;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_text::{BlockSource, Snapshot};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -35,9 +36,17 @@ const HEADER_BYTES: u64 = 16;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// A smaller snapshot is read at once.
 const MIN_OPEN_FILE_BYTES: u64 = 32 << 10;
-/// The descriptors that a process keeps for reading blocks on demand.
-const MAX_OPEN_FILE_COUNT: usize = 96;
 
+/// The descriptors that a process keeps for reading blocks on demand: three eighths of its limit.
+static MAX_OPEN_FILE_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    let mut limit = libc::rlimit {
+        rlim_cur: 256,
+        rlim_max: 0,
+    };
+    // SAFETY: the pointer is valid for the call. A failure leaves the default.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+    limit.rlim_cur.min(1 << 16) as usize / 8 * 3
+});
 static OPEN_FILE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Clone, Copy)]
@@ -50,6 +59,7 @@ struct Extent {
 /// An open snapshot file with a verified index. It counts in `OPEN_FILE_COUNT`.
 struct SnapshotFile {
     file: File,
+    inode: u64,
     byte_count: u64,
     extents: Vec<Extent>,
 }
@@ -60,7 +70,8 @@ impl SnapshotFile {
         let mut header = [[0; 8]; 2];
         file.read_exact_at(header.as_flattened_mut(), 0)?;
         // An update appends before it changes the header, so this size covers the index.
-        let (index_offset, byte_count) = (u64::from_le_bytes(header[1]), file.metadata()?.len());
+        let metadata = file.metadata()?;
+        let (index_offset, byte_count) = (u64::from_le_bytes(header[1]), metadata.len());
         if header[0] != MAGIC || index_offset > byte_count {
             return Err(io::Error::other(DecodeError::Invalid("snapshot header")));
         }
@@ -71,6 +82,7 @@ impl SnapshotFile {
         OPEN_FILE_COUNT.fetch_add(1, Ordering::Relaxed);
         Ok(Self {
             file,
+            inode: metadata.ino(),
             byte_count,
             extents,
         })
@@ -86,20 +98,32 @@ impl SnapshotFile {
         self.extents.iter().enumerate().map(read_block).collect()
     }
 
-    /// Returns the offset of each of `blocks` that the file already holds.
-    fn find_blocks(&self, blocks: &[Bytes], checksums: &[u32]) -> Vec<Option<u64>> {
-        let keys = self
-            .extents
-            .iter()
-            .map(|extent| (extent.length, extent.checksum));
-        let indexes: FxHashMap<_, usize> = keys.zip(0..).collect();
+    /// Returns the extent of each block of `snapshot` that the file already holds.
+    fn find_blocks(&self, snapshot: &Snapshot) -> Vec<Option<Extent>> {
+        let extents = || self.extents.iter().enumerate();
+        // An empty block has the offset of the next one.
+        let by_offset = FxHashMap::from_iter(
+            extents()
+                .filter(|(_, extent)| extent.length > 0)
+                .map(|(_, &extent)| ((self.inode, extent.offset), extent)),
+        );
+        let by_content = FxHashMap::from_iter(
+            extents().map(|(index, extent)| ((extent.length, extent.checksum), index)),
+        );
         let mut buffer = Vec::new();
-        let find_block = |(block, &checksum): (&Bytes, &u32)| {
-            let index = *indexes.get(&(block.len(), checksum))?;
+        let find_block = |index| {
+            if let Some(&extent) = snapshot
+                .locate_block(index)
+                .and_then(|key| by_offset.get(&key))
+            {
+                return Some(extent);
+            }
+            let block = snapshot.get_block(index)?;
+            let index = *by_content.get(&(block.len(), crc32fast::hash(&block)))?;
             self.read_block(index, &mut buffer)?;
-            (buffer == *block).then_some(self.extents[index].offset)
+            (buffer == *block).then_some(self.extents[index])
         };
-        blocks.iter().zip(checksums).map(find_block).collect()
+        (0..snapshot.get_block_count()).map(find_block).collect()
     }
 }
 
@@ -126,7 +150,12 @@ impl BlockSource for SnapshotFile {
 
         let get_start = |index: usize| self.extents[index].offset as libc::off_t;
         let get_end = |index| get_start(index) + self.extents[index].length as libc::off_t;
-        let indexes = &indexes[..indexes.partition_point(|&index| index < self.extents.len())];
+        let indexes = Vec::from_iter(
+            indexes
+                .iter()
+                .copied()
+                .filter(|&index| index < self.extents.len()),
+        );
         for group in indexes.chunk_by(|&left, &right| get_end(left) == get_start(right)) {
             let (start, end) = (get_start(group[0]), get_end(group[group.len() - 1]));
             // SAFETY: the descriptor is open, and the call takes no pointer. A failure only costs time.
@@ -139,6 +168,10 @@ impl BlockSource for SnapshotFile {
                 )
             };
         }
+    }
+
+    fn locate_block(&self, index: usize) -> Option<(u64, u64)> {
+        Some((self.inode, self.extents.get(index)?.offset))
     }
 
     fn get_memory_bytes(&self) -> usize {
@@ -158,7 +191,7 @@ impl Store {
     pub fn open_snapshot(&self, name: &str) -> Option<Box<dyn BlockSource>> {
         let file = self.open_snapshot_file(name)?;
         let is_kept_open = file.byte_count >= MIN_OPEN_FILE_BYTES
-            && OPEN_FILE_COUNT.load(Ordering::Relaxed) <= MAX_OPEN_FILE_COUNT;
+            && OPEN_FILE_COUNT.load(Ordering::Relaxed) <= *MAX_OPEN_FILE_COUNT;
         Some(if is_kept_open {
             Box::new(file)
         } else {
@@ -174,20 +207,23 @@ impl Store {
         blocks: &[Bytes],
         redaction_count: usize,
     ) -> Result<()> {
-        self.write_snapshots(&[(name.to_owned(), blocks)], redaction_count)
+        self.write_snapshots(
+            &[(name.to_owned(), blocks.to_vec().into())],
+            redaction_count,
+        )
     }
 
     /// As [`Self::write_snapshot`], for snapshots with distinct names.
     pub(super) fn write_snapshots(
         &self,
-        snapshots: &[(String, &[Bytes])],
+        snapshots: &[(String, Snapshot)],
         redaction_count: usize,
     ) -> Result<()> {
         if self.is_read_only() || redaction_count != self.get_redaction_count()? {
             return Ok(());
         }
-        let write = |(name, blocks): &(String, &[Bytes])| {
-            self.write_snapshot_file(name, blocks, redaction_count)
+        let write = |(name, snapshot): &(String, Snapshot)| {
+            self.write_snapshot_file(name, snapshot, redaction_count)
         };
         // A background thread must not hand its work to the global pool, which serves reads.
         if rayon::current_thread_index().is_some() {
@@ -212,34 +248,22 @@ impl Store {
     fn write_snapshot_file(
         &self,
         name: &str,
-        blocks: &[Bytes],
+        snapshot: &Snapshot,
         redaction_count: usize,
     ) -> Result<()> {
         let directory = self.get_snapshot_directory();
         let path = directory.join(name);
-        let checksums: Vec<_> = blocks.iter().map(|block| crc32fast::hash(block)).collect();
-        let encode = |start, stored_offsets| {
-            encode_suffix(
-                name,
-                redaction_count,
-                blocks,
-                &checksums,
-                start,
-                stored_offsets,
-            )
-        };
         fs::create_dir_all(&directory).add_context("create", &directory)?;
         let Some(file) = self.lock_snapshot_file(&path, redaction_count)? else {
             return Ok(());
         };
+        let index_prefix = (name, redaction_count);
         if let Ok(previous) = SnapshotFile::open(&path, name, redaction_count) {
-            let suffix = encode(
-                previous.byte_count,
-                previous.find_blocks(blocks, &checksums),
-            );
-            let live_bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64;
-            if suffix.index_offset <= live_bytes + live_bytes / 2 {
-                return suffix.write_to(&file).add_context("append to", &path);
+            let stored = previous.find_blocks(snapshot);
+            let shared_bytes: usize = stored.iter().flatten().map(|extent| extent.length).sum();
+            if shared_bytes as u64 >= previous.byte_count / 3 * 2 {
+                return append_blocks(&file, previous.byte_count, index_prefix, snapshot, &stored)
+                    .add_context("append to", &path);
             }
         }
         // An incomplete file reads as absent, so only a replacement needs a temporary name. A name
@@ -255,7 +279,7 @@ impl Store {
             output = replacement;
         }
         let result = (output.set_len(0))
-            .and_then(|()| encode(HEADER_BYTES, vec![None; blocks.len()]).write_to(output))
+            .and_then(|()| append_blocks(output, HEADER_BYTES, index_prefix, snapshot, &[]))
             .and_then(|()| ignore_not_found(fs::rename(&output_path, &path)).map(drop));
         if result.is_err() {
             // A partial cache file must not take the space that saves need.
@@ -300,56 +324,48 @@ impl Store {
     }
 }
 
-/// The new blocks and the index that an update writes from the file offset `start` on.
-struct Suffix {
+/// Writes, from the offset `start` on, the blocks of `snapshot` that are not `stored` and a new index.
+/// Only one block at a time is read from an earlier snapshot.
+fn append_blocks(
+    mut file: &File,
     start: u64,
-    index_offset: u64,
-    parts: Vec<Bytes>,
-}
-
-impl Suffix {
-    fn write_to(&self, mut file: &File) -> io::Result<()> {
-        file.seek(SeekFrom::Start(self.start))?;
-        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
-        self.parts
-            .iter()
-            .try_for_each(|part| writer.write_all(part))?;
-        writer.flush()?;
-        file.write_all_at([MAGIC, self.index_offset.to_le_bytes()].as_flattened(), 0)
-    }
-}
-
-/// `stored_offsets` has the offset of each of `blocks` that the file holds before `start`.
-fn encode_suffix(
-    name: &str,
-    redaction_count: usize,
-    blocks: &[Bytes],
-    checksums: &[u32],
-    start: u64,
-    stored_offsets: Vec<Option<u64>>,
-) -> Suffix {
-    let (mut parts, mut body, mut index_offset) = (Vec::new(), Vec::new(), start);
+    (name, redaction_count): (&str, usize),
+    snapshot: &Snapshot,
+    stored: &[Option<Extent>],
+) -> io::Result<()> {
+    file.seek(SeekFrom::Start(start))?;
+    let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+    let (mut body, mut end) = (Vec::new(), start);
     write_bytes(&mut body, name.as_bytes());
     write_varint(&mut body, redaction_count as u64);
-    write_varint(&mut body, blocks.len() as u64);
-    for ((block, &checksum), stored_offset) in blocks.iter().zip(checksums).zip(stored_offsets) {
-        write_varint(&mut body, stored_offset.unwrap_or(index_offset));
-        write_varint(&mut body, block.len() as u64);
-        write_varint(&mut body, checksum.into());
-        if stored_offset.is_none() {
-            parts.push(block.clone());
-            index_offset += block.len() as u64;
+    write_varint(&mut body, snapshot.get_block_count() as u64);
+    for index in 0..snapshot.get_block_count() {
+        let extent = match stored.get(index) {
+            Some(&Some(extent)) => extent,
+            _ => {
+                let block = snapshot
+                    .get_block(index)
+                    .ok_or(io::ErrorKind::InvalidData)?;
+                writer.write_all(&block)?;
+                let offset = end;
+                end += block.len() as u64;
+                Extent {
+                    offset,
+                    length: block.len(),
+                    checksum: crc32fast::hash(&block),
+                }
+            }
+        };
+        for value in [extent.offset, extent.length as u64, extent.checksum.into()] {
+            write_varint(&mut body, value);
         }
     }
     let mut index = Vec::new();
     write_bytes(&mut index, &body);
     index.extend(crc32fast::hash(&body).to_le_bytes());
-    parts.push(index.into());
-    Suffix {
-        start,
-        index_offset,
-        parts,
-    }
+    writer.write_all(&index)?;
+    writer.flush()?;
+    file.write_all_at([MAGIC, end.to_le_bytes()].as_flattened(), 0)
 }
 
 /// Decodes `index`, which is at `index_offset` in its file, after all of its blocks.

@@ -36,16 +36,9 @@ impl Source for Store {
 
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(String, Vec<Bytes>)>,
+        snapshots: Vec<(String, cdg_text::Snapshot)>,
         redaction_count: usize,
     ) -> Result<(), SourceError> {
-        let named = snapshots
-            .iter()
-            .map(|(name, blocks)| (name.clone(), &blocks[..]));
-        Ok(Store::write_snapshots(
-            self,
-            &Vec::from_iter(named),
-            redaction_count,
-        )?)
+        Ok(Store::write_snapshots(self, &snapshots, redaction_count)?)
     }
 }

@@ -203,7 +203,7 @@ impl<S: Source> Document<S> {
         {
             ids.unsaved_delta_count = 0;
             // A lost snapshot only costs another scan, so a full disk must not fail the read.
-            self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), blocks)])
+            self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), blocks.into())])
                 .ok();
         }
         self.external_ids = Some(ids);

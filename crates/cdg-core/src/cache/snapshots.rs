@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use cdg_delta::FileId;
 use cdg_delta::binary::{append_checksum, verify_checksum};
-use cdg_text::{DamagedSnapshot, Weave};
+use cdg_text::{DamagedSnapshot, Snapshot, Weave};
 
 use super::history_limit::skip_oversized_files;
 use super::map_items;
@@ -41,12 +41,6 @@ fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> B
     Bytes::copy_from_slice(hasher.finalize().as_bytes())
 }
 
-fn list_blocks(snapshot: cdg_text::Snapshot) -> Result<Vec<Bytes>, DamagedSnapshot> {
-    (0..snapshot.get_block_count())
-        .map(|index| snapshot.get_block(index).ok_or(DamagedSnapshot))
-        .collect()
-}
-
 fn estimate_replay_cost(record: &FileRecord) -> u64 {
     let is_near =
         |left: &RunNumber, right: &RunNumber| left.get_distance(*right) < CHUNK_RECORD_COUNT;
@@ -77,10 +71,10 @@ impl<S: Source> Document<S> {
     pub fn write_cached(&mut self, name: &str, mut bytes: Vec<u8>) -> Result<()> {
         bytes.extend((self.get_redaction_count() as u64).to_le_bytes());
         append_checksum(&mut bytes, 0);
-        self.write_snapshots(vec![(name.to_owned(), vec![bytes.into()])])
+        self.write_snapshots(vec![(name.to_owned(), vec![bytes.into()].into())])
     }
 
-    pub(super) fn write_snapshots(&mut self, snapshots: Vec<(String, Vec<Bytes>)>) -> Result<()> {
+    pub(super) fn write_snapshots(&mut self, snapshots: Vec<(String, Snapshot)>) -> Result<()> {
         if !snapshots.is_empty() {
             let redaction_count = self.get_redaction_count();
             self.loader
@@ -120,15 +114,7 @@ impl<S: Source> Document<S> {
         let encoded = map_items(
             std::mem::take(weaves),
             self.options.is_parallel,
-            |mut cached| {
-                (
-                    cached
-                        .weave
-                        .encode_snapshot(&index.graph)
-                        .and_then(list_blocks),
-                    cached,
-                )
-            },
+            |mut cached| (cached.weave.encode_snapshot(&index.graph), cached),
         );
         let mut snapshots = Vec::new();
         for (blocks, cached) in encoded {
@@ -136,7 +122,7 @@ impl<S: Source> Document<S> {
                 self.reject_snapshot(cached.file);
                 continue;
             };
-            blocks.push(compute_fingerprint(&self.index, cached.file, cached.base));
+            blocks.push_block(compute_fingerprint(&self.index, cached.file, cached.base));
             snapshots.push((cached.file.to_string(), blocks));
             weaves.push(cached);
         }
@@ -149,19 +135,16 @@ impl<S: Source> Document<S> {
     /// in memory if the source cannot store that.
     pub(super) fn spill_weave(&mut self, cached: &mut CachedWeave) -> Result<(), DamagedSnapshot> {
         let (file, base) = (cached.file, cached.base);
-        let result = cached
-            .weave
-            .encode_snapshot(&self.index.graph)
-            .and_then(list_blocks);
+        let result = cached.weave.encode_snapshot(&self.index.graph);
         let mut blocks = result.inspect_err(|_| self.reject_snapshot(file))?;
-        blocks.push(compute_fingerprint(&self.index, file, base));
-        let (name, root) = (file.to_string(), blocks[0].clone());
+        blocks.push_block(compute_fingerprint(&self.index, file, base));
+        let (name, root) = (file.to_string(), blocks.get_block(0));
         let mut stored_root = Vec::new();
         // Another process may replace the snapshot at any time.
         if self.write_snapshots(vec![(name.clone(), blocks)]).is_ok()
             && let Some(stored) = self.loader.source.open_snapshot(&name)
             && stored.read_block(0, &mut stored_root).is_some()
-            && stored_root == root
+            && root.is_some_and(|root| root == stored_root)
             && let Ok(weave) = Weave::decode_snapshot(stored, base.is_some())
         {
             (cached.weave, cached.replay_cost) = (weave, 0);

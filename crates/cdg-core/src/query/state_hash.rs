@@ -5,28 +5,28 @@
 //! ```text
 //! 'F' path mode blob-or-nothing            each file, by path
 //! 'T' BLAKE3(text provenance)              each text file, by path
+//! 'M' sum                                  the listed messages; 0 in the file hash
 //! 'C' id path offset length author text    each comment, in order
-//! 'M' sum                                  the transcript; omitted from the file hash
 //! ```
 //!
-//! `sum` adds the 128-bit XXH3 of each delta that starts a message, extends one or sets its parent:
-//! `depth id cause`, then `role author` or the message, then the text. So chunks can be read in any
-//! order. Depth and ID determine the transcript order.
+//! `sum` adds the first 128 bits of each message's `BLAKE3(depth id role parent-or-id author text)`,
+//! so messages can be read in any order. Depth and ID determine the transcript order.
 //!
 //! Provenance is the greedy partition of the characters into [`OriginSpan`]s, so it does not depend
 //! on how a replica's weave happens to be fragmented.
 
+use std::collections::hash_map::Entry;
 use std::fmt;
-use std::ops::Range;
 
-use cdg_delta::binary::{write_bytes, write_varint};
-use cdg_delta::{Operation, Run};
-use cdg_graph::{DeltaId, Frontier};
-use xxhash_rust::xxh3::xxh3_128;
+use cdg_delta::binary::write_varint;
+use cdg_delta::{Operation, RunHeader};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::index::Index;
 use crate::tree::FileState;
-use crate::{Document, FileReader, OriginSpan, Result, Source, Unit};
+use crate::{Document, FileReader, Message, OriginSpan, Result, Source, Unit};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -98,9 +98,12 @@ impl RecordHasher {
         self.buffer.clear();
     }
 
-    fn finish(mut self) -> [u8; 32] {
+    /// Returns the hash of the records so far, and starts again.
+    fn finish(&mut self) -> [u8; 32] {
         self.flush();
-        self.hasher.finalize().into()
+        let digest = self.hasher.finalize();
+        self.hasher.reset();
+        digest.into()
     }
 }
 
@@ -153,44 +156,29 @@ fn hash_text_file(reader: &mut FileReader<'_>) -> Result<[u8; 32]> {
     Ok(hasher.finish())
 }
 
-/// Returns the sum of the hashes of the deltas `sequences` of `run`, if they are in the transcript.
-fn hash_transcript_deltas(
-    index: &Index,
-    run: &Run,
-    sequences: Range<u32>,
-    buffer: &mut Vec<u8>,
-) -> u128 {
-    let header = &run.header;
-    let write_id = |buffer: &mut Vec<u8>, id: DeltaId| {
-        buffer.extend(id.actor.0.to_le_bytes());
-        buffer.extend(id.sequence.to_le_bytes());
-    };
-    let (tag, target) = match header.operation {
-        Operation::Message { role, .. } => (role as u8, None),
-        Operation::ExtendMessage { message, .. } => (b'E', Some(message)),
-        Operation::SetMessageParent { message } => (b'P', Some(message)),
-        _ => return 0,
-    };
-    let (depth, _) = index.get_order_key(header.id);
-    let deltas = run
-        .body
-        .list_texts()
-        .zip(header.id.sequence..sequences.end)
-        .zip(depth..);
-    let deltas = deltas.filter(|((_, sequence), _)| *sequence >= sequences.start);
-    deltas.fold(0u128, |sum, ((text, sequence), depth)| {
-        buffer.clear();
-        buffer.extend(depth.to_le_bytes());
-        write_id(buffer, DeltaId::new(header.id.actor, sequence));
-        write_id(buffer, header.cause);
-        buffer.push(tag);
-        match target {
-            Some(message) => write_id(buffer, message),
-            None => write_bytes(buffer, header.author.as_bytes()),
-        }
-        buffer.extend_from_slice(text.as_bytes());
-        sum.wrapping_add(xxh3_128(buffer))
-    })
+/// Adds up the hashes of messages.
+#[derive(Default)]
+struct MessageHasher {
+    sum: u128,
+    record: RecordHasher,
+}
+
+impl MessageHasher {
+    fn compute_hash(&mut self, index: &Index, message: &Message) -> u128 {
+        self.record
+            .write_integer(index.get_order_key(message.message).0)
+            .write_id(message.message)
+            .write_integer(message.role as u8)
+            .write_id(message.parent.unwrap_or(message.message))
+            .write_bytes(&*message.author)
+            .write_bytes(&message.text);
+        let digest = self.record.finish();
+        u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+    }
+
+    fn add_message(&mut self, index: &Index, message: &Message) {
+        self.sum = self.sum.wrapping_add(self.compute_hash(index, message));
+    }
 }
 
 impl<S: Source> Document<S> {
@@ -217,22 +205,89 @@ impl<S: Source> Document<S> {
         &mut self,
         version: &[DeltaId],
     ) -> Result<(StateHash, StateHash)> {
-        let (clock, mut sum, mut buffer) = (self.get_clock(version)?, 0u128, Vec::new());
-        self.visit_message_runs(Some(clock), |index, run, sequences| {
-            sum = sum.wrapping_add(hash_transcript_deltas(index, run, sequences, &mut buffer));
-        })?;
-        let mut hasher = self.hash_files(version)?;
-        let file_hash = StateHash(hasher.clone().finish());
-        hasher.write_integer(b'M').write_bytes(sum.to_le_bytes());
-        Ok((file_hash, StateHash(hasher.finish())))
+        let clock = self.get_clock(version)?;
+        let message_sum = self.sum_message_hashes(clock)?;
+        Ok(self.hash_records(version, [0, message_sum])?.into())
     }
 
     /// As [`Self::compute_state_hash`], without the messages. It reads no transcript.
     pub fn compute_file_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
-        Ok(StateHash(self.hash_files(version)?.finish()))
+        Ok(self.hash_records(version, [0])?[0])
     }
 
-    fn hash_files(&mut self, version: &[DeltaId]) -> Result<RecordHasher> {
+    /// Decodes each chunk once. Only the messages whose chunks are scattered, that have a late parent
+    /// or that may be hidden are loaded again.
+    fn sum_message_hashes(&mut self, clock: Clock) -> Result<u128> {
+        let (mut hasher, mut scattered_ids, mut external_ids) =
+            (MessageHasher::default(), Vec::new(), Vec::new());
+        // Each actor's last message, and the end of the chunks that directly follow it.
+        let mut open_messages = FxHashMap::<ActorId, (Message, u32)>::default();
+        self.visit_message_runs(Some(clock), |index, run, sequences| {
+            let RunHeader { id, cause, .. } = run.header;
+            if let Operation::Message { role, external_id } = &run.header.operation {
+                external_ids.extend(
+                    external_id
+                        .as_ref()
+                        .map(|name| (xxh3_64(name.as_bytes()), id)),
+                );
+                if index.later_chunks.contains_key(&id) || index.parent_writes.contains_key(&id) {
+                    return scattered_ids.push(id);
+                }
+                let (parent, author) = (
+                    (cause != id).then(|| index.get_cause(cause)),
+                    run.header.author.clone(),
+                );
+                let message = Message {
+                    message: id,
+                    role: *role,
+                    text: String::new(),
+                    parent,
+                    author,
+                    time: 0,
+                };
+                let delta_count = index
+                    .list_message_ranges(id, Some(clock))
+                    .map(|(_, count)| count)
+                    .sum::<u32>();
+                open_messages.insert(id.actor, (message, id.sequence + delta_count));
+            }
+            if let Entry::Occupied(mut entry) = open_messages.entry(id.actor) {
+                let (message, end_sequence) = entry.get_mut();
+                if sequences.len() == run.header.get_delta_count() as usize {
+                    message.text.push_str(run.body.get_text());
+                } else {
+                    message
+                        .text
+                        .push_str(run.slice(sequences.clone()).body.get_text());
+                }
+                if sequences.end >= *end_sequence {
+                    hasher.add_message(index, &entry.remove().0);
+                }
+            }
+        })?;
+        for id in scattered_ids {
+            let (message, _) = self.load_message(id, Some(clock))?;
+            hasher.add_message(&self.index, &message);
+        }
+        external_ids.sort_unstable_by_key(|entry| entry.0);
+        let groups = external_ids.chunk_by(|left, right| left.0 == right.0);
+        for &(_, id) in groups.filter(|group| group.len() > 1).flatten() {
+            if self.load_listed_messages(&[id], clock)?.is_empty() {
+                let (message, _) = self.load_message(id, Some(clock))?;
+                hasher.sum = hasher
+                    .sum
+                    .wrapping_sub(hasher.compute_hash(&self.index, &message));
+            }
+        }
+        Ok(hasher.sum)
+    }
+
+    /// Returns the hash of `version` for each of `message_sums`.
+    fn hash_records<const N: usize>(
+        &mut self,
+        version: &[DeltaId],
+        message_sums: [u128; N],
+    ) -> Result<[StateHash; N]> {
         let mut hasher = RecordHasher::default();
         let clock = self.check_out(version)?;
         let states = self.tree.list_states();
@@ -246,18 +301,21 @@ impl<S: Source> Document<S> {
         for digest in self.map_text_files(states, clock, hash_text_file)? {
             hasher.write_integer(b'T').write_bytes(digest);
         }
-        for comment in self.list_comments(version, None, Unit::Scalar)? {
-            hasher
-                .write_integer(b'C')
-                .write_id(comment.comment)
-                .write_bytes(&*comment.path);
-            hasher
-                .write_integer(comment.offset)
-                .write_integer(comment.length);
-            hasher
-                .write_bytes(&*comment.author)
-                .write_bytes(&comment.text);
-        }
-        Ok(hasher)
+        let comments = self.list_comments(version, None, Unit::Scalar)?;
+        Ok(message_sums.map(|sum| {
+            let mut hasher = hasher.clone();
+            hasher.write_integer(b'M').write_bytes(sum.to_le_bytes());
+            for comment in &comments {
+                hasher
+                    .write_integer(b'C')
+                    .write_id(comment.comment)
+                    .write_bytes(&*comment.path)
+                    .write_integer(comment.offset)
+                    .write_integer(comment.length)
+                    .write_bytes(&*comment.author)
+                    .write_bytes(&comment.text);
+            }
+            StateHash(hasher.finish())
+        }))
     }
 }

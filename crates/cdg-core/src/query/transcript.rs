@@ -255,7 +255,11 @@ impl<S: Source> Document<S> {
         self.load_listed_messages(&Vec::from_iter(ids), clock)
     }
 
-    fn load_listed_messages(&mut self, ids: &[DeltaId], clock: Clock) -> Result<Vec<Message>> {
+    pub(super) fn load_listed_messages(
+        &mut self,
+        ids: &[DeltaId],
+        clock: Clock,
+    ) -> Result<Vec<Message>> {
         let mut order = Vec::from_iter(0..ids.len());
         order.sort_by_cached_key(|&index| {
             (
@@ -317,7 +321,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Returns `message` and its external ID.
-    fn load_message(
+    pub(super) fn load_message(
         &mut self,
         message: DeltaId,
         scope: Scope,

@@ -30,7 +30,7 @@ impl Source for CountingSource {
 
     fn write_snapshots(
         &mut self,
-        snapshots: Vec<(String, Vec<Bytes>)>,
+        snapshots: Vec<(String, cdg_text::Snapshot)>,
         redaction_count: usize,
     ) -> Result<(), SourceError> {
         self.source.write_snapshots(snapshots, redaction_count)

@@ -32,7 +32,8 @@ fn a_snapshot_with_as_many_unknown_deltas_as_missing_ones_is_completed() {
     let (mut first, mut second) = (reopen_fixture(&base, 2), reopen_fixture(&base, 3));
     first.edit_head((0, 0, "first "));
     second.edit_head((0, 0, "second "));
-    let snapshots = vec![save_snapshot(&mut first)];
+    let (name, blocks) = save_snapshot(&mut first);
+    let snapshots = vec![(name, blocks.into())];
     second
         .document
         .get_source_mut()
@@ -52,7 +53,7 @@ fn a_read_that_finds_a_damaged_block_is_repeated_and_the_snapshot_repaired() {
         damaged_blocks[index] = blocks[index].slice(1..);
         let source = fixture.document.get_source_mut();
         source
-            .write_snapshots(vec![(file.clone(), damaged_blocks)], 0)
+            .write_snapshots(vec![(file.clone(), damaged_blocks.into())], 0)
             .unwrap();
         assert_eq!(reopen_fixture(&fixture, 3).read_text("a"), "text");
         let mut reader = reopen_fixture(&fixture, 3);

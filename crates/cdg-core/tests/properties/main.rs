@@ -47,7 +47,7 @@ fn damage_snapshot(rng: &mut StdRng, history: &History, source: &mut MemorySourc
     } else {
         blocks.truncate(index);
     }
-    source.write_snapshots(vec![(file, blocks)], 0).ok()
+    source.write_snapshots(vec![(file, blocks.into())], 0).ok()
 }
 
 /// Delivers the runs in a random causal order, with duplicates, reads, restarts and damage between.
