@@ -21,6 +21,7 @@ mod replay;
 mod report;
 mod scaling;
 mod scratch;
+mod shapes;
 mod storm;
 mod system;
 mod target;
@@ -59,6 +60,8 @@ enum Command {
     LocalStore(local_store::Arguments),
     /// Replay a git repository's commits as agent tasks, and check the prompt behind every character
     CommitLinks(commit_links::Arguments),
+    /// Search for the graph shape that is slowest to merge
+    Shapes(shapes::Arguments),
     /// Time difficult histories at 1x and 10x
     Scaling(scaling::Arguments),
     /// Run one case of `scaling` at one size, in this process, for a profiler
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         Command::Everyday(arguments) => everyday::run_command(&arguments),
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
         Command::CommitLinks(arguments) => commit_links::run_command(&arguments),
+        Command::Shapes(arguments) => shapes::run_command(&arguments),
         Command::Scaling(arguments) => scaling::run_command(&arguments),
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),

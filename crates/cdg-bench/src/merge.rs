@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options};
+use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Unit, Writer};
 use cdg_delta::{Chunk, Run, join_runs};
+use cdg_graph::ActorId;
 use clap::ValueEnum;
+use rand::prelude::{SeedableRng, SliceRandom, SmallRng};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -22,6 +24,7 @@ use crate::model::Model;
 use crate::peers;
 use crate::report::{Distribution, measure_time, print_json_line, print_report};
 use crate::scratch::ScratchDirectory;
+use crate::shapes::Shape;
 use crate::system;
 use crate::trace::{Trace, read_single_trace};
 use crate::worker::{Worker, create_worker_command};
@@ -37,6 +40,12 @@ pub struct Arguments {
     workload: WorkloadArguments,
     #[command(flatten)]
     backlog: BacklogArguments,
+    #[command(flatten)]
+    shape: Shape,
+    /// Fork the backlogs across the deep thread, which is merged and saved beforehand, and prepare
+    /// their merge as they arrive, as a replica does in a storm
+    #[arg(long, conflicts_with_all = ["trace", "rounds", "engines"])]
+    rejoin: bool,
     /// Merge this editing trace in place of generated edits
     #[arg(long, conflicts_with_all = ["profile", "replicas", "deltas", "scale", "seed", "run_length"])]
     trace: Option<PathBuf>,
@@ -126,6 +135,8 @@ impl TextDigest {
 struct Sample {
     time_ms: f64,
     cpu_ms: f64,
+    /// The part of `cpu_ms` after the last chunk has arrived.
+    tail_cpu_ms: f64,
     peak_memory_mib: Option<f64>,
     digest: TextDigest,
 }
@@ -152,7 +163,7 @@ impl Engine {
             Self::Cdg => Ok(edits
                 .encode_chunks()
                 .iter()
-                .map(|chunk| chunk.as_bytes().clone())
+                .map(|chunk| chunk.split_transcript().0.as_bytes().clone())
                 .collect()),
             #[cfg(feature = "peers")]
             Self::Yrs => peers::encode_updates::<yrs::Doc>(edits),
@@ -164,9 +175,13 @@ impl Engine {
     }
 
     /// Returns every file's text. No engine frees its document, since the process exits next.
-    fn merge_input(self, input: Vec<Bytes>, is_parallel: bool) -> Result<Vec<String>> {
+    fn merge_input(
+        self,
+        input: Vec<Bytes>,
+        document: &mut Document<MemorySource>,
+    ) -> Result<Vec<String>> {
         match self {
-            Self::Cdg => merge_chunks(input, is_parallel),
+            Self::Cdg => merge_chunks(input, document),
             #[cfg(feature = "peers")]
             Self::Yrs => peers::yrs::merge_updates(&input),
             #[cfg(feature = "peers")]
@@ -177,17 +192,43 @@ impl Engine {
     }
 }
 
-fn merge_chunks(input: Vec<Bytes>, is_parallel: bool) -> Result<Vec<String>> {
-    let options = Options {
-        is_parallel,
-        ..Options::default()
-    };
-    let document = Box::leak(Box::new(Document::new(MemorySource::default(), options)));
+/// Reads every file, and then edits the longest one to show that the state is editable.
+fn merge_chunks(input: Vec<Bytes>, document: &mut Document<MemorySource>) -> Result<Vec<String>> {
     for bytes in input {
         document.add_chunk(Chunk::from_bytes(bytes)?)?;
     }
     let version = document.get_head(MAIN_BRANCH)?;
-    Ok(document.map_files(&version, |reader| reader.read_text())?)
+    let files = document.map_files(&version, |reader| {
+        Ok((reader.get_entry().path.clone(), reader.read_text()?))
+    })?;
+    if let Some((path, _)) = files.iter().max_by_key(|(_, text)| text.len()) {
+        let mut writer = Writer::new(ActorId(u64::MAX), "editor", MAIN_BRANCH);
+        let mut transaction = document.begin_transaction(&mut writer, None, 0)?;
+        let length = transaction.edit_file(path, &[(0, 0, "x")], Unit::Scalar)?;
+        let commit = transaction.finish();
+        document.add_commit(&commit)?;
+        ensure!(
+            document.get_file_length(&commit.version, path, Unit::Scalar)? == length,
+            "the edit is missing"
+        );
+    }
+    Ok(files.into_iter().map(|(_, text)| text).collect())
+}
+
+/// Returns a document with the chunks `history`, whose files are in their snapshots.
+fn load_history(history: &[Bytes], is_parallel: bool) -> Result<Document<MemorySource>> {
+    let mut document = Document::new(
+        MemorySource::default(),
+        Options {
+            is_parallel,
+            ..Options::default()
+        },
+    );
+    for bytes in history {
+        document.add_chunk(Chunk::from_bytes(bytes.clone())?)?;
+    }
+    document.update_snapshots(|| true)?;
+    Ok(document)
 }
 
 impl Series {
@@ -220,6 +261,7 @@ impl Series {
             "has_timed_out": self.has_timed_out,
             "time_ms": Distribution::from_iter(samples().map(|sample| sample.time_ms)),
             "cpu_ms": Distribution::from_iter(samples().map(|sample| sample.cpu_ms)).p50,
+            "tail_cpu_ms": Distribution::from_iter(samples().map(|sample| sample.tail_cpu_ms)).p50,
             "peak_memory_mib": samples().filter_map(|sample| sample.peak_memory_mib).reduce(f64::max),
             "is_text_equal": has_samples.then_some(is_text_equal),
             "are_characters_equal": has_samples.then_some(are_characters_equal),
@@ -292,7 +334,12 @@ fn prepare_input(
     };
     let path = kept_path.unwrap_or_else(|| scratch.join(name));
     if !(is_peer && path.exists()) {
-        write_archive(&path, engine.encode_input(edits)?)?;
+        let mut input = engine.encode_input(edits)?;
+        if arguments.rejoin {
+            // An empty entry ends the history.
+            input.insert(Chunk::group_runs(&edits.history).count(), Bytes::new());
+        }
+        write_archive(&path, input)?;
     }
     Ok(path)
 }
@@ -319,7 +366,18 @@ fn create_edits(arguments: &Arguments) -> Result<(Edits, Value)> {
         .backlog
         .get_replica_count(&arguments.workload.size);
     let delta_count = arguments.backlog.deltas;
-    let edits = if arguments.workload.profile == Profile::Mixed {
+    let edits = if arguments.shape.rounds > 0 {
+        ensure!(
+            arguments.engines == [Engine::Cdg],
+            "only cdg can merge with --rounds"
+        );
+        Edits {
+            history: arguments
+                .shape
+                .generate_runs(&generator, replica_count, delta_count)?,
+            backlogs: Vec::new(),
+        }
+    } else if arguments.rejoin || arguments.workload.profile == Profile::Mixed {
         // Its forks pull an advancing upstream, so they need the deep thread.
         ensure!(
             arguments.engines == [Engine::Cdg],
@@ -330,8 +388,10 @@ fn create_edits(arguments: &Arguments) -> Result<(Edits, Value)> {
             let point = ForkPoint::from_index(&thread, index, replica_count);
             generate_backlog(&generator, &mut thread, index, point, delta_count).map(join_runs)
         });
+        let mut backlogs = backlogs.collect::<Result<Vec<_>>>()?;
+        backlogs.shuffle(&mut SmallRng::seed_from_u64(arguments.workload.size.seed));
         Edits {
-            backlogs: backlogs.collect::<Result<_>>()?,
+            backlogs,
             history: thread.runs,
         }
     } else {
@@ -374,13 +434,33 @@ fn compute_expected_digest(edits: &Edits, report: &mut Value) -> Result<TextDige
 }
 
 pub fn run_worker(arguments: &InputArguments) -> Result<()> {
-    let input = read_archive(&arguments.input)?;
+    let mut input = read_archive(&arguments.input)?;
+    let history_count = input
+        .iter()
+        .position(Bytes::is_empty)
+        .filter(|_| arguments.engine == Engine::Cdg);
+    let document = Box::leak(Box::new(load_history(
+        &input[..history_count.unwrap_or(0)],
+        arguments.parallel,
+    )?));
     let start_cpu_ms = system::get_cpu_time_ms();
-    let (texts, time_ms) =
-        measure_time(|| arguments.engine.merge_input(input, arguments.parallel))?;
+    let ((texts, tail_start_ms), time_ms) = measure_time(|| {
+        if let Some(count) = history_count {
+            for bytes in input.drain(..).skip(count + 1) {
+                document.add_chunk(Chunk::from_bytes(bytes)?)?;
+                while document.prepare_merges()? {}
+            }
+        }
+        let tail_start_ms = system::get_cpu_time_ms();
+        Ok((
+            arguments.engine.merge_input(input, document)?,
+            tail_start_ms,
+        ))
+    })?;
     print_json_line(&Sample {
         time_ms,
         cpu_ms: system::get_cpu_time_ms() - start_cpu_ms,
+        tail_cpu_ms: system::get_cpu_time_ms() - tail_start_ms,
         peak_memory_mib: system::get_peak_memory_mib(std::process::id()),
         digest: TextDigest::from_texts(&texts),
     })
