@@ -32,7 +32,12 @@ impl Version<'_> {
     }
 
     fn create_conflict(&self, kind: ConflictKind, path: &str, sides: &[DeltaId]) -> Conflict {
-        let messages = BTreeSet::from_iter(sides.iter().map(|&side| self.get_cause(side)));
+        let messages = BTreeSet::from_iter(sides.iter().map(|&side| {
+            match self.model.deltas[&side].header.operation {
+                Operation::Message { .. } => side,
+                _ => self.get_cause(side),
+            }
+        }));
         Conflict {
             kind,
             path: path.into(),

@@ -219,7 +219,16 @@ impl Text<'_> {
                 .count()
         };
         let lines = count_lines(start + 1) - 1..count_lines(end);
-        let effects = self.list_effects(&lines, [&record.sides[0], &record.sides[1]]);
+        let list_effects = |margin: usize| {
+            self.list_effects(
+                &(lines.start.saturating_sub(margin)..lines.end + margin),
+                [&record.sides[0], &record.sides[1]],
+            )
+        };
+        let mut candidates = (0..16).map(|exponent| list_effects((1 << exponent) - 1));
+        let effects = candidates
+            .find(|effects| !effects.iter().any(Vec::is_empty))
+            .unwrap_or_else(|| list_effects(self.starts.len()));
         let sides = [0, 1]
             .map(|side| {
                 if effects[side].is_empty() {

@@ -6,7 +6,7 @@ use cdg_graph::{Clock, DeltaId, Frontier};
 
 use super::duplicates::find_duplicates;
 use super::edit_map::EditMap;
-use super::overlaps::{Overlap, find_merge_edits};
+use super::overlaps::{Overlap, find_nearest_effects, list_merge_edits};
 use super::replacements::{
     Replacement, apply_replacements, list_replacements, select_replacements,
 };
@@ -161,10 +161,16 @@ impl<S: Source> Document<S> {
             let edits = EditMap::build(weave, &index.graph, clock, &lines)?;
             let convert_region = |region: &Range<u32>| {
                 let range = check.restore_offset(region.start)..check.restore_offset(region.end);
-                let spans = edits.list_edits(&lines.find_lines(&range));
+                let effects = find_nearest_effects(
+                    &index.graph,
+                    &edits,
+                    &lines,
+                    &lines.find_lines(&range),
+                    sides,
+                );
                 Overlap {
                     range,
-                    sides: find_merge_edits(&index.graph, spans, sides, versions),
+                    sides: list_merge_edits(&index.graph, effects, versions),
                 }
             };
             Ok(check.regions.iter().map(convert_region).collect())

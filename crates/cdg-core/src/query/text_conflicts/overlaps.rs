@@ -90,7 +90,11 @@ fn compute_effects(graph: &Graph, spans: &[EditSpan], sides: MergeSides) -> [Eff
 }
 
 /// Returns the latest edits of both `effects`. A side without any is represented by its version.
-fn list_merge_edits(graph: &Graph, effects: [Effect; 2], versions: &[Frontier; 2]) -> Frontier {
+pub(super) fn list_merge_edits(
+    graph: &Graph,
+    effects: [Effect; 2],
+    versions: &[Frontier; 2],
+) -> Frontier {
     let list_ids = |(effect, version): (Effect, &Frontier)| {
         if effect.ids.is_empty() {
             version.to_vec()
@@ -108,14 +112,24 @@ fn list_merge_edits(graph: &Graph, effects: [Effect; 2], versions: &[Frontier; 2
     )
 }
 
-/// Returns the conflicting deltas of a region of the merge of `versions`, given its `spans`.
-pub(super) fn find_merge_edits(
+/// Returns the effects of both `sides` on a region of a three-way check. A line diff may align a change
+/// elsewhere than its splices, so `region` is widened until it has edits of both.
+pub(super) fn find_nearest_effects(
     graph: &Graph,
-    spans: &[EditSpan],
+    edits: &EditMap,
+    lines: &Lines<'_>,
+    region: &Range<usize>,
     sides: MergeSides,
-    versions: &[Frontier; 2],
-) -> Frontier {
-    list_merge_edits(graph, compute_effects(graph, spans, sides), versions)
+) -> [Effect; 2] {
+    let mut margin = 0;
+    loop {
+        let spans = edits.list_edits(&(region.start.saturating_sub(margin)..region.end + margin));
+        let effects = compute_effects(graph, spans, sides);
+        if margin > lines.get_count() || effects.iter().all(|effect| !effect.ids.is_empty()) {
+            return effects;
+        }
+        margin = 2 * margin + 1;
+    }
 }
 
 impl OverlapFinder<'_> {
@@ -338,7 +352,7 @@ impl OverlapFinder<'_> {
         {
             let lines = self.lines.find_lines(&range);
             let spans = self.edits.list_edits(&lines);
-            let effects = compute_effects(graph, spans, merge.sides);
+            let effects = find_nearest_effects(graph, self.edits, self.lines, &lines, merge.sides);
             if self.is_live_typing(&effects, merge.sides) {
                 continue;
             }
