@@ -34,6 +34,14 @@ pub(crate) struct Grant {
 }
 
 impl Grant {
+    pub fn new_permanent(identity: Arc<Identity>) -> Self {
+        Self {
+            identity,
+            lifetime: None,
+            revocation: CancellationToken::new(),
+        }
+    }
+
     pub async fn wait_until_invalid(&self) {
         let _ = tokio::time::timeout(
             self.lifetime.unwrap_or(Duration::MAX),

@@ -31,6 +31,7 @@ mod peer;
 pub mod provision;
 mod secret;
 mod server;
+pub mod site;
 mod tls;
 pub mod tokens;
 mod transport;

@@ -9,6 +9,7 @@
 //! ```
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -26,6 +27,7 @@ use crate::config::{
 use crate::files::{create_private_directory, read_text_file, write_private_file};
 use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
+use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
 use crate::{
     AddressError, ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash,
@@ -322,6 +324,34 @@ impl ClusterDirectory {
             .try_for_each(|directory| write_toml_file(&directory.join(SECRET_FILE), secrets))
     }
 
+    /// Writes the directory of the site node `id`, unless it exists.
+    pub fn create_site_directory(
+        &self,
+        id: NodeId,
+        address: &NodeAddress,
+    ) -> Result<(), ServerError> {
+        if self.get_config_path(id).exists() {
+            return Ok(());
+        }
+        let config = SiteConfig {
+            upstream: self
+                .list_members()
+                .iter()
+                .map(|member| member.address.clone())
+                .collect(),
+            address: address.clone(),
+            listen_ip: choose_listen_ip(address),
+            shard_count: NonZeroU32::new(self.record.shard_count).unwrap_or(NonZeroU32::MIN),
+            allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,
+            cache_mib: None,
+            tls: self.prepare_node_directory(id, address)?,
+            limits: Default::default(),
+            log: Default::default(),
+            address_map: Default::default(),
+        };
+        write_toml_file(&self.get_config_path(id), &config)
+    }
+
     /// Gives the members, in order, new addresses on the same hosts. All nodes must be stopped.
     pub fn set_addresses(&mut self, addresses: Vec<NodeAddress>) -> Result<(), ServerError> {
         if self
@@ -397,16 +427,35 @@ impl ClusterDirectory {
         )
     }
 
-    fn write_node_files(&self, member: &Member) -> Result<(), ServerError> {
-        let directory = self.get_node_directory(member.id);
+    /// Creates the directory of node `id` with its certificate, and returns its TLS settings.
+    fn prepare_node_directory(
+        &self,
+        id: NodeId,
+        address: &NodeAddress,
+    ) -> Result<Option<TlsConfig>, ServerError> {
+        let (directory, tls_mode) = (self.get_node_directory(id), self.record.tls_mode);
         create_private_directory(&directory)?;
-        let tls_mode = self.record.tls_mode;
         if tls_mode == TlsMode::Generated {
-            certificates::issue_certificate(&self.path, &member.address, &directory)?;
+            certificates::issue_certificate(&self.path, address, &directory)?;
         }
+        Ok(
+            matches!(tls_mode, TlsMode::Generated | TlsMode::Supplied).then(|| TlsConfig {
+                certificate_file: NODE_CERTIFICATE_FILE.into(),
+                key_file: NODE_KEY_FILE.into(),
+                ca_file: CA_CERTIFICATE_FILE.into(),
+                pin_ca: tls_mode == TlsMode::Generated,
+            }),
+        )
+    }
+
+    fn write_node_files(&self, member: &Member) -> Result<(), ServerError> {
+        let tls = self.prepare_node_directory(member.id, &member.address)?;
         let rotated_secrets = read_rotated_secrets(&self.path)?;
         if let Some(secrets) = &rotated_secrets {
-            write_toml_file(&directory.join(SECRET_FILE), secrets)?;
+            write_toml_file(
+                &self.get_node_directory(member.id).join(SECRET_FILE),
+                secrets,
+            )?;
         }
         let config = Config {
             rotated_secrets,
@@ -418,14 +467,9 @@ impl ClusterDirectory {
             restore_id: self.record.restore_id,
             cluster_secret: self.record.cluster_secret.clone(),
             admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
-            allow_plaintext: tls_mode == TlsMode::Plaintext,
+            allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,
             nodes: self.record.nodes.clone(),
-            tls: matches!(tls_mode, TlsMode::Generated | TlsMode::Supplied).then(|| TlsConfig {
-                certificate_file: NODE_CERTIFICATE_FILE.into(),
-                key_file: NODE_KEY_FILE.into(),
-                ca_file: CA_CERTIFICATE_FILE.into(),
-                pin_ca: tls_mode == TlsMode::Generated,
-            }),
+            tls,
             limits: Default::default(),
             log: Default::default(),
             address_map: Default::default(),

@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::admin::{AdminClient, AdminService};
 use crate::authenticator::Authenticator;
 use crate::bulk_pacer::BulkPacer;
-use crate::client::{ClientContext, ConnectionSlots, ReceiveBudgets, serve_clients};
+use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
@@ -89,22 +89,23 @@ pub fn run_server(
     });
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
     let routes = Routes::new(config.shard_count);
-    let client_context = Arc::new(ClientContext {
-        limits,
-        tls: tls.clone(),
-        inbox: inbox.clone(),
+    let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
             inbox: inbox.clone(),
             certificate_pin,
         },
-        budgets: ReceiveBudgets::new(&limits, worker_count),
-        links: Links::new(tls.clone(), config.address_map.clone(), true).into(),
-        routes: routes.clone(),
-        slots: ConnectionSlots::new(&limits),
-        handshake_slots: tokio::sync::Semaphore::new(worker_count),
-        counters: counters.clone(),
-    });
+        inbox: inbox.clone(),
+    };
+    let links = Links::new(tls.clone(), config.address_map.clone()).into();
+    let client_context = ClientContext::new(
+        backend,
+        limits,
+        links,
+        routes.clone(),
+        counters.clone(),
+        worker_count,
+    );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
     let forwarder = {

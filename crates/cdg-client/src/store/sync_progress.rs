@@ -17,6 +17,8 @@ use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
 pub(super) const STATE_KEY: &str = "sync/state";
 
+const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
+
 type Result<T> = std::result::Result<T, client::StoreError>;
 
 impl From<StoreError> for client::StoreError {
@@ -179,6 +181,17 @@ impl ReplicaStore for Store {
             }
             Ok(headers)
         })?)
+    }
+
+    fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {
+        let path = self.get_directory().join(PARTIAL_DOWNLOAD_FILE);
+        if bytes.is_none_or(|bytes| std::fs::write(&path, bytes).is_err()) {
+            std::fs::remove_file(path).ok();
+        }
+    }
+
+    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
+        std::fs::read(self.get_directory().join(PARTIAL_DOWNLOAD_FILE)).ok()
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool> {

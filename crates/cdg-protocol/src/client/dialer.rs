@@ -12,7 +12,8 @@ use crate::Refusal;
 use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
 
 const MIN_BACKOFF_MS: u64 = 5;
-/// Another server is probed if TCP has not connected after this long.
+/// Another server is probed if TCP has not connected after this long, or if a client's first
+/// connection has then not answered within this and a few round trips.
 const CONNECT_DELAY_MS: u64 = 300;
 /// The oldest probe is closed for a further one. It has then waited for several seconds, so an
 /// overloaded node has had time for its handshake.
@@ -25,6 +26,7 @@ const MAX_IDLE_DELAY_MS: u64 = 3000;
 /// A live client dials a hinted host after a random time up to this.
 const MAX_HINT_DELAY_MS: u64 = 2000;
 const HINT_RETRY_DELAY_MS: u64 = 300_000;
+const MAX_RETRANSMISSION_WAIT_MS: u64 = 8000;
 
 /// Why a connection ended.
 pub enum Failure {
@@ -71,6 +73,10 @@ pub struct Dialer {
     probe_ms: Option<u64>,
     /// The time of the next probe to a hinted host.
     hint_ms: Option<u64>,
+    /// The time at which a probe that has answered replaces the current connection.
+    replacement_ms: Option<u64>,
+    /// Whether any connection has answered, or any probe has started.
+    has_history: bool,
 }
 
 impl Dialer {
@@ -90,12 +96,14 @@ impl Dialer {
             probes: VecDeque::new(),
             probe_ms: None,
             hint_ms: None,
+            replacement_ms: None,
+            has_history: false,
         }
     }
 
     /// Returns the probe that is furthest ahead, or else a new connection.
     pub fn open_socket(&mut self, transport: &mut Transport) -> Result<Socket, SyncError> {
-        (self.probe_ms, self.hint_ms) = (None, None);
+        (self.probe_ms, self.hint_ms, self.replacement_ms) = (None, None, None);
         let get_rank = |index: &usize| {
             (
                 self.probes[*index].has_answered,
@@ -161,11 +169,15 @@ impl Dialer {
     ) -> bool {
         let now_ms = transport.now_ms;
         if current.has_answered {
-            self.follows_hints = !current.is_only_route();
+            (self.follows_hints, self.has_history) = (!current.is_only_route(), true);
         }
         self.check_probes(transport);
         let has_answer = self.probes.iter().any(|probe| probe.has_answered);
-        let mut is_replaced = has_answer;
+        self.replacement_ms = has_answer.then(|| {
+            self.replacement_ms
+                .unwrap_or_else(|| now_ms + self.get_retransmission_wait_ms(now_ms, current))
+        });
+        let mut is_replaced = self.replacement_ms.is_some_and(|time_ms| time_ms <= now_ms);
         if current.is_suspected() || !current.is_connected {
             let delay_ms = match current.is_suspected() {
                 true => 0,
@@ -182,6 +194,10 @@ impl Dialer {
                 let start_ms = *self.first_failure_ms.get_or_insert(now_ms);
                 // A hinted address may be unreachable from the client's network.
                 let delay_ms = match self.servers.contains(&address) {
+                    // A node has redirected to the silent host, and may soon know a new one.
+                    true if address == current.address && self.redirect_count > 0 => {
+                        transport.draw_backoff_ms(start_ms, MIN_BACKOFF_MS)
+                    }
                     true => transport.draw_backoff_ms(start_ms, RESPONSE_TIMEOUT_MS),
                     false => CONNECT_DELAY_MS,
                 };
@@ -189,7 +205,7 @@ impl Dialer {
                 self.start_probe(transport, address);
             }
         } else if current.has_answered {
-            self.probe_ms = None;
+            (self.probe_ms, self.replacement_ms) = (None, None);
             let host = current
                 .host_hint
                 .as_ref()
@@ -198,12 +214,38 @@ impl Dialer {
             is_replaced =
                 relocation == Relocation::Now && self.probes.iter().any(|probe| probe.has_answered);
         } else {
-            self.probe_ms = None;
+            // A reconnecting client waits longer, because a slow handshake may mean that all are reconnecting.
+            let delay_ms = CONNECT_DELAY_MS + 8 * current.round_trip_ms;
+            let is_raced = !self.has_history && self.servers.len() > 1;
+            self.probe_ms = current
+                .connected_ms
+                .filter(|_| is_raced)
+                .map(|time_ms| time_ms + delay_ms);
+            if self
+                .probe_ms
+                .take_if(|probe_ms| *probe_ms <= now_ms)
+                .is_some()
+            {
+                let address = self.take_address(Some(&current.address));
+                self.start_probe(transport, address);
+            }
         }
         self.probes
             .iter_mut()
             .for_each(|probe| probe.flush_output(transport, !probe.has_answered));
         is_replaced
+    }
+
+    /// If the probes could not connect at first either, the client's own link was down. TCP then resumes
+    /// within about the length of the outage, and a transfer that waits for it repeats nothing.
+    fn get_retransmission_wait_ms(&self, now_ms: u64, current: &Socket) -> u64 {
+        let was_link_down = self.probes.iter().any(|probe| {
+            probe.connected_ms.unwrap_or(now_ms) >= probe.dialed_ms + RESPONSE_TIMEOUT_MS / 2
+        });
+        let start_ms = current.get_stall_start_ms().filter(|_| was_link_down);
+        start_ms.map_or(0, |start_ms| {
+            MAX_RETRANSMISSION_WAIT_MS.min(now_ms - start_ms)
+        })
     }
 
     /// Keeps only a probe to `host`, and starts one when it is due.
@@ -236,6 +278,7 @@ impl Dialer {
         {
             oldest.close(transport);
         }
+        self.has_history = true;
         let mut probe = Socket::connect(transport, address);
         probe.send_frame(&self.probe_frame);
         self.probes.push_back(probe);
@@ -273,7 +316,9 @@ impl Dialer {
             .probes
             .iter()
             .map(|probe| probe.get_deadline_ms(now_ms));
-        deadlines.chain(self.probe_ms.or(self.hint_ms)).min()
+        deadlines
+            .chain(self.replacement_ms.or(self.probe_ms).or(self.hint_ms))
+            .min()
     }
 
     /// Adjusts the attempt that [`Self::handle_failure`] has scheduled after the loss of a host.

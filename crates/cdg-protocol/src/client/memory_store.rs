@@ -35,6 +35,7 @@ pub struct MemoryStore {
     /// `None` marks a redacted blob.
     blobs: BTreeMap<BlobId, Option<Bytes>>,
     blob_ranges: Vec<BlobRange>,
+    partial_download: Option<Vec<u8>>,
 }
 
 impl From<DecodeError> for StoreError {
@@ -439,6 +440,14 @@ impl ReplicaStore for MemoryStore {
             headers.extend(RunSummary::from_chunk(chunk)?.blob_headers);
         }
         Ok(headers)
+    }
+
+    fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {
+        self.partial_download = bytes.map(<[u8]>::to_vec);
+    }
+
+    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
+        self.partial_download.clone()
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {

@@ -10,6 +10,7 @@ mod memory_store;
 mod reassembly;
 mod request_channel;
 mod requests;
+mod resumption;
 mod session;
 mod socket;
 mod store;
@@ -30,6 +31,7 @@ pub use self::memory_store::MemoryStore;
 use self::reassembly::Reassembly;
 pub use self::request_channel::RequestChannel;
 use self::requests::{Goal, SyncRequests};
+use self::resumption::Resumption;
 use self::session::Session;
 use self::socket::{Socket, Transport};
 pub use self::store::{Download, Payload, PendingTranscript, Progress, ReplicaStore, StoreError};
@@ -162,7 +164,8 @@ pub struct SyncClient {
     piece_bytes: usize,
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
-    blob_download: Option<Box<BlobDownload>>,
+    blob_download: BlobDownload,
+    resumption: Resumption,
     was_upload_interrupted: bool,
     linger_deadline_ms: u64,
     /// Whether the last turn stopped at a full inbox, with frames left to decode.
@@ -188,7 +191,8 @@ impl SyncClient {
             may_adopt_cluster: false,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
-            blob_download: None,
+            blob_download: BlobDownload::default(),
+            resumption: Resumption::default(),
             was_upload_interrupted: false,
             linger_deadline_ms: 0,
             has_buffered_frames: false,
@@ -349,12 +353,31 @@ impl SyncClient {
                     .apply_failover_hint(&mut self.transport, hint, is_urgent);
             }
         }
+        let had_requests = !self.requests.is_empty();
         let last_error = self.get_last_error();
         self.requests
             .fail_expired(&mut self.transport, last_error.as_ref());
+        self.save_partial_download(store, had_requests && self.requests.is_empty());
         if let Some(session) = &mut self.session {
             session.flush_output(&mut self.transport, !self.requests.is_empty());
         }
+    }
+
+    fn save_partial_download(&mut self, store: &mut dyn ReplicaStore, is_stopping: bool) {
+        let pieces = match &self.session {
+            Some(session)
+                if session.is_open
+                    && session.is_idle()
+                    && self.requests.is_empty()
+                    && !is_stopping =>
+            {
+                return self.resumption.remove_pieces(store);
+            }
+            Some(session) => (&session.inbox.reassembly, &session.inbox.blobs),
+            None => (&self.reassembly, &self.blob_download),
+        };
+        self.resumption
+            .save_pieces(self.transport.now_ms, store, pieces, is_stopping);
     }
 
     pub fn poll_output(&mut self) -> Option<ClientOutput> {
@@ -423,10 +446,13 @@ impl SyncClient {
         {
             let state = store.get_sync_state()?;
             let socket = self.dialer.open_socket(&mut self.transport)?;
+            if let Some(pieces) = self.resumption.load_pieces(store) {
+                (self.reassembly, self.blob_download) = pieces;
+            }
             let inbox = Inbox::new(state, std::mem::take(&mut self.reassembly));
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
             session.may_adopt_cluster = self.may_adopt_cluster;
-            session.inbox.blobs = *self.blob_download.take().unwrap_or_default();
+            session.inbox.blobs = std::mem::take(&mut self.blob_download);
             session.uploader.was_interrupted = self.was_upload_interrupted;
             self.session = Some(session.into());
         }
@@ -530,10 +556,11 @@ impl SyncClient {
         let Some(session) = &self.session else {
             return;
         };
-        let relocation = match self.live_until {
-            None => Relocation::Never,
-            Some(_) if self.requests.is_empty() && session.is_idle() => Relocation::Now,
-            Some(_) => Relocation::Later,
+        let is_long_lived = self.live_until.is_some() || self.requests.get_total_count() > 1;
+        let relocation = match (is_long_lived, self.requests.is_empty() && session.is_idle()) {
+            (false, _) => Relocation::Never,
+            (true, false) => Relocation::Later,
+            (true, true) => Relocation::Now,
         };
         let successor = session.failover_hint.successor.as_ref();
         if self
@@ -564,7 +591,7 @@ impl SyncClient {
         let mut session = self.session.take()?;
         session.close_follower(&mut self.transport);
         self.reassembly = session.inbox.reassembly;
-        self.blob_download = Some(session.inbox.blobs.into_interrupted().into());
+        self.blob_download = session.inbox.blobs.into_interrupted();
         if session.is_open {
             self.was_upload_interrupted = session.uploader.is_waiting_for_host();
         }

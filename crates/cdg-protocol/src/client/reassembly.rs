@@ -1,6 +1,8 @@
 //! The pieces of large items. They outlive a connection, so a download resumes at a byte offset.
 
 use bytes::Bytes;
+use cdg_delta::DecodeError;
+use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::limits::MAX_CHUNK_BYTES;
 
 use super::SyncError;
@@ -13,6 +15,34 @@ pub struct Reassembly([(PartialItem, Vec<Bytes>); STREAM_COUNT]);
 impl Reassembly {
     pub fn list_partial_items(&self) -> [PartialItem; STREAM_COUNT] {
         self.0.each_ref().map(|(item, _)| *item)
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.0
+            .iter()
+            .map(|(item, _)| item.byte_count as usize)
+            .sum()
+    }
+
+    /// `reassembly = (varint(item ID) bytes)*`, for each stream.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        for (item, pieces) in &self.0 {
+            write_varint(output, item.id);
+            write_varint(output, item.byte_count.into());
+            pieces
+                .iter()
+                .for_each(|piece| output.extend_from_slice(piece));
+        }
+    }
+
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut reassembly = Self::default();
+        for (item, pieces) in &mut reassembly.0 {
+            item.id = reader.read_varint()?;
+            pieces.push(Bytes::copy_from_slice(reader.read_bytes()?));
+            item.byte_count = pieces[0].len() as u32;
+        }
+        Ok(reassembly)
     }
 
     /// Adds the `bytes` that follow `start`. They may repeat earlier ones.

@@ -73,6 +73,10 @@ impl SyncRequests {
         self.pending.is_empty()
     }
 
+    pub fn get_total_count(&self) -> u64 {
+        self.last_id
+    }
+
     pub fn get_deadline_ms(&self, transport: &Transport) -> Option<u64> {
         self.pending
             .iter()

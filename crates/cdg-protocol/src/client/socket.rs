@@ -80,6 +80,9 @@ pub struct Socket {
     pub id: SocketId,
     pub address: String,
     pub is_connected: bool,
+    pub dialed_ms: u64,
+    /// The time of the first turn after TCP connected.
+    pub connected_ms: Option<u64>,
     /// Whether a frame other than a refusal has arrived.
     pub has_answered: bool,
     /// The host, if the node relays the session and has named it.
@@ -98,7 +101,7 @@ pub struct Socket {
     is_busy: bool,
     keepalive: Keepalive,
     /// Includes queueing. It follows an increase at once, and a decrease gradually.
-    round_trip_ms: u64,
+    pub round_trip_ms: u64,
     /// What the driver holds, and the kernel has not taken.
     pub unsent_bytes: usize,
     /// Whether the last turn ended without send capacity.
@@ -120,6 +123,8 @@ impl Socket {
             id,
             address,
             is_connected: false,
+            dialed_ms: transport.now_ms,
+            connected_ms: None,
             has_answered: false,
             host_hint: None,
             is_site_node: false,
@@ -231,6 +236,7 @@ impl Socket {
             transport.progress_ms = now_ms;
         }
         if mem::take(&mut self.has_new_input) {
+            self.connected_ms.get_or_insert(now_ms);
             if let Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms } =
                 self.keepalive
             {
@@ -266,6 +272,18 @@ impl Socket {
 
     pub fn is_suspected(&self) -> bool {
         matches!(self.keepalive, Keepalive::Suspected { .. })
+    }
+
+    /// Returns since when the connection has been silent in the middle of a bulk transfer.
+    pub fn get_stall_start_ms(&self) -> Option<u64> {
+        match self.keepalive {
+            Keepalive::Suspected { since_ms }
+                if self.unsent_bytes > 0 || !self.input.is_empty() =>
+            {
+                Some(since_ms)
+            }
+            _ => None,
+        }
     }
 
     pub fn get_silence_error(&self) -> Option<SyncError> {

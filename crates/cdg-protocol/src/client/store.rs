@@ -141,6 +141,14 @@ pub trait ReplicaStore {
     /// timeline, so it may read the whole store.
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError>;
 
+    /// Replaces or removes the pieces of an unfinished download. They are a cache, so this need not
+    /// be durable and may fail silently.
+    fn replace_partial_download(&mut self, _bytes: Option<&[u8]>) {}
+
+    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Returns whether the blob is stored or redacted.
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError>;
 

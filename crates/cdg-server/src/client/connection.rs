@@ -4,14 +4,14 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::task::Poll;
+
 use std::time::Duration;
 
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::ServerEncoder;
 use cdg_protocol::wire::negotiation::{GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME};
-use cdg_protocol::{ALL_PROJECTS, AccessRole, Refusal};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, WriteHalf};
+use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
+use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -19,8 +19,9 @@ use tokio::time::timeout;
 use super::outbox::Outgoing;
 use super::reader::{FrameReader, ReadError};
 use super::session::Client;
-use super::{ClientContext, Outbox};
-use crate::forwarding::{RequestForwarder, accept_streams};
+use super::{Backend, ClientContext, Outbox};
+use crate::authenticator::Grant;
+use crate::forwarding::{PayloadSender, RequestForwarder, accept_streams};
 use crate::inbox::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::{
@@ -55,9 +56,23 @@ impl Connection {
     pub(super) async fn serve_socket(self, socket: TcpStream) {
         limit_unsent_bytes(&socket);
         let mut first_byte = [0];
-        if let Ok(Ok(1)) = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await {
-            self.serve_transport(socket, first_byte[0], false).await;
+        let Ok(Ok(1)) = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await else {
+            return;
+        };
+        if first_byte == [TLS_HANDSHAKE_RECORD_TYPE] {
+            // A handshake waits for a slot, and then for all other runnable tasks. So only a few start in
+            // each round of the scheduler, and none for a client that has left meanwhile.
+            let _slot = self.context.handshake_slots.acquire().await;
+            tokio::task::yield_now().await;
+            if !socket
+                .ready(Interest::READABLE)
+                .await
+                .is_ok_and(|ready| !ready.is_read_closed())
+            {
+                return;
+            }
         }
+        self.serve_transport(socket, first_byte[0], false).await;
     }
 
     /// Serves `transport`, whose next byte is `first_byte`. `is_encrypted` is whether it arrived
@@ -73,7 +88,7 @@ impl Connection {
         let result = match run_with_timeout(HANDSHAKE_TIMEOUT, negotiation).await {
             Ok(link) if link.is_link => Box::pin(self.serve_link(link.stream, link.has_tls)).await,
             Ok(client) => {
-                self.serve_stream(client.stream, is_encrypted || client.has_tls)
+                self.serve_stream(client.stream, is_encrypted || client.has_tls, None)
                     .await
             }
             Err(error) => Err(error),
@@ -109,18 +124,7 @@ impl Connection {
         tls: &Tls,
         transport: impl Transport + 'static,
     ) -> io::Result<Negotiated> {
-        // The first step has the key exchange and the signature. It waits for a slot, and then for all
-        // other runnable tasks. The slot is not held while the client answers.
-        let slot = self.context.handshake_slots.acquire().await;
-        tokio::task::yield_now().await;
-        let mut handshake = std::pin::pin!(tls.client_acceptor.accept(transport));
-        let first_step =
-            std::future::poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
-        drop(slot);
-        let mut stream = Box::new(match first_step {
-            Poll::Ready(result) => result?,
-            Poll::Pending => handshake.await?,
-        });
+        let mut stream = Box::new(tls.client_acceptor.accept(transport).await?);
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
         Ok(Negotiated {
@@ -131,9 +135,13 @@ impl Connection {
     }
 
     async fn serve_link(&self, link: Stream, is_encrypted: bool) -> io::Result<()> {
-        let start_connection = |stream| {
+        let start_connection = |stream, payloads| {
             if let Some(connection) = self.context.admit_connection(self.remote_address) {
-                tokio::spawn(async move { connection.serve_stream(stream, is_encrypted).await });
+                tokio::spawn(async move {
+                    connection
+                        .serve_stream(stream, is_encrypted, Some(payloads))
+                        .await
+                });
             }
         };
         accept_streams(link, start_connection)
@@ -141,10 +149,15 @@ impl Connection {
             .map_err(io::Error::other)
     }
 
-    async fn serve_stream(&self, stream: Stream, is_encrypted: bool) -> io::Result<()> {
+    async fn serve_stream(
+        &self,
+        stream: Stream,
+        is_encrypted: bool,
+        payloads: Option<Arc<PayloadSender>>,
+    ) -> io::Result<()> {
         let (read_half, write_half) = tokio::io::split(stream);
         let mut reader = FrameReader::new(read_half);
-        let mut writer = std::pin::pin!(self.write_frames(write_half));
+        let mut writer = std::pin::pin!(self.write_frames(write_half, payloads.as_deref()));
         tokio::select! {
             biased;
             result = &mut writer => result?,
@@ -170,7 +183,19 @@ impl Connection {
             let reason = "this cluster requires TLS: use the complete token, or set CDG_CA_FILE";
             return Err(Refusal::Unauthorized(reason.to_owned()).into());
         }
-        let grant = Box::pin(context.authenticator.authenticate(&token)).await?;
+        let grant = match &context.backend {
+            Backend::Member { authenticator, .. } => {
+                Box::pin(authenticator.authenticate(&token)).await?
+            }
+            // Members authorize all that a site node forwards.
+            Backend::Site(upstream) => {
+                Box::pin(upstream.verify_token(&token)).await?;
+                Grant::new_permanent(Arc::new(Identity {
+                    user: Arc::default(),
+                    roles: Default::default(),
+                }))
+            }
+        };
         // Nodes have this role too, so a full node does not stop the others from verifying tokens.
         if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
             return Err(context.create_full_refusal().into());
@@ -205,7 +230,11 @@ impl Connection {
         self.outbox.close_with_refusal(refusal);
     }
 
-    async fn write_frames(&self, mut stream: WriteHalf<Stream>) -> io::Result<()> {
+    async fn write_frames(
+        &self,
+        mut stream: WriteHalf<Stream>,
+        payloads: Option<&PayloadSender>,
+    ) -> io::Result<()> {
         let mut encoder = ServerEncoder::default();
         let mut buffer = WriteBuffer::default();
         while let Some(frames) = self.outbox.take_frames().await {
@@ -213,17 +242,48 @@ impl Connection {
             for frame in frames {
                 match frame {
                     Outgoing::Frame(frame) => {
-                        encoder.encode_vectored(&frame, &mut buffer.inline, &mut buffer.shared)
+                        encoder.encode_vectored(&frame, &mut buffer.inline, &mut buffer.shared);
+                        if payloads.is_some() {
+                            share_blob_contents(&frame, &mut buffer);
+                        }
                     }
                     Outgoing::Encoded(bytes) => buffer.shared.push((buffer.inline.len(), bytes)),
                     Outgoing::WriteNotification(notification) => notifications.push(notification),
                 }
                 if buffer.inline.len() >= MAX_INLINE_BYTES_PER_WRITE {
-                    buffer.write_to(&mut stream).await?;
+                    write_buffer(&mut buffer, &mut stream, payloads).await?;
                 }
             }
-            buffer.write_to(&mut stream).await?;
+            write_buffer(&mut buffer, &mut stream, payloads).await?;
         }
         run_with_timeout(LINGER_TIMEOUT, stream.shutdown()).await
+    }
+}
+
+async fn write_buffer(
+    buffer: &mut WriteBuffer,
+    stream: &mut WriteHalf<Stream>,
+    payloads: Option<&PayloadSender>,
+) -> io::Result<usize> {
+    if let Some(payloads) = payloads {
+        Box::pin(payloads.replace_payloads(buffer)).await?;
+    }
+    buffer.write_to(stream).await
+}
+
+/// Marks the pieces of blobs in `frame`, which end the buffer, as payloads.
+fn share_blob_contents(frame: &ServerFrame, buffer: &mut WriteBuffer) {
+    if let ServerFrame::Response {
+        result: Ok(Response::Blobs(results)),
+        ..
+    } = frame
+    {
+        let contents = results.iter().filter_map(BlobResult::get_content);
+        let offset =
+            buffer.inline.len() - contents.clone().map(|content| content.len()).sum::<usize>();
+        buffer.inline.truncate(offset);
+        buffer
+            .shared
+            .extend(contents.map(|content| (offset, content.clone())));
     }
 }

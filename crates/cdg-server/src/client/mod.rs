@@ -18,17 +18,18 @@ use std::time::{Duration, Instant};
 
 pub(crate) use outbox::Outbox;
 use parking_lot::Mutex;
-pub(crate) use reader::ReceiveBudgets;
+
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
 use self::connection::Connection;
+use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
 use crate::config::Limits;
 use crate::counters::Counters;
-use crate::forwarding::{Links, Routes};
+use crate::forwarding::{Links, Routes, Upstream};
 use crate::inbox::{Inbox, create_retry_refusal};
 use crate::tls::Tls;
 use crate::transport::accept_socket;
@@ -38,22 +39,30 @@ use crate::transport::accept_socket;
 const MAX_EXCESS_CONNECTIONS: usize = 256;
 const EXCESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) struct ClientContext {
-    pub limits: Limits,
-    pub tls: Option<Tls>,
-    pub inbox: Arc<Inbox>,
-    pub authenticator: Arc<Authenticator>,
-    pub admin: AdminService,
-    pub budgets: ReceiveBudgets,
-    pub counters: Arc<Counters>,
-    pub links: Arc<Links>,
-    pub routes: Routes,
-    pub slots: ConnectionSlots,
-    /// Bounds the share of the workers that TLS handshakes take.
-    pub handshake_slots: Semaphore,
+/// What answers the clients.
+pub(crate) enum Backend {
+    Member {
+        authenticator: Arc<Authenticator>,
+        admin: AdminService,
+        inbox: Arc<Inbox>,
+    },
+    Site(Upstream),
 }
 
-pub(crate) struct ConnectionSlots {
+pub(crate) struct ClientContext {
+    backend: Backend,
+    pub limits: Limits,
+    pub tls: Option<Tls>,
+    pub counters: Arc<Counters>,
+    pub links: Arc<Links>,
+    routes: Routes,
+    budgets: ReceiveBudgets,
+    slots: ConnectionSlots,
+    /// Bounds the share of the workers that TLS handshakes take.
+    handshake_slots: Semaphore,
+}
+
+struct ConnectionSlots {
     admitted: Arc<Semaphore>,
     excess: Arc<Semaphore>,
     next_id: AtomicU64,
@@ -61,7 +70,7 @@ pub(crate) struct ConnectionSlots {
 }
 
 impl ConnectionSlots {
-    pub fn new(limits: &Limits) -> Self {
+    fn new(limits: &Limits) -> Self {
         Self {
             admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
@@ -72,6 +81,27 @@ impl ConnectionSlots {
 }
 
 impl ClientContext {
+    pub fn new(
+        backend: Backend,
+        limits: Limits,
+        links: Arc<Links>,
+        routes: Routes,
+        counters: Arc<Counters>,
+        worker_count: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            backend,
+            limits,
+            tls: links.tls.clone(),
+            counters,
+            links,
+            routes,
+            budgets: ReceiveBudgets::new(&limits, worker_count),
+            slots: ConnectionSlots::new(&limits),
+            handshake_slots: Semaphore::new(worker_count),
+        })
+    }
+
     /// Returns `None` if the connection must be closed without a reply.
     fn admit_connection(self: &Arc<Self>, remote_address: SocketAddr) -> Option<Connection> {
         let slot = self.slots.admitted.clone().try_acquire_owned();

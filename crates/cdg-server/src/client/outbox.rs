@@ -27,6 +27,7 @@ pub(super) enum Outgoing {
 #[derive(Default)]
 struct Queue {
     frames: Vec<Outgoing>,
+    encoded_bytes: usize,
     /// With the approximate size of each.
     responses: VecDeque<(ServerFrame, usize, oneshot::Sender<()>)>,
     is_closed: bool,
@@ -65,13 +66,15 @@ impl Outbox {
         queue.frames.len() == 1
     }
 
-    pub(super) fn push_encoded(&self, frames: Bytes) {
+    /// Returns the memory of the encoded frames that the writer has not taken yet.
+    pub(super) fn push_encoded(&self, frames: Bytes) -> usize {
         let mut queue = self.queue.lock();
         if !queue.is_closed {
+            queue.encoded_bytes += frames.len() + size_of::<Outgoing>();
             queue.frames.push(Outgoing::Encoded(frames));
         }
-        drop(queue);
         self.wake_writer();
+        queue.encoded_bytes
     }
 
     /// Queues a response of about `byte_count` bytes behind the session's frames, and waits until
@@ -146,6 +149,7 @@ impl Outbox {
                     response_bytes += byte_count;
                 }
                 if !frames.is_empty() {
+                    queue.encoded_bytes = 0;
                     self.emptied.notify_one();
                     return Some(frames);
                 }

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use cdg_protocol::wire::{ClientEncoder, ClientFrame, get_frame_bytes};
-use cdg_protocol::{Refusal, ThreadName};
+use cdg_protocol::Refusal;
+use cdg_protocol::wire::get_frame_bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinHandle;
 
 use super::Outbox;
-use crate::forwarding::{Lane, RequestForwarder, Route};
+
 use crate::transport::Stream;
 
 const MIN_READ_BYTES: usize = 1024;
+/// Frames are read at once, while their payloads are cached, and the host's credit bounds them. This
+/// limit is for a client that grants credit without reading.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
 
 pub(super) struct Relay {
     upstream: WriteHalf<Stream>,
@@ -25,54 +28,29 @@ impl Drop for Relay {
     }
 }
 
-fn create_reconnect_refusal(reason: String) -> Refusal {
-    Refusal::Retry {
-        delay_ms: 0,
-        reason,
-    }
-}
-
 impl Relay {
-    /// Connects to the host of `thread` at `address`, and passes its frames to `outbox`.
-    pub async fn open(
-        forwarder: &RequestForwarder,
-        address: Arc<str>,
-        thread: ThreadName,
+    /// Passes the frames from `stream` to `outbox`, until it closes or `host_change` completes.
+    pub fn start(
+        stream: Stream,
         outbox: Arc<Outbox>,
-    ) -> Result<Self, Refusal> {
-        let (routes, route) = (forwarder.routes.clone(), Route::Remote(address.clone()));
-        let mut host_change = Box::pin(async move {
-            routes.wait_for_new_host(&thread, &route).await;
-            create_reconnect_refusal(format!("thread {thread} has a new host"))
-        });
-        let stream = tokio::select! {
-            stream = forwarder.links.open_connection(&address, Lane::Sessions, &forwarder.token) => stream?,
-            refusal = &mut host_change => return Err(refusal),
-        };
+        host_change: impl Future<Output = Refusal> + Send + 'static,
+    ) -> Self {
         let (reader, upstream) = tokio::io::split(stream);
         let downstream = tokio::spawn(async move {
-            let refusal = tokio::select! {
-                () = copy_frames(reader, &outbox) => create_reconnect_refusal(format!("the host {address} closed the session")),
-                refusal = host_change => refusal,
-            };
-            outbox.close_with_refusal(refusal);
+            outbox.close_with_refusal(tokio::select! {
+            () = copy_frames(reader, &outbox) => Refusal::Retry { delay_ms: 0, reason: "the host closed the session".into() },
+            refusal = host_change => refusal,
         });
-        Ok(Self {
+        });
+        Self {
             upstream,
             downstream,
-        })
+        }
     }
 
     /// Sends whole frames. The other direction reports a failure, after the host's refusal.
     pub async fn send_bytes(&mut self, bytes: &[u8]) {
         self.upstream.write_all(bytes).await.ok();
-    }
-
-    /// `frame` must not depend on the state of the encoder.
-    pub async fn send_frame(&mut self, frame: &ClientFrame) {
-        let mut bytes = Vec::new();
-        ClientEncoder::default().encode_frame(frame, &mut bytes);
-        self.send_bytes(&bytes).await;
     }
 }
 
@@ -86,8 +64,7 @@ async fn copy_frames(mut stream: ReadHalf<Stream>, outbox: &Outbox) {
         {
             end += length;
         }
-        if end > 0 {
-            outbox.push_encoded(buffer.split_to(end).freeze());
+        if end > 0 && outbox.push_encoded(buffer.split_to(end).freeze()) > MAX_QUEUED_BYTES {
             outbox.wait_until_empty().await;
         }
         if buffer.is_empty() && end > MIN_READ_BYTES {

@@ -9,6 +9,7 @@ use cdg_protocol::Refusal;
 use cdg_protocol::wire::{BlobOperation, ClientFrame, Request, Response};
 use futures_util::future::BoxFuture;
 
+use super::Backend;
 use super::session::Client;
 use crate::admin::MAX_PAGE_BYTES;
 use crate::budget::ByteBudget;
@@ -89,9 +90,17 @@ impl Client {
     }
 
     async fn execute_request(&self, incoming: IncomingRequest) -> Result<Response, Refusal> {
+        let admin = match &self.context.backend {
+            Backend::Member { admin, .. } => admin,
+            Backend::Site(upstream) => {
+                return upstream
+                    .send_request(&self.forwarder, incoming.request)
+                    .await;
+            }
+        };
         let result = match &incoming.request {
             Request::Admin(payload) => {
-                let result = Box::pin(self.context.admin.handle_request(&self.identity, payload));
+                let result = Box::pin(admin.handle_request(&self.identity, payload));
                 result.await.map(Response::Admin)
             }
             request => {
@@ -121,7 +130,7 @@ impl Client {
         byte_count: usize,
     ) -> Result<Response, Refusal> {
         let (id, result) = self.outbox.subscribe_to_result();
-        self.context.inbox.push_event(Event::Frames {
+        self.push_event(Event::Frames {
             connection: self.id,
             frames: vec![ClientFrame::Request { id, request }],
             byte_count,

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::{ClientFrame, ServerFrame};
-use cdg_protocol::{Identity, Refusal, ThreadName};
+use cdg_protocol::{Identity, Refusal, ThreadName, get_thread_shard};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
@@ -17,8 +17,8 @@ use super::rate_limiter::RateLimiter;
 use super::reader::{FrameBatch, FrameReader, ReadError};
 use super::relay::Relay;
 use super::requests::{IncomingRequest, RequestWindow};
-use super::{ClientContext, Outbox};
-use crate::forwarding::{RequestForwarder, Route};
+use super::{Backend, ClientContext, Outbox};
+use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
 use crate::inbox::{Event, create_retry_refusal};
 
 /// An authenticated connection. The node thread knows it until it is dropped.
@@ -34,7 +34,7 @@ pub(super) struct Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.context.inbox.push_event(Event::Disconnected(self.id));
+        self.push_event(Event::Disconnected(self.id));
     }
 }
 
@@ -44,13 +44,27 @@ type RunningRequests<'a> = Mutex<Option<FuturesUnordered<BoxFuture<'a, ()>>>>;
 struct SessionState {
     is_relayed: bool,
     is_final: bool,
+    /// Whether this node has served a fetch, whose codec state a relayed one would lack.
+    is_local_fetch: bool,
     relay: Option<Box<Relay>>,
     request_window: Option<Arc<RequestWindow>>,
 }
 
 impl Client {
+    /// A site node has no node thread, and only answers the keepalives of a connection without a session.
+    pub fn push_event(&self, event: Event) {
+        match (&self.context.backend, event) {
+            (Backend::Member { inbox, .. }, event) => inbox.push_event(event),
+            (Backend::Site(_), Event::Frames { .. }) => {
+                self.outbox.push_frame(ServerFrame::Pong);
+                self.outbox.wake_writer();
+            }
+            (Backend::Site(_), _) => {}
+        }
+    }
+
     pub async fn exchange_frames(&self, reader: &mut FrameReader) -> Result<Infallible, ReadError> {
-        self.context.inbox.push_event(Event::Connected {
+        self.push_event(Event::Connected {
             connection: self.id,
             identity: self.identity.clone(),
             outbox: self.outbox.clone(),
@@ -100,7 +114,7 @@ impl Client {
 
     fn deliver_batch(&self, batch: FrameBatch) {
         if !batch.frames.is_empty() {
-            self.context.inbox.push_event(Event::Frames {
+            self.push_event(Event::Frames {
                 connection: self.id,
                 frames: batch.frames,
                 byte_count: batch.permit.num_permits(),
@@ -140,20 +154,35 @@ impl Client {
                 (state.is_relayed, state.is_final) = (true, is_final)
             }
             _ if !self.is_admitted => return Err(self.context.create_full_refusal()),
-            ClientFrame::Open(ref request) if state.relay.is_none() => {
-                state.relay = self.open_relay(state, &request.thread).await?.map(Box::new);
+            _ if state.relay.is_some() => {}
+            ClientFrame::Open(ref request) => {
+                state.relay = self.open_relay(state, &request.thread).await?
             }
-            ClientFrame::Route { ref thread } if state.relay.is_none() => {
-                state.relay = self.open_relay(state, thread).await?.map(Box::new);
+            ClientFrame::Route { ref thread } => {
+                state.relay = self.open_relay(state, thread).await?
             }
+            ClientFrame::Fetch(ref request)
+                if !(state.is_local_fetch || self.has_replica(&request.thread).await) =>
+            {
+                state.relay = self.open_relay(state, &request.thread).await?;
+            }
+            ClientFrame::Fetch(_) => state.is_local_fetch = true,
             _ => {}
         }
         match &mut state.relay {
-            Some(relay) => relay.send_frame(&frame).await,
+            Some(relay) => relay.send_bytes(&encode_frame(&frame)).await,
             None => batch.frames.push(frame),
         }
         self.deliver_batch(batch);
         Ok(())
+    }
+
+    async fn has_replica(&self, thread: &ThreadName) -> bool {
+        let Backend::Member { inbox, .. } = &self.context.backend else {
+            return false;
+        };
+        let shard = get_thread_shard(thread, self.context.routes.get_shard_count());
+        inbox.call_node(move |node| node.is_readable(shard)).await == Ok(true)
     }
 
     /// Waits until `thread` has a host. Returns `None` if this node must answer.
@@ -161,24 +190,32 @@ impl Client {
         &self,
         state: &mut SessionState,
         thread: &ThreadName,
-    ) -> Result<Option<Relay>, Refusal> {
-        let address = match self.context.routes.wait_for_host(thread).await {
-            Some(Route::Remote(address)) if !state.is_final => address,
-            Some(_) => return Ok(None),
-            None => return Err(create_retry_refusal("the shard has no leader")),
+    ) -> Result<Option<Box<Relay>>, Refusal> {
+        let (context, token) = (&self.context, &self.forwarder.token);
+        let (address, stream, host) = if let Backend::Site(upstream) = &context.backend {
+            let (address, stream) = upstream.connect_to_host(token, thread).await?;
+            (address, stream, None)
+        } else {
+            let address = match context.routes.wait_for_host(thread).await {
+                Some(Route::Remote(address)) if !state.is_final => address,
+                Some(_) => return Ok(None),
+                None => return Err(create_retry_refusal("the shard has no leader")),
+            };
+            let stream = tokio::select! {
+                stream = context.links.open_connection(&address, Lane::Sessions, token) => stream?,
+                refusal = context.routes.wait_for_new_host(thread, &address) => return Err(refusal),
+            };
+            (address.clone(), stream, Some(address.to_string()))
         };
         if !state.is_relayed {
-            let host = self.context.links.is_member.then(|| address.to_string());
             // The writer is not woken: only a frame from the host shows the client that it is alive.
             self.outbox.push_frame(ServerFrame::Relayed { host });
         }
-        let relay = Relay::open(
-            &self.forwarder,
-            address,
-            thread.clone(),
-            self.outbox.clone(),
-        );
-        relay.await.map(Some)
+        let (routes, thread) = (context.routes.clone(), thread.clone());
+        let host_change = async move { routes.wait_for_new_host(&thread, &address).await };
+        Ok(Some(
+            Relay::start(stream, self.outbox.clone(), host_change).into(),
+        ))
     }
 }
 

@@ -1,4 +1,5 @@
-//! HTTP/2 connections to the client ports of other nodes. Each stream is one client connection.
+//! HTTP/2 connections to the client ports of other nodes. The first stream carries payloads, and each
+//! other stream is one client connection.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,13 +9,15 @@ use std::time::{Duration, Instant};
 use axum::http;
 use bytes::Bytes;
 use cdg_protocol::Refusal;
+use cdg_protocol::wire::ClientFrame;
 use cdg_protocol::wire::negotiation::RELAY_PROTOCOL_NAME;
-use cdg_protocol::wire::{ClientEncoder, ClientFrame};
 use h2::client::SendRequest;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Mutex;
 
+use super::encode_frame;
+use super::payloads::{PayloadCache, PayloadReceiver, PayloadSender};
 use super::stream::create_stream;
 use crate::NodeAddress;
 use crate::inbox::create_retry_refusal;
@@ -24,9 +27,11 @@ use crate::transport::{Stream, connect_socket, run_with_timeout};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Callers within this time of a failed attempt share its result.
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const DOWNLOAD_WINDOW_BYTES: u32 = 16 << 20;
+const MEMBER_CACHE_BYTES: usize = 224 << 20;
 /// Bounds what a link can make its acceptor buffer.
-const ACCEPTOR_WINDOW_BYTES: u32 = 32 << 20;
+const ACCEPTOR_WINDOW_BYTES: u32 = 64 << 20;
+const UPLOAD_WINDOW_BYTES: u32 = 1 << 20;
 /// The protocol's maximum, so that slow clients do not stop the others. The host's credit bounds
 /// the bytes in this direction.
 const DIALER_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -43,26 +48,51 @@ pub(crate) enum Lane {
 enum Link {
     #[default]
     Closed,
-    Open(SendRequest<Bytes>),
+    Open(OpenLink),
     Failed(Instant, String),
+}
+
+#[derive(Clone)]
+struct OpenLink {
+    sender: SendRequest<Bytes>,
+    payloads: Arc<PayloadReceiver>,
+}
+
+impl OpenLink {
+    async fn start_client_stream(self) -> io::Result<Stream> {
+        let stream = start_stream(self.sender).await.map_err(io::Error::other)?;
+        Ok(self.payloads.expand_references(stream))
+    }
 }
 
 type LinkTable = FxHashMap<(Arc<str>, Lane), Arc<Mutex<Link>>>;
 
 pub(crate) struct Links {
-    tls: Option<Tls>,
+    pub tls: Option<Tls>,
     address_map: BTreeMap<String, String>,
-    /// False on a site node.
-    pub is_member: bool,
+    is_member: bool,
+    cache: Arc<PayloadCache>,
     links: parking_lot::Mutex<LinkTable>,
 }
 
 impl Links {
-    pub fn new(tls: Option<Tls>, address_map: BTreeMap<String, String>, is_member: bool) -> Self {
+    pub fn new(tls: Option<Tls>, address_map: BTreeMap<String, String>) -> Self {
+        Self {
+            is_member: true,
+            ..Self::new_site(tls, address_map, MEMBER_CACHE_BYTES)
+        }
+    }
+
+    pub fn new_site(
+        tls: Option<Tls>,
+        address_map: BTreeMap<String, String>,
+        cache_bytes: usize,
+    ) -> Self {
         Self {
             tls,
             address_map,
-            is_member,
+            is_member: false,
+            cache: PayloadCache::new(cache_bytes).into(),
             links: parking_lot::Mutex::default(),
         }
     }
@@ -74,13 +104,13 @@ impl Links {
         lane: Lane,
         token: &str,
     ) -> Result<Stream, Refusal> {
-        let (token, is_final, mut bytes) = (token.to_owned(), self.is_member, Vec::new());
-        for frame in [
+        // A site node finds the host of a session itself, so that payloads cross only one link.
+        let (token, is_final) = (token.to_owned(), self.is_member || lane == Lane::Sessions);
+        let frames = [
             ClientFrame::Hello { token },
             ClientFrame::Relayed { is_final },
-        ] {
-            ClientEncoder::default().encode_frame(&frame, &mut bytes);
-        }
+        ];
+        let bytes = frames.each_ref().map(encode_frame).concat();
         let connection = async {
             let mut stream = self.open_stream(address, lane).await?;
             stream.write_all(&bytes).await.map(|()| stream)
@@ -95,8 +125,8 @@ impl Links {
         let link = self.links.lock().entry(key).or_default().clone();
         let mut link = link.lock().await;
         match &*link {
-            Link::Open(sender) => {
-                if let Ok(stream) = start_stream(sender.clone()).await {
+            Link::Open(open) if !open.payloads.is_closed() => {
+                if let Ok(stream) = open.clone().start_client_stream().await {
                     return Ok(stream);
                 }
             }
@@ -107,13 +137,13 @@ impl Links {
         }
         let result = Box::pin(self.dial_link(address)).await;
         *link = match &result {
-            Ok(sender) => Link::Open(sender.clone()),
+            Ok(open) => Link::Open(open.clone()),
             Err(error) => Link::Failed(Instant::now(), error.to_string()),
         };
-        start_stream(result?).await.map_err(io::Error::other)
+        result?.start_client_stream().await
     }
 
-    async fn dial_link(&self, address: &str) -> io::Result<SendRequest<Bytes>> {
+    async fn dial_link(&self, address: &str) -> io::Result<OpenLink> {
         let name = self
             .address_map
             .get(address)
@@ -135,7 +165,7 @@ impl Links {
             None => Box::new(socket),
         };
         let (sender, connection) = h2::client::Builder::new()
-            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_window_size(DOWNLOAD_WINDOW_BYTES)
             .initial_connection_window_size(DIALER_WINDOW_BYTES)
             .max_frame_size(MAX_HTTP_FRAME_BYTES)
             .max_local_error_reset_streams(None)
@@ -143,7 +173,13 @@ impl Links {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(sender)
+        let stream = start_stream(sender.clone())
+            .await
+            .map_err(io::Error::other)?;
+        Ok(OpenLink {
+            sender,
+            payloads: PayloadReceiver::start(stream, self.cache.clone()),
+        })
     }
 }
 
@@ -159,11 +195,11 @@ async fn start_stream(sender: SendRequest<Bytes>) -> Result<Stream, h2::Error> {
 /// Serves the accepting end of a link until it closes.
 pub(crate) async fn accept_streams(
     link: Stream,
-    mut on_stream: impl FnMut(Stream),
+    mut on_stream: impl FnMut(Stream, Arc<PayloadSender>),
 ) -> Result<(), h2::Error> {
     // Each client that disconnects resets its stream, so resets are no sign of an attack.
     let mut connection = h2::server::Builder::new()
-        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_window_size(UPLOAD_WINDOW_BYTES)
         .initial_connection_window_size(ACCEPTOR_WINDOW_BYTES)
         .max_frame_size(MAX_HTTP_FRAME_BYTES)
         .max_header_list_size(1024)
@@ -171,12 +207,15 @@ pub(crate) async fn accept_streams(
         .max_local_error_reset_streams(None)
         .handshake(link)
         .await?;
+    let mut payloads = None;
     while let Some((request, mut responder)) = connection.accept().await.transpose()? {
-        if let Ok(body) = responder.send_response(http::Response::new(()), false) {
-            on_stream(create_stream(
-                body,
-                std::future::ready(Ok(request.into_body())),
-            ));
+        let Ok(body) = responder.send_response(http::Response::new(()), false) else {
+            continue;
+        };
+        let stream = create_stream(body, std::future::ready(Ok(request.into_body())));
+        match &payloads {
+            None => payloads = Some(PayloadSender::start(stream)),
+            Some(payloads) => on_stream(stream, payloads.clone()),
         }
     }
     Ok(())

@@ -4,10 +4,22 @@
 //! client's token. They are streams of a shared link, so they cost no handshake.
 
 mod links;
+mod payloads;
 mod requests;
 mod routes;
 mod stream;
+mod upstream;
 
+use cdg_protocol::wire::{ClientEncoder, ClientFrame};
 pub(crate) use links::{Lane, Links, accept_streams};
+pub(crate) use payloads::PayloadSender;
 pub(crate) use requests::RequestForwarder;
 pub(crate) use routes::{Route, RoutePublisher, Routes};
+pub(crate) use upstream::Upstream;
+
+/// `frame` must not depend on the state of the encoder, as uploads do.
+pub(crate) fn encode_frame(frame: &ClientFrame) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ClientEncoder::default().encode_frame(frame, &mut bytes);
+    bytes
+}

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use cdg_protocol::Refusal;
-use cdg_protocol::wire::{
-    ClientDecoder, ClientEncoder, ClientFrame, Request, Response, ServerFrame,
-};
+use cdg_protocol::wire::{ClientDecoder, ClientFrame, Request, Response, ServerFrame};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -15,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::{Lane, Links, Routes};
+use super::{Lane, Links, Routes, encode_frame};
 use crate::inbox::create_retry_refusal;
 use crate::transport::Stream;
 
@@ -136,9 +134,7 @@ impl RequestConnection {
                 Ok(None) => std::future::pending().await,
                 Err(_) => ClientFrame::Ping,
             };
-            let mut bytes = Vec::new();
-            ClientEncoder::default().encode_frame(&frame, &mut bytes);
-            let result = stream.write_all(&bytes).await;
+            let result = stream.write_all(&encode_frame(&frame)).await;
             result.map_err(|error| self.create_failure(error))?;
         }
         Ok(())

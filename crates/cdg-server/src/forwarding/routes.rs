@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_node::{MAX_ADVANCE_INTERVAL, Node, NodeId};
-use cdg_protocol::{ThreadName, get_thread_shard};
+use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
 use tokio::sync::watch;
 
 /// A session waits this long for an election. A refusal would close the connection, and the clients
@@ -32,8 +32,8 @@ impl Routes {
         Self(watch::Sender::new(vec![None; shard_count as usize]))
     }
 
-    pub fn replace_table(&self, table: RouteTable) {
-        self.0.send_replace(table);
+    pub fn get_shard_count(&self) -> u32 {
+        self.0.borrow().len() as u32
     }
 
     async fn wait_until(&self, condition: impl FnMut(&RouteTable) -> bool) {
@@ -49,10 +49,15 @@ impl Routes {
         find_route(&self.0.borrow(), thread).cloned()
     }
 
-    /// Completes when `thread` has a host other than `current`.
-    pub async fn wait_for_new_host(&self, thread: &ThreadName, current: &Route) {
-        self.wait_until(|table| find_route(table, thread).is_some_and(|route| route != current))
+    /// Returns the refusal for a relayed session once `thread` has a host other than `address`.
+    pub async fn wait_for_new_host(&self, thread: &ThreadName, address: &Arc<str>) -> Refusal {
+        let current = Route::Remote(address.clone());
+        self.wait_until(|table| find_route(table, thread).is_some_and(|route| *route != current))
             .await;
+        Refusal::Retry {
+            delay_ms: 0,
+            reason: format!("thread {thread} has a new host"),
+        }
     }
 
     /// Completes when the node at `address` has led a shard and then leads none, as when it fails.
@@ -105,7 +110,7 @@ impl RoutePublisher {
             leader => Some(Route::Remote(node.get_address(leader)?.into())),
         }));
         if *self.routes.0.borrow() != table {
-            self.routes.replace_table(table);
+            self.routes.0.send_replace(table);
         }
     }
 }

@@ -197,3 +197,6 @@ impl Network {
         Some((connection.arrival_time - scheduler.now, connection))
     }
 }
+
+#[cfg(test)]
+mod slow_links;

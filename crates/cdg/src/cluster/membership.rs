@@ -21,6 +21,9 @@ pub struct AddArguments {
     /// The address on which clients will reach the node. It also uses the next two ports
     #[arg(value_name = "[ZONE=]HOST:PORT")]
     location: NodeLocation,
+    /// Add a site node, which only forwards and caches, and does not get the cluster secret
+    #[arg(long)]
+    no_replicas: bool,
     /// The directory written by `cdg cluster init` or `cdg cluster up`
     #[arg(long)]
     cluster_dir: PathBuf,
@@ -62,10 +65,14 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
     };
     let (id, status) = loop {
         let node = choose_node_id(&mut client)?;
-        let change = MembershipChange::Add {
-            node,
-            address: address.to_string(),
-            zone: zone.clone(),
+        let (address, zone) = (address.to_string(), zone.clone());
+        let change = match arguments.no_replicas {
+            true => MembershipChange::AddWithoutReplicas { node, address },
+            false => MembershipChange::Add {
+                node,
+                address,
+                zone,
+            },
         };
         match client.change_membership(change) {
             // Another command has taken the ID.
@@ -74,9 +81,15 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         }
     };
     directory.update_members(&status)?;
-    directory.create_node_directory(id)?;
+    let kind = if arguments.no_replicas {
+        directory.create_site_directory(id, &address)?;
+        "site node"
+    } else {
+        directory.create_node_directory(id)?;
+        "member"
+    };
     println!(
-        "Node {id} is a member. Move {} to {} and run `cdg serve --config DIRECTORY/cdg.toml` there.",
+        "Node {id} is a {kind}. Move {} to {} and run `cdg serve --config DIRECTORY/cdg.toml` there.",
         directory.get_node_directory(id).display(),
         address.get_host()
     );

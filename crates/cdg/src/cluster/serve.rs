@@ -7,6 +7,7 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, Result};
 use cdg_server::WorkerCommandFactory;
 use cdg_server::config::{Config, LogConfig, LogFormat};
+use cdg_server::site::{SiteConfig, run_site_node};
 use tracing_subscriber::EnvFilter;
 
 use super::allocator::delay_memory_release;
@@ -24,17 +25,25 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     super::allocator::disable_huge_pages();
     delay_memory_release();
     let mut stop_signal = StopSignal::install()?;
-    let config = Config::load(&arguments.config)?;
-    install_logger(&config.log)?;
+
     // A node with a dead thread must not keep answering heartbeats.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "node panicked");
         std::process::abort();
     }));
-    let viewer_factory = create_viewer_factory()?;
-    if let Err(error) =
-        cdg_server::run_server(&config, viewer_factory, stop_signal.receive_signal())
-    {
+    let result = if let Some(config) = SiteConfig::load(&arguments.config)? {
+        install_logger(&config.log)?;
+        run_site_node(&config, stop_signal.receive_signal())
+    } else {
+        let config = Config::load(&arguments.config)?;
+        install_logger(&config.log)?;
+        cdg_server::run_server(
+            &config,
+            create_viewer_factory()?,
+            stop_signal.receive_signal(),
+        )
+    };
+    if let Err(error) = result {
         tracing::error!(
             error = format!("{:#}", anyhow::Error::new(error)),
             "node failed"

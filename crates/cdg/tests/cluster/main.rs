@@ -4,6 +4,7 @@ mod backup;
 mod credentials;
 mod disaster;
 mod failover;
+mod forwarding;
 mod lifecycle;
 mod limits;
 mod membership;

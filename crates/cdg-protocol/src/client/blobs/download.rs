@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, BlobRange, RunHeader, redact_blob};
-use rustc_hash::FxHashMap;
+use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_delta::{BlobId, BlobRange, DecodeError, RunHeader, redact_blob};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{create_result_error, read_manifest_part};
 use crate::client::{ReplicaStore, SyncError};
 use crate::wire::blobs::{MAX_ENCODED_PIECE_BYTES, decompress_piece, get_blob_shard_key};
-use crate::wire::{BlobKind, BlobOperation, BlobResult};
+use crate::wire::{BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult};
 
 const PIECE_BYTES: u32 = MAX_ENCODED_PIECE_BYTES as u32;
 /// A manifest has no size for a binary file.
@@ -38,6 +39,8 @@ pub struct BlobDownload {
     missing: FxHashMap<BlobId, PartialBlob>,
     /// What earlier sessions have received.
     interrupted: FxHashMap<BlobId, PartialBlob>,
+    /// Those of the missing and interrupted blobs that have several pieces.
+    large: FxHashSet<BlobId>,
     operations: VecDeque<BlobOperation>,
     /// Blobs that the cluster lacked, and that are requested again after its migration.
     absent: Vec<BlobId>,
@@ -61,9 +64,46 @@ impl BlobDownload {
         self.interrupted.extend(self.missing);
         Self {
             interrupted: self.interrupted,
+            large: self.large,
             completed: self.completed,
             ..Self::default()
         }
+    }
+
+    fn list_large_blobs(&self) -> impl Iterator<Item = (&BlobId, &PartialBlob)> {
+        self.large.iter().filter_map(|id| {
+            self.missing
+                .get_key_value(id)
+                .or_else(|| self.interrupted.get_key_value(id))
+        })
+    }
+
+    pub fn get_partial_bytes(&self) -> usize {
+        self.list_large_blobs()
+            .map(|(_, blob)| blob.pieces.len() * BLOB_PIECE_BYTES)
+            .sum()
+    }
+
+    /// `blobs = (blob varint(index) bytes(piece))*`
+    pub fn encode_pieces(&self, output: &mut Vec<u8>) {
+        for (id, blob) in self.list_large_blobs() {
+            for (&index, piece) in &blob.pieces {
+                output.extend_from_slice(&id.0);
+                write_varint(output, index.into());
+                write_bytes(output, piece);
+            }
+        }
+    }
+
+    pub fn decode_pieces(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut download = Self::default();
+        while !reader.is_empty() {
+            let id = BlobId(reader.read_array()?);
+            download.large.insert(id);
+            let pieces = &mut download.interrupted.entry(id).or_default().pieces;
+            pieces.insert(reader.read_u32()?, reader.read_bytes()?.to_vec());
+        }
+        Ok(download)
     }
 
     pub(super) fn take_operation(&mut self) -> Option<BlobOperation> {
@@ -71,7 +111,6 @@ impl BlobDownload {
     }
 
     pub(super) fn mark_redacted(&mut self, id: &BlobId) {
-        self.interrupted.remove(id);
         if let Some(blob) = self.missing.get_mut(id) {
             blob.is_redacted = true;
         }
@@ -162,6 +201,7 @@ impl BlobDownload {
                 content,
             } => {
                 blob.is_redacted |= is_redacted;
+                self.large.extend((piece_count > 1).then_some(id));
                 let create_request = |index, max_bytes| BlobOperation::Get {
                     id,
                     index,
@@ -265,6 +305,7 @@ impl BlobDownload {
             self.unchecked
                 .push((BlobKind::ManifestPart, id, PIECE_BYTES));
         }
+        self.large.remove(&id);
         self.completed.push((id, content));
     }
 }

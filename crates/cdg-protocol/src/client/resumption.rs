@@ -1,0 +1,90 @@
+//! Keeps the received pieces of large items in the store, so that another process can continue a
+//! download that was interrupted. This is a cache: any failure only repeats the download.
+//!
+//! ```text
+//! pieces = version reassembly blobs checksum
+//! ```
+
+use cdg_delta::DecodeError;
+use cdg_delta::binary::{Reader, append_checksum, verify_checksum};
+
+use super::ReplicaStore;
+use super::blobs::BlobDownload;
+use super::reassembly::Reassembly;
+
+const FORMAT_VERSION: u8 = 2;
+/// A faster download is never saved.
+const SAVE_INTERVAL_MS: u64 = 3000;
+/// Each save rewrites all pieces, so it waits until they have grown by this fraction.
+const GROWTH_DIVISOR: usize = 16;
+
+#[derive(Default)]
+pub struct Resumption {
+    is_loaded: bool,
+    is_saved: bool,
+    /// The size of the pieces at the last save or removal.
+    byte_count: usize,
+    growth_start_ms: Option<u64>,
+}
+
+impl Resumption {
+    /// Returns what an earlier process has saved, on the first call only.
+    pub fn load_pieces(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+    ) -> Option<(Reassembly, BlobDownload)> {
+        if std::mem::replace(&mut self.is_loaded, true) {
+            return None;
+        }
+        let bytes = store.read_partial_download()?;
+        self.is_saved = true;
+        let (reassembly, blobs) = decode_pieces(&bytes).ok()?;
+        self.byte_count = reassembly.get_byte_count() + blobs.get_partial_bytes();
+        Some((reassembly, blobs))
+    }
+
+    /// Saves the pieces if enough are new, or if any are and `is_stopping`. Removes the saved ones
+    /// as soon as one of their items is complete or outdated.
+    pub fn save_pieces(
+        &mut self,
+        now_ms: u64,
+        store: &mut dyn ReplicaStore,
+        (reassembly, blobs): (&Reassembly, &BlobDownload),
+        is_stopping: bool,
+    ) {
+        let byte_count = reassembly.get_byte_count() + blobs.get_partial_bytes();
+        if byte_count < self.byte_count {
+            self.remove_pieces(store);
+            self.byte_count = 0;
+        }
+        if byte_count == self.byte_count {
+            self.growth_start_ms = None;
+            return;
+        }
+        let is_due = now_ms >= *self.growth_start_ms.get_or_insert(now_ms) + SAVE_INTERVAL_MS
+            && byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR;
+        if is_due || is_stopping {
+            let mut output = vec![FORMAT_VERSION];
+            reassembly.encode(&mut output);
+            blobs.encode_pieces(&mut output);
+            append_checksum(&mut output, 0);
+            store.replace_partial_download(Some(&output));
+            (self.is_saved, self.byte_count, self.growth_start_ms) = (true, byte_count, None);
+        }
+    }
+
+    pub fn remove_pieces(&mut self, store: &mut dyn ReplicaStore) {
+        if std::mem::take(&mut self.is_saved) {
+            store.replace_partial_download(None);
+        }
+    }
+}
+
+fn decode_pieces(bytes: &[u8]) -> Result<(Reassembly, BlobDownload), DecodeError> {
+    let reader = &mut Reader::new(verify_checksum(bytes)?);
+    reader.expect_version(FORMAT_VERSION)?;
+    Ok((
+        Reassembly::decode(reader)?,
+        BlobDownload::decode_pieces(reader)?,
+    ))
+}

@@ -1,0 +1,157 @@
+//! The cluster as a site node sees it. That node has no secret and no routes, so it asks members
+//! with its clients' tokens.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use cdg_protocol::wire::{ClientDecoder, ClientFrame, Request, Response, ServerFrame};
+use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use super::{Lane, Links, RequestForwarder, encode_frame};
+use crate::TokenHash;
+use crate::inbox::create_retry_refusal;
+use crate::tokens::CACHE_LIFETIME;
+use crate::transport::Stream;
+
+/// The next member is asked if none has answered after this long.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_REDIRECT_COUNT: usize = 3;
+
+pub(crate) struct Upstream {
+    links: Arc<Links>,
+    shard_count: u32,
+    /// The first one answered last, and receives the requests.
+    members: Mutex<Vec<Arc<str>>>,
+    /// The last known host of each shard.
+    hosts: Mutex<FxHashMap<u32, Arc<str>>>,
+    /// When a member last accepted each token. Members verify it again for all that is forwarded.
+    accepted_tokens: Mutex<FxHashMap<TokenHash, Instant>>,
+}
+
+impl Upstream {
+    pub fn new(links: Arc<Links>, shard_count: u32, members: Vec<Arc<str>>) -> Self {
+        Self {
+            links,
+            shard_count,
+            members: members.into(),
+            hosts: Mutex::default(),
+            accepted_tokens: Mutex::default(),
+        }
+    }
+
+    pub async fn verify_token(&self, token: &str) -> Result<(), Refusal> {
+        let (hash, is_fresh) = (TokenHash::compute(token), |time: &Instant| {
+            time.elapsed() < CACHE_LIFETIME
+        });
+        if !self.accepted_tokens.lock().get(&hash).is_some_and(is_fresh) {
+            let (address, _) = self.ask_members(None, token, &ClientFrame::Ping).await?;
+            self.members.lock().sort_by_key(|member| *member != address);
+            let mut accepted_tokens = self.accepted_tokens.lock();
+            accepted_tokens.retain(|_, time| is_fresh(time));
+            accepted_tokens.insert(hash, Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Returns the address of the host of `thread`, and a connection to it.
+    pub async fn connect_to_host(
+        &self,
+        token: &str,
+        thread: &ThreadName,
+    ) -> Result<(Arc<str>, Stream), Refusal> {
+        let (shard, thread) = (get_thread_shard(thread, self.shard_count), thread.clone());
+        let last_host = self.hosts.lock().get(&shard).cloned();
+        let (address, stream) = self
+            .ask_members(last_host, token, &ClientFrame::Route { thread })
+            .await?;
+        self.hosts.lock().insert(shard, address.clone());
+        let mut members = self.members.lock();
+        if !members.contains(&address) {
+            members.push(address.clone());
+        }
+        Ok((address, stream))
+    }
+
+    pub async fn send_request(
+        &self,
+        forwarder: &RequestForwarder,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        let address = self.members.lock()[0].clone();
+        let result = forwarder.send_request(&address, request).await;
+        if let Err(Refusal::Retry { .. }) = result {
+            self.members.lock().sort_by_key(|member| *member == address);
+        }
+        result
+    }
+
+    /// Races the members, from `first` on, for a connection on which `frame` is answered.
+    async fn ask_members(
+        &self,
+        first: Option<Arc<str>>,
+        token: &str,
+        frame: &ClientFrame,
+    ) -> Result<(Arc<str>, Stream), Refusal> {
+        let mut addresses = self.members.lock().clone();
+        addresses.sort_by_key(|address| Some(address) != first.as_ref());
+        let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+        let mut last_refusal =
+            create_retry_refusal("no member of the cluster responds to the site node");
+        loop {
+            attempts.extend(addresses.next().map(|address| {
+                timeout(ANSWER_TIMEOUT, self.follow_redirects(address, token, frame))
+            }));
+            match timeout(ATTEMPT_DELAY, attempts.next()).await {
+                Ok(Some(Ok(Err(refusal @ Refusal::Retry { .. })))) => last_refusal = refusal,
+                Ok(Some(Ok(result))) => return result,
+                Ok(None) => return Err(last_refusal),
+                _ => {}
+            }
+        }
+    }
+
+    async fn follow_redirects(
+        &self,
+        mut address: Arc<str>,
+        token: &str,
+        frame: &ClientFrame,
+    ) -> Result<(Arc<str>, Stream), Refusal> {
+        for _ in 0..=MAX_REDIRECT_COUNT {
+            let mut stream = self
+                .links
+                .open_connection(&address, Lane::Sessions, token)
+                .await?;
+            match exchange_frames(&mut stream, frame).await {
+                Some(ServerFrame::Refused(Refusal::Redirect { address: next })) => {
+                    address = next.into()
+                }
+                Some(ServerFrame::Refused(refusal)) => return Err(refusal),
+                Some(_) => return Ok((address, stream)),
+                None => break,
+            }
+        }
+        Err(create_retry_refusal(format!(
+            "the site node cannot reach the host through {address}"
+        )))
+    }
+}
+
+/// Sends `frame`, which has exactly one answer, and reads that.
+async fn exchange_frames(stream: &mut Stream, frame: &ClientFrame) -> Option<ServerFrame> {
+    stream.write_all(&encode_frame(frame)).await.ok()?;
+    let mut input = BytesMut::new();
+    while stream.read_buf(&mut input).await.ok()? > 0 {
+        if let Some(answer) = ClientDecoder::default().decode_frame(&mut input).ok()? {
+            return Some(answer);
+        }
+    }
+    None
+}

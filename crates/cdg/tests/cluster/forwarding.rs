@@ -1,0 +1,103 @@
+//! Site nodes, interrupted downloads, and certificates that change while a node runs.
+
+use std::fs;
+use std::net::TcpStream;
+
+use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, Proxy, reserve_ports, run_command, wait_until};
+
+use crate::support::{
+    Client, StandaloneNode, THREAD, create_command, create_token, download_messages, generate_text,
+    list_threads, start_tls_cluster, upload_message,
+};
+
+#[test]
+fn site_node_fetches_once_and_serves_only_what_the_host_sends() {
+    let (cluster, ports) = (start_tls_cluster(), reserve_ports(3).unwrap());
+    let (admin, address) = (
+        cluster.get_endpoint(),
+        format!("127.0.0.1:{}", ports.get_base()),
+    );
+    let mut add_node = create_command(
+        &admin,
+        &format!("cluster add-node --no-replicas {address} --cluster-dir"),
+    );
+    run_command(add_node.arg(cluster.get_data_directory())).unwrap();
+    let directory = cluster.get_data_directory().join("node-4");
+    let mut config = fs::read_to_string(directory.join("cdg.toml")).unwrap() + "[address_map]\n";
+    assert!(
+        !config.contains("secret") && !config.contains("token"),
+        "{config}"
+    );
+    let links = Vec::from_iter(admin.addresses.iter().map(|member| {
+        let link = Proxy::start(member).unwrap();
+        config += &format!("{member:?} = {:?}\n", link.get_address());
+        link
+    }));
+    fs::write(directory.join("cdg.toml"), config).unwrap();
+    let _node = StandaloneNode::start(&directory);
+    wait_until("the site node listens", DEFAULT_TIMEOUT, || {
+        TcpStream::connect(&address).ok()
+    })
+    .unwrap();
+    let [site, other_project] = ["project=write", "other=write"].map(|role| Endpoint {
+        addresses: vec![address.clone()],
+        ..create_token(&cluster, &format!("--user alice --role {role}"))
+    });
+
+    let text = generate_text(8 << 20);
+    let mut author = Client::start(&admin, THREAD);
+    author
+        .append_message(&text)
+        .append_message("hunter2-hunter2")
+        .sync_thread()
+        .unwrap();
+    for _ in 0..4 {
+        assert!(download_messages(&site, THREAD) == [&text, "hunter2-hunter2"]);
+    }
+    let forwarded_bytes: u64 = links.iter().map(Proxy::get_forwarded_bytes).sum();
+    assert!(
+        (4 << 20..6 << 20).contains(&forwarded_bytes),
+        "{forwarded_bytes}"
+    );
+
+    Client::start(&other_project, THREAD).expect_sync_error("unauthorized");
+    let wrong_token = site.clone().with_token(&format!("x{}", site.token));
+    Client::start(&wrong_token, THREAD).expect_sync_error("unauthorized");
+    let mut redact = create_command(&admin, "redact --text hunter2-hunter2 --store");
+    run_command(redact.arg(author.store.path())).unwrap();
+    cluster
+        .kill_node(cluster.find_host(THREAD).unwrap())
+        .unwrap();
+    upload_message(&site, THREAD, "after the failover");
+    assert_eq!(
+        download_messages(&site, THREAD)[1..],
+        ["***************", "after the failover"]
+    );
+    assert_eq!(list_threads(&site), [THREAD]);
+}
+
+#[test]
+fn node_loads_a_renewed_certificate_but_not_half_of_one() {
+    let cluster = start_tls_cluster();
+    let directory = cluster.get_data_directory();
+    for (name, expected_message) in [
+        ("node.pem", "cannot reload the certificate"),
+        ("node.key", "loaded a new certificate"),
+    ] {
+        fs::copy(
+            directory.join("node-2").join(name),
+            directory.join("node-1").join(name),
+        )
+        .unwrap();
+        let is_logged = || {
+            fs::read_to_string(cluster.get_node(0).log_file)
+                .ok()?
+                .contains(expected_message)
+                .then_some(())
+        };
+        wait_until(expected_message, DEFAULT_TIMEOUT, is_logged).unwrap();
+        let mut endpoint = cluster.get_endpoint();
+        endpoint.addresses.truncate(1);
+        upload_message(&endpoint, THREAD, name);
+    }
+}
