@@ -524,7 +524,7 @@ impl Layout {
 }
 
 /// Guards the creation, migration and deletion of a repository's threads and directories. It
-/// precedes [`LockKind::Record`], and the watcher never takes it.
+/// precedes [`LockKind::Record`].
 pub(crate) fn acquire_setup_lock(repository_directory: &Path) -> Result<File> {
     create_private_directory(repository_directory)?;
     lock_file(&repository_directory.join("setup.lock"))

@@ -25,6 +25,7 @@ mod git;
 pub mod hooks;
 mod json;
 mod layout;
+mod lineage;
 mod lock_timeout;
 mod migration;
 mod nested;

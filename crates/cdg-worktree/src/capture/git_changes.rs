@@ -2,15 +2,22 @@
 //!
 //! Git wrote a file if the file was replaced, git has run since, and the repository already had
 //! that content for that path. Content that was first committed since the last scan is an edit.
+//! A file that was edited after git wrote it is recognized by the closest such content.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use cdg_delta::GitRecord;
 use serde::{Deserialize, Serialize};
 
+use super::scanning::DiskState;
 use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
+use crate::lineage::measure_distance;
+
+/// How many of git's contents for a path are compared with an edited file.
+const MAX_SOURCE_COUNT: usize = 12;
+const SOURCE_BATCH_FILE_COUNT: usize = 64;
 
 /// What git did between two scans. Its files are in the same spool entry.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -24,6 +31,11 @@ pub struct GitChange {
     pub left_git_branch: Option<String>,
     /// Whether each of the files has the content that it has in `commit`.
     pub matches_commit: bool,
+    /// The files that no movement of `HEAD` explains, and that have an edit in the next spool entry.
+    /// Git has written one only if that edit starts from its content here, not from the recorded one.
+    pub edited_paths: BTreeSet<String>,
+    /// Whether a command that discards or replaces changes is known to have run.
+    pub has_reset: bool,
 }
 
 impl GitChange {
@@ -40,30 +52,51 @@ impl GitChange {
     }
 }
 
-/// Moves the changes that git made between `old` and `new` from `changes` to the result.
-/// `created_paths` are the files that the index did not have.
+/// Moves the changes that git has made from `state` to the result.
 ///
 /// A file that was checked out and then edited is in both: the result has the commit's content,
 /// and the remaining change has the disk's.
 pub fn extract_git_change(
     repository: &Repository,
-    [old, new]: [&GitState; 2],
-    changes: &mut Vec<FileChange>,
-    created_paths: &HashSet<String>,
+    state: &mut DiskState,
 ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
+    let DiskState {
+        old_git: Some(ref old),
+        new_git: ref new,
+        ref mut changes,
+        ref created_paths,
+        removal_delay_ms,
+        ..
+    } = *state
+    else {
+        return Ok(None);
+    };
+    // With a creation, a removal is rather half of a move.
+    let removal_delay_ms = removal_delay_ms.filter(|_| created_paths.is_empty());
     let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
     let is_candidate = |change: &&FileChange| match change.content {
         Some(_) => {
             repository.is_created_since(&change.path, old)
                 && (old != new || repository.has_run_since_write(&change.path))
         }
-        None => old != new,
+        None => old != new || removal_delay_ms.is_some(),
     };
     let candidates = Vec::from_iter(changes.iter().filter(is_candidate));
+    let (mut has_reset, mut checked_out_entries) = (false, Entries::new());
     let (files, matches_commit) = match &new.head {
         _ if candidates.is_empty() => (Vec::new(), true),
-        Some(head) => Evidence::collect(repository, [old, new], head, &candidates)?
-            .select_files(&candidates, created_paths)?,
+        Some(head) => {
+            let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
+            let removals = candidates.iter().filter(|change| {
+                change.content.is_none() && !evidence.head_entries.contains_key(&change.path)
+            });
+            if let Some(delay_ms) = removal_delay_ms {
+                evidence.has_reset |= repository.was_cleaned(removals.count(), delay_ms)?;
+            }
+            let selection = evidence.select_files(&candidates, created_paths)?;
+            (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
+            selection
+        }
         // `git switch --orphan` removes the tracked files.
         None => {
             let removals = candidates
@@ -80,12 +113,18 @@ pub fn extract_git_change(
         .map(|file| (&file.path, &file.content))
         .collect();
     changes.retain(|change| contents.get(&change.path) != Some(&&change.content));
+    let remaining_paths = changes.iter().map(|change| change.path.clone());
+    let mut edited_paths =
+        BTreeSet::from_iter(remaining_paths.filter(|path| contents.contains_key(path)));
+    edited_paths.retain(|path| !checked_out_entries.contains_key(path));
     let change = GitChange {
         commit: new.head.clone().unwrap_or_default(),
         previous_commit: old.head.clone(),
         git_branch: new.branch.clone(),
         left_git_branch,
         matches_commit,
+        edited_paths,
+        has_reset,
     };
     Ok(Some((change, files)))
 }
@@ -102,6 +141,8 @@ fn index_entries(entries: Vec<TreeEntry>) -> Entries {
 struct Evidence<'a> {
     repository: &'a Repository,
     old: &'a GitState,
+    /// Whether git's index or `HEAD` has changed.
+    has_new_state: bool,
     head: &'a str,
     head_entries: Entries,
     /// How the tree of the last merge differs from `head`.
@@ -128,6 +169,7 @@ impl<'a> Evidence<'a> {
         let mut evidence = Self {
             repository,
             old,
+            has_new_state: old != new,
             head,
             head_entries: index_entries(repository.list_tree(head, &paths)?),
             merged_entries: index_entries(merged_entries.transpose()?.unwrap_or_default()),
@@ -183,25 +225,18 @@ impl<'a> Evidence<'a> {
             }
         }
         let known_objects = self.list_known_objects(&undecided)?;
-        let mut edited_entries = Vec::new();
+        let mut edits = Vec::new();
         for (change, object) in undecided {
-            if object.is_some_and(|object| known_objects.contains(&(change.path.clone(), object))) {
+            if object
+                .zip(known_objects.get(&change.path))
+                .is_some_and(|(object, known)| known.contains(&object))
+            {
                 files.push(change.clone());
-            } else {
-                edited_entries.extend(self.checked_out_entries.get(&change.path).cloned());
+            } else if self.has_new_state && change.content.is_some() {
+                edits.push(change);
             }
         }
-        for (entry, content) in edited_entries
-            .iter()
-            .zip(self.repository.read_files(&edited_entries)?)
-        {
-            if entry.mode.is_some() == content.is_some() {
-                files.push(FileChange {
-                    path: entry.path.clone(),
-                    content,
-                });
-            }
-        }
+        files.append(&mut self.find_sources(&edits)?);
         let matches_head = files.iter().all(|file| {
             let entry = self.head_entries.get(&file.path);
             entry.and_then(|entry| entry.mode) == file.content.as_ref().map(|content| content.mode)
@@ -210,12 +245,87 @@ impl<'a> Evidence<'a> {
         Ok((files, matches_head))
     }
 
+    /// Returns, for each of `edits`, the closest content that git had for its path before the edit.
+    fn find_sources(&self, edits: &[&FileChange]) -> Result<Vec<FileChange>> {
+        let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.as_str()));
+        let old_head = self.old.head.as_ref().filter(|_| !paths.is_empty());
+        // The commit may have been garbage collected.
+        let old_entries = index_entries(
+            old_head
+                .and_then(|head| self.repository.list_tree(head, &paths).ok())
+                .unwrap_or_default(),
+        );
+        let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
+        let mut recent_objects = self.repository.list_recent_objects(&stashes, &paths)?;
+        let mut sources = Vec::new();
+        for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
+            let (mut entries, mut saved_contents) = (Vec::new(), Vec::new());
+            for (path, saved) in batch
+                .iter()
+                .filter_map(|edit| Some((&edit.path, edit.content.as_ref()?)))
+            {
+                let is_checked_out = self.checked_out_entries.contains_key(path);
+                let trees = [
+                    &self.merged_entries,
+                    if is_checked_out {
+                        &self.checked_out_entries
+                    } else {
+                        &old_entries
+                    },
+                ];
+                let mut objects = Vec::from_iter(
+                    trees
+                        .into_iter()
+                        .filter_map(|tree| get_object(tree.get(path)?).cloned()),
+                );
+                if !is_checked_out
+                    && !self.committed_entries.contains_key(path)
+                    && saved.as_text().is_some()
+                {
+                    objects.extend(recent_objects.remove(path).unwrap_or_default());
+                }
+                let mut seen = HashSet::new();
+                for object in objects
+                    .into_iter()
+                    .filter(|object| seen.insert(object.clone()))
+                    .take(MAX_SOURCE_COUNT)
+                {
+                    entries.push(TreeEntry {
+                        path: path.clone(),
+                        mode: Some(saved.mode),
+                        object,
+                    });
+                    saved_contents.push(saved);
+                }
+            }
+            let contents = entries
+                .iter()
+                .zip(saved_contents)
+                .zip(self.repository.read_files(&entries)?);
+            let mut ranked = Vec::from_iter(contents.filter(|(_, content)| content.is_some()));
+            ranked.sort_by_cached_key(|((entry, saved), content)| {
+                (&entry.path, measure_distance(content.as_ref(), saved))
+            });
+            ranked.dedup_by_key(|((entry, _), _)| &entry.path);
+            sources.extend(
+                ranked
+                    .into_iter()
+                    .filter(|((_, saved), content)| content.as_ref() != Some(saved))
+                    .map(|((entry, _), content)| FileChange {
+                        path: entry.path.clone(),
+                        content,
+                    }),
+            );
+        }
+        Ok(sources)
+    }
+
     /// Searches the recent commits and the stashes. For a path that was just committed, it searches
     /// only other branches, which is where a squash merge takes content from.
     fn list_known_objects(
         &self,
         changes: &[(&FileChange, Option<String>)],
-    ) -> Result<HashSet<(String, String)>> {
+    ) -> Result<HashMap<String, Vec<String>>> {
         let written = changes.iter().filter(|(change, object)| {
             object.is_some() && self.repository.has_run_since_write(&change.path)
         });

@@ -23,6 +23,7 @@ const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
 const MAX_SCAN_ATTEMPT_COUNT: usize = 3;
+const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 /// A creation or removal is recorded only if it lasts this long. `sed -i` and editors pass through
 /// both while they save, and their temporary file may hold the text of an ignored one.
 const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
@@ -38,7 +39,9 @@ pub struct DiskState {
     pub unsettled_paths: BTreeSet<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
-    created_paths: HashSet<String>,
+    pub(super) created_paths: HashSet<String>,
+    /// The time from git's reading its ignore rules to the last removal, if it came first.
+    pub(super) removal_delay_ms: Option<u64>,
     records: HashMap<String, DirectoryRecord>,
     skipped: Vec<(String, String)>,
     /// Whether the scan covered every changed file.
@@ -46,8 +49,8 @@ pub struct DiskState {
     /// Whether it also covered the unchanged files.
     is_exhaustive: bool,
     /// `None` in a new database.
-    old_git: Option<GitState>,
-    new_git: GitState,
+    pub(super) old_git: Option<GitState>,
+    pub(super) new_git: GitState,
 }
 
 impl DiskState {
@@ -60,6 +63,20 @@ impl DiskState {
 impl DiskChange {
     fn is_tree_change(&self) -> bool {
         self.old_entry.is_none() || self.file.is_none()
+    }
+
+    /// Reads the content again if the scan has dropped it. Returns its size.
+    fn load_content(&mut self, root: &DirectoryHandle) -> usize {
+        let Some((content, metadata)) = &mut self.file else {
+            return 0;
+        };
+        if !self.is_loaded
+            && let Some((directory, _)) = root.find_file(&self.path)
+            && let Ok(loaded) = directory.read_file(split_path(&self.path).1, metadata)
+        {
+            (*content, self.is_loaded) = (loaded, true);
+        }
+        content.bytes.len()
     }
 
     /// Returns whether the disk still has the state that the scan found, and no write is in progress.
@@ -147,6 +164,9 @@ impl Capture {
             })?;
         }
         let old_git: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
+        let listing_time_ms = self
+            .get_checkout()
+            .and_then(Repository::get_listing_time_ms);
         let known_git = old_git.clone().unwrap_or_default();
         let mut new_git = self.refresh_git_state(&known_git)?;
         let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
@@ -180,6 +200,8 @@ impl Capture {
                     MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
                 ));
             }
+            let removal_delay_ms =
+                listing_time_ms.and_then(|time_ms| scan.rename_time_ms.checked_sub(time_ms));
             let state = self.select_changes(scan, &rules)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
@@ -190,6 +212,7 @@ impl Capture {
                     is_exhaustive,
                     old_git,
                     new_git,
+                    removal_delay_ms,
                     ..state
                 });
             }
@@ -215,20 +238,44 @@ impl Capture {
 
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
-    fn select_changes(&self, mut scan: Scan, rules: &FileRules) -> Result<DiskState> {
+    fn select_changes(&self, scan: Scan, rules: &FileRules) -> Result<DiskState> {
         let mut index = IndexEditor::with_records(&self.database, scan.records);
         let mut state = DiskState {
             skipped: scan.skipped,
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()
         };
+        // Large files are in memory one batch at a time, because a filter such as LFS may shrink them.
+        let (root, mut changes) = (self.open_root()?, scan.changes.into_iter().peekable());
+        while changes.peek().is_some() {
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            while let Some(mut change) =
+                changes.next_if(|_| byte_count < MAX_CONVERSION_BATCH_BYTES)
+            {
+                byte_count += change.load_content(&root);
+                batch.push(change);
+            }
+            self.select_batch(batch, rules, &mut index, &mut state)?;
+        }
+        Ok(DiskState {
+            records: index.into_records(),
+            ..state
+        })
+    }
+
+    fn select_batch(
+        &self,
+        mut changes: Vec<DiskChange>,
+        rules: &FileRules,
+        index: &mut IndexEditor<'_>,
+        state: &mut DiskState,
+    ) -> Result<()> {
         let disk_contents = Vec::from_iter(
-            scan.changes
+            changes
                 .iter()
                 .map(|change| Some(change.file.as_ref()?.0.clone())),
         );
-        let visible = scan
-            .changes
+        let visible = changes
             .iter_mut()
             .filter(|change| !rules.hidden_paths.contains(&change.path));
         let files =
@@ -238,11 +285,14 @@ impl Capture {
         let (root, marked_files) = (self.open_root()?, self.load_marked_files()?);
         // Git removes files before it writes the index that explains why.
         let is_git_running = self.get_checkout().is_some_and(Repository::is_index_locked);
-        for (change, disk_content) in scan.changes.into_iter().zip(disk_contents) {
+        for (change, disk_content) in changes.into_iter().zip(disk_contents) {
             let path = change.path.clone();
             if rules.hidden_paths.contains(&path) {
                 state.ignored_paths.push(path);
-            } else if !change.is_settled(&root) || (is_git_running && change.file.is_none()) {
+            } else if !change.is_loaded
+                || !change.is_settled(&root)
+                || (is_git_running && change.file.is_none())
+            {
                 state.unsettled_paths.insert(path);
             } else if let Some(reason) = report.failures.remove(&path) {
                 state.skipped.push((path, reason));
@@ -282,10 +332,7 @@ impl Capture {
                 None => index.remove_entry(&change.path)?,
             }
         }
-        Ok(DiskState {
-            records: index.into_records(),
-            ..state
-        })
+        Ok(())
     }
 
     /// Removes from `state` what git has changed, and returns it.
@@ -293,21 +340,17 @@ impl Capture {
         &self,
         state: &mut DiskState,
     ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
-        let (Some(repository), Some(old_git)) = (self.get_checkout(), &state.old_git) else {
-            return Ok(None);
-        };
-        extract_git_change(
-            repository,
-            [old_git, &state.new_git],
-            &mut state.changes,
-            &state.created_paths,
-        )
+        self.get_checkout()
+            .map_or(Ok(None), |repository| extract_git_change(repository, state))
     }
 
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
+            self.get_checkout()
+                .into_iter()
+                .for_each(Repository::reset_listing_time);
         } else {
             state
                 .unsettled_paths

@@ -24,6 +24,7 @@ use crate::layout::STATE_DIRECTORY_NAME;
 
 /// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
+const MAX_RETAINED_FILE_BYTES: usize = 256 << 10;
 const RESERVED_DESCRIPTOR_COUNT: i32 = 512;
 
 #[derive(Clone)]
@@ -63,6 +64,8 @@ pub struct DiskChange {
     pub old_entry: Option<IndexEntry>,
     /// The content, and the metadata from before it was read. `None` for a removal.
     pub file: Option<(FileContent, Metadata)>,
+    /// `false` if the bytes of a large file have been dropped.
+    pub is_loaded: bool,
 }
 
 #[derive(Default)]
@@ -217,12 +220,19 @@ impl Scanner<'_> {
         &self,
         path: String,
         old_entry: Option<IndexEntry>,
-        file: Option<(FileContent, Metadata)>,
+        mut file: Option<(FileContent, Metadata)>,
     ) {
+        let large_file = file
+            .as_mut()
+            .filter(|(content, _)| content.bytes.len() > MAX_RETAINED_FILE_BYTES);
+        let is_loaded = large_file
+            .map(|(content, _)| std::mem::take(&mut content.bytes))
+            .is_none();
         self.scan.lock().changes.push(DiskChange {
             path,
             old_entry,
             file,
+            is_loaded,
         });
     }
 

@@ -1,7 +1,7 @@
 //! What git has done since the last scan: the movements of `HEAD`, and the content that it could
 //! have written.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -192,14 +192,14 @@ impl Repository {
         }
     }
 
-    /// Lists `(path, object)` for each content that `paths` have, before or after a change, in the
-    /// latest commits of all references and of `revisions`.
+    /// Lists the objects that each of `paths` has, before or after a change, in the latest commits
+    /// of all references and of `revisions`, newest first.
     pub(crate) fn list_recent_objects(
         &self,
         revisions: &[&str],
         paths: &[&str],
-    ) -> Result<HashSet<(String, String)>> {
-        let mut objects = HashSet::new();
+    ) -> Result<HashMap<String, Vec<String>>> {
+        let mut objects = HashMap::<_, Vec<_>>::new();
         if paths.is_empty() {
             return Ok(objects);
         }
@@ -224,10 +224,16 @@ impl Repository {
         if paths.len() <= MAX_PATH_ARGUMENT_COUNT {
             arguments.extend(paths);
         }
+        let selected_paths: HashSet<_> = paths.iter().collect();
         for fields in split_fields(&self.run(&arguments, &commits)?).chunks_exact(2) {
-            if let [Some(description), Some(path)] = fields {
+            if let [Some(description), Some(path)] = fields
+                && selected_paths.contains(path)
+            {
                 let sides = description.split(' ').skip(2).take(2);
-                objects.extend(sides.map(|object| ((*path).to_owned(), object.to_owned())));
+                objects
+                    .entry((*path).to_owned())
+                    .or_default()
+                    .extend(sides.map(str::to_owned));
             }
         }
         Ok(objects)

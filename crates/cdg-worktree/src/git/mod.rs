@@ -1,6 +1,7 @@
 //! Reads and writes a git repository through the user's own `git` program, which supports every
 //! repository format and configuration that the user has. No command here uses the network.
 
+mod clean;
 mod conversion;
 mod export;
 mod history;

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use super::{Recorder, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
-use crate::diff::diff_lines;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
+use crate::lineage::{is_intermediate, measure_distance};
 
 const CHECKPOINT_KEY: &str = "checkpoint";
 /// For this long after a remote change, the next save may be based on the text before it.
@@ -260,13 +260,13 @@ impl Recorder<'_> {
         let mut deltas = document.list_history(&head, HistoryFilter::File(file.file))?;
         deltas.retain(|delta| !document.contains_version(&base, &[*delta]).unwrap_or(true));
         let mut closest = (
-            LineDiff::new(read_content(document, &base, path)?.as_ref(), saved).get_size(),
+            measure_distance(read_content(document, &base, path)?.as_ref(), saved),
             None,
         );
         for delta in deltas.into_iter().rev().take(MAX_CANDIDATE_COUNT) {
             let version = self.join_versions([&base, &delta.into()]);
             let content = read_content(self.replica.get_document(), &version, path)?;
-            let size = LineDiff::new(content.as_ref(), saved).get_size();
+            let size = measure_distance(content.as_ref(), saved);
             if size < closest.0 {
                 closest = (size, Some(version));
             }
@@ -297,19 +297,12 @@ impl Recorder<'_> {
         else {
             return Ok(None);
         };
-        let total_size = LineDiff::new(Some(&current), saved).get_size();
+
         for (_, base) in older_bases {
             let Some(older) = read_content(document, &base, path)? else {
                 continue;
             };
-            let (remote, own) = (
-                LineDiff::new(Some(&older), &current),
-                LineDiff::new(Some(&older), saved),
-            );
-            if remote.get_size().min(own.get_size()) > 0
-                && remote.get_size() + own.get_size() == total_size
-                && !own.revises(&remote)
-            {
+            if is_intermediate([&current, &older, saved]) {
                 let message = format!(
                     "{path} was saved without a remote change, which is kept; delete it again if that was intended"
                 );
@@ -318,66 +311,5 @@ impl Recorder<'_> {
             }
         }
         Ok(None)
-    }
-}
-
-struct LineDiff {
-    deleted_count: usize,
-    inserted_lines: Vec<String>,
-}
-
-impl LineDiff {
-    /// Bounds the pairs of lines that [`Self::revises`] compares.
-    const MAX_COMPARED_LINE_COUNT: usize = 1000;
-
-    fn new(old: Option<&FileContent>, new: &FileContent) -> Self {
-        let texts = [old, Some(new)]
-            .map(|content| String::from_utf8_lossy(content.map_or(&[], |content| &content.bytes)));
-        let [old_lines, new_lines] = texts
-            .each_ref()
-            .map(|text| Vec::from_iter(text.split_inclusive('\n')));
-        let replacements = diff_lines(&old_lines, &new_lines);
-        let inserted = replacements
-            .iter()
-            .flat_map(|replacement| &new_lines[replacement.new.clone()]);
-        Self {
-            deleted_count: replacements
-                .iter()
-                .map(|replacement| replacement.old.len())
-                .sum(),
-            inserted_lines: inserted.map(|line| line.trim().to_owned()).collect(),
-        }
-    }
-
-    fn get_size(&self) -> usize {
-        self.deleted_count + self.inserted_lines.len()
-    }
-
-    /// Returns whether an inserted line starts and ends with two thirds of one that `other` inserts.
-    fn revises(&self, other: &Self) -> bool {
-        let is_revision = |line: &String, original: &String| {
-            let prefix_length = line
-                .bytes()
-                .zip(original.bytes())
-                .take_while(|(left, right)| left == right)
-                .count();
-            let suffix_length = line
-                .bytes()
-                .rev()
-                .zip(original.bytes().rev())
-                .take_while(|(left, right)| left == right)
-                .count();
-            3 * (prefix_length + suffix_length) > 2 * original.len()
-        };
-        let [lines, originals] = [self, other].map(|diff| {
-            diff.inserted_lines
-                .iter()
-                .take(Self::MAX_COMPARED_LINE_COUNT)
-        });
-        lines.into_iter().any(|line| {
-            originals
-                .clone()
-                .any(|original| is_revision(line, original))
-        })
     }
 }

@@ -21,6 +21,7 @@ use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::lineage::{is_intermediate, measure_distance};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {
@@ -30,8 +31,8 @@ pub struct BranchState {
     /// The git changes and fork markers in this version are the directory's own, or it chose them.
     accepted: Frontier,
     has_edits: bool,
-    /// The branch and the version at which the directory left each git branch.
-    left: BTreeMap<String, (String, Frontier)>,
+    /// By git branch.
+    left: BTreeMap<String, LeftBranch>,
     /// Set while the directory is on a git branch that has no branch in the thread yet.
     deferred: Option<DeferredBranch>,
     /// The version at which a guest has stopped following its branch. Its own starts at its next change.
@@ -39,6 +40,14 @@ pub struct BranchState {
     /// The nonce of the spool entry of the last change of git branch.
     switch_nonce: Option<i64>,
     departure: Option<Departure>,
+}
+
+/// Where the directory was when it left a git branch.
+#[derive(Clone, Serialize, Deserialize)]
+struct LeftBranch {
+    branch: String,
+    base: Frontier,
+    path_bases: BTreeMap<String, Frontier>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -287,6 +296,7 @@ impl Recorder<'_> {
                 .into_iter()
                 .map(|change| (change.path, change.content)),
         );
+        self.retain_written_files(entry, change, &mut files)?;
         let record = change.create_record();
         // An entry is recorded again after a crash, but it must switch only once.
         if let Some(left_git_branch) = &change.left_git_branch
@@ -301,9 +311,9 @@ impl Recorder<'_> {
             &mut branches.deferred,
             branches.left.get(&git_branch).cloned(),
         ) {
-            (Some(_), Some((branch, version))) => {
+            (Some(_), Some(left)) => {
                 self.add_deferred_files(&mut files)?;
-                self.return_to_branch(&branch, version, &mut files)?;
+                self.return_to_branch(left, &mut files)?;
             }
             (Some(deferred), None) if change.matches_commit => {
                 deferred.record = record.clone();
@@ -317,22 +327,63 @@ impl Recorder<'_> {
                     .or_default()
                     .extend(std::mem::take(&mut files).into_keys());
             }
+            _ if files.is_empty() => {}
             _ => self.create_deferred_branch()?,
         }
         self.record_git_files(files, &record, entry.time_ms)?;
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
+    /// Drops the files whose later edit is better explained without git.
+    fn retain_written_files(
+        &mut self,
+        entry: &SpoolEntry,
+        change: &GitChange,
+        files: &mut Files,
+    ) -> Result<()> {
+        if change.edited_paths.is_empty() {
+            return Ok(());
+        }
+        let deferred_paths = BTreeSet::from_iter(self.state.branches.list_deferred_paths());
+        for FileChange { path, content } in self
+            .capture
+            .get_database()
+            .read_changes(entry.sequence + 1)?
+        {
+            let (Some(Some(source)), Some(saved)) = (files.get(&path), &content) else {
+                continue;
+            };
+            let recorded = read_content(
+                self.replica.get_document(),
+                self.state.get_base(&path),
+                &path,
+            )?;
+            let is_written = match change.has_reset {
+                true => {
+                    deferred_paths.contains(&path)
+                        || measure_distance(Some(source), saved)
+                            < measure_distance(recorded.as_ref(), saved)
+                }
+                false => {
+                    recorded.is_some_and(|recorded| is_intermediate([&recorded, source, saved]))
+                }
+            };
+            if !is_written {
+                files.remove(&path);
+            }
+        }
+        Ok(())
+    }
+
     fn leave_git_branch(&mut self, git_branch: &str, record: &GitRecord) {
         let branches = &mut self.state.branches;
         if branches.deferred.is_none() {
-            branches.left.insert(
-                git_branch.to_owned(),
-                (
-                    self.replica.get_branch().to_owned(),
-                    self.state.base.clone(),
-                ),
-            );
+            let left = LeftBranch {
+                branch: self.replica.get_branch().to_owned(),
+                base: self.state.base.clone(),
+                path_bases: self.state.path_bases.clone(),
+            };
+            branches.left.insert(git_branch.to_owned(), left);
             branches.deferred = Some(DeferredBranch {
                 record: record.clone(),
                 paths: BTreeMap::new(),
@@ -342,25 +393,23 @@ impl Recorder<'_> {
         self.state.older_bases.clear();
     }
 
-    /// Continues `branch` at `version`, and adds to `files` where the disk may differ from it, such
+    /// Continues `left`, and adds to `files` where the disk may differ from it, such
     /// as in the uncommitted changes that git has carried along.
-    fn return_to_branch(
-        &mut self,
-        branch: &str,
-        version: Frontier,
-        files: &mut Files,
-    ) -> Result<()> {
-        for path in self.list_outdated_paths(&version)? {
+    fn return_to_branch(&mut self, left: LeftBranch, files: &mut Files) -> Result<()> {
+        for path in self
+            .list_outdated_paths(&left.base)?
+            .into_iter()
+            .chain(left.path_bases.keys().cloned())
+        {
             if let Entry::Vacant(file) = files.entry(path) {
                 let base = self.state.get_base(file.key());
                 let content = read_content(self.replica.get_document(), base, file.key())?;
                 file.insert(content);
             }
         }
-        self.replica.switch_branch(branch)?;
-        self.state.branches.current = Some(branch.to_owned());
-        self.state.path_bases.clear();
-        self.state.base = version;
+        self.replica.switch_branch(&left.branch)?;
+        self.state.branches.current = Some(left.branch);
+        (self.state.base, self.state.path_bases) = (left.base, left.path_bases);
         Ok(())
     }
 

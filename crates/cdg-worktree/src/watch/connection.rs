@@ -3,8 +3,8 @@
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
+use cdg_client::Store;
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
-use cdg_client::{StateHashReporter, Store};
 
 use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
 use crate::error::{Error, Result};
@@ -32,7 +32,7 @@ enum State {
 struct LiveSync {
     store: Store,
     driver: SyncDriver,
-    hash_reporter: StateHashReporter,
+
     is_connected: bool,
     /// The result of the sync that follows each connection.
     pending_sync: Option<Receiver<Result<SyncReport, SyncError>>>,
@@ -55,6 +55,10 @@ impl Connection {
             },
             failure: FailureFilter::default(),
         }
+    }
+
+    pub fn get_thread(&self) -> &LocalThread {
+        &self.thread
     }
 
     pub fn get_driver(&self) -> Option<&SyncDriver> {
@@ -123,7 +127,6 @@ impl Connection {
         let driver = start_sync_driver(&store, &self.server)?;
         driver.set_live_until(Some(Until::Files));
         Ok(State::Live(Box::new(LiveSync {
-            hash_reporter: StateHashReporter::new(store.clone()),
             store,
             driver,
             is_connected: false,
@@ -141,7 +144,6 @@ impl LiveSync {
         failure: &mut FailureFilter,
         report: Reporter<'_>,
     ) -> bool {
-        self.hash_reporter.run_due_work(&self.driver);
         let status = self.driver.get_status();
         let was_connected = std::mem::replace(&mut self.is_connected, status.is_connected);
         if status.is_connected && !was_connected {

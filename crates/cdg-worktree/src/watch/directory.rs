@@ -2,12 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use cdg_client::Maintenance;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 
 use super::connection::sync_store;
 use super::notifier::Notifier;
 use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
 use crate::capture::scanning::DiskState;
+use crate::clock::get_time_ms;
 use crate::disk::scan::Scope;
 use crate::error::Result;
 use crate::git::Repository;
@@ -46,6 +48,9 @@ pub struct DirectoryWatcher {
     /// No step runs before this time, because the last one failed.
     retry_time: Instant,
     failure: FailureFilter,
+    maintenance: Maintenance,
+    /// When the store last changed.
+    active_time: Instant,
 }
 
 impl DirectoryWatcher {
@@ -82,6 +87,8 @@ impl DirectoryWatcher {
             branch: None,
             retry_time: Instant::now(),
             failure,
+            maintenance: Maintenance::default(),
+            active_time: Instant::now(),
         })
     }
 
@@ -103,7 +110,16 @@ impl DirectoryWatcher {
             self.retry_time = Instant::now() + RETRY_DELAY;
             self.next_rescan_time = self.retry_time;
         }
-        self.checked_out_delta_count != old_delta_count
+        let is_active = self.checked_out_delta_count != old_delta_count;
+        if is_active {
+            self.active_time = Instant::now();
+        }
+        self.maintenance.run_due_work(
+            &mut self.worktree.replica,
+            driver,
+            self.active_time.elapsed(),
+        );
+        is_active
     }
 
     fn scan_disk(&mut self, report: Reporter<'_>) -> Result<()> {
@@ -119,6 +135,18 @@ impl DirectoryWatcher {
                 .filter(|_| hints.is_none());
         }
         let Some(scope) = scope else {
+            // An old listing, as by `git status`, would hide that of a `git clean`.
+            if let (Some(repository), None) = (&self.repository, self.unsettled_since)
+                && repository.get_listing_time_ms().is_some_and(|time_ms| {
+                    u128::from(get_time_ms().abs_diff(time_ms)) > MAX_DEBOUNCE_DELAY.as_millis()
+                })
+                && self
+                    .notifier
+                    .as_ref()
+                    .is_some_and(|notifier| notifier.lock_hints().is_none())
+            {
+                repository.reset_listing_time();
+            }
             return Ok(());
         };
 
@@ -245,7 +273,7 @@ impl DirectoryWatcher {
             self.next_rescan_time = self.next_rescan_time.min(Instant::now() + RETRY_DELAY);
         }
         self.blocked_files = result.blocked_files;
-        self.worktree.get_document().save_snapshots()?;
+
         Ok(())
     }
 }

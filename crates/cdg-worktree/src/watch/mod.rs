@@ -9,7 +9,7 @@ mod inotify;
 mod notifier;
 
 use std::collections::HashMap;
-use std::path::Path;
+
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::ServerConfig;
@@ -76,7 +76,7 @@ pub fn watch_repository(
         }
     };
     let mut watcher = RepositoryWatcher {
-        repository_directory: layout.get_repository_directory(),
+        layout,
         server,
         directories: Vec::new(),
         connections: HashMap::new(),
@@ -86,13 +86,13 @@ pub fn watch_repository(
     let (mut next_check_time, mut active_time) = (Instant::now(), Instant::now());
     while idle_timeout.is_none_or(|timeout| active_time.elapsed() < timeout) {
         if Instant::now() >= next_check_time {
-            let mut layouts = Layout::list_active(watcher.repository_directory)?;
+            let mut layouts = Layout::list_active(layout.get_repository_directory())?;
             if layouts.is_empty() {
                 return Err(Error::NotInitialized(layout.get_root().to_owned()));
             }
             if idle_timeout.is_some()
                 && matches!(
-                    Recording::load(watcher.repository_directory)?,
+                    Recording::load(layout.get_repository_directory())?,
                     Some(Recording::Disabled)
                 )
             {
@@ -129,7 +129,8 @@ impl FailureFilter {
 }
 
 struct RepositoryWatcher<'a> {
-    repository_directory: &'a Path,
+    /// The directory in which the watcher started.
+    layout: &'a Layout,
     server: Option<&'a ServerConfig>,
     directories: Vec<DirectoryWatcher>,
     /// By thread key.
@@ -178,6 +179,7 @@ impl RepositoryWatcher<'_> {
             is_active |= directory.run_tick(connection.and_then(Connection::get_driver), report);
         }
         let mut needs_thread_check = Instant::now() >= self.next_thread_check_time;
+        let mut finished_threads = Vec::new();
         self.connections.retain(|key, connection| {
             // After a reconnection, the cluster may be on a new timeline.
             needs_thread_check |= connection.run_tick(report);
@@ -188,29 +190,39 @@ impl RepositoryWatcher<'_> {
                     .iter()
                     .any(|directory| directory.get_layout().get_local_thread().get_key() == key);
             is_active |= is_uploading;
-            needs_thread_check |= !is_needed;
+            finished_threads.extend((!is_needed).then(|| connection.get_thread().clone()));
             is_needed
         });
-        if needs_thread_check {
+        if needs_thread_check || !finished_threads.is_empty() {
             self.next_thread_check_time = Instant::now() + THREAD_CHECK_INTERVAL;
-            self.failure
-                .check_result(Layout::retire_inactive(self.repository_directory), report);
-            let threads = LocalThread::list_unsynced(self.repository_directory);
-            for unsynced in self
-                .failure
-                .check_result(threads, report)
-                .unwrap_or_default()
-            {
-                let healthy_count = self
-                    .connections
-                    .values()
-                    .filter(|connection| !connection.has_failed())
-                    .count();
-                if healthy_count < self.directories.len() + MAX_UPLOAD_COUNT {
-                    self.connect_thread(&unsynced.thread);
-                }
-            }
+            self.failure.check_result(
+                Layout::retire_inactive(self.layout.get_repository_directory()),
+                report,
+            );
+            let result = self.check_threads(&finished_threads);
+            self.failure.check_result(result, report);
         }
         is_active
+    }
+
+    /// Connects the threads that need a sync. An idle one is synced once more, and then deleted.
+    fn check_threads(&mut self, synced_threads: &[LocalThread]) -> Result<()> {
+        let unsynced = LocalThread::list_unsynced(self.layout.get_repository_directory())?;
+        for thread in self.layout.list_threads()? {
+            let is_idle = self.layout.is_thread_idle(&thread)?;
+            let healthy_count = self
+                .connections
+                .values()
+                .filter(|connection| !connection.has_failed())
+                .count();
+            if is_idle && synced_threads.contains(&thread) {
+                self.layout.prune_thread(&thread)?;
+            } else if (is_idle || unsynced.iter().any(|unsynced| unsynced.thread == thread))
+                && healthy_count < self.directories.len() + MAX_UPLOAD_COUNT
+            {
+                self.connect_thread(&thread);
+            }
+        }
+        Ok(())
     }
 }

@@ -186,6 +186,7 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
             thread,
             pruned,
             error,
+            ..
         } in &previous_threads
         {
             printer.print_line(match error {
@@ -203,7 +204,7 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     worktree.save_snapshots()?;
     let failure_count = previous_threads
         .iter()
-        .filter(|thread| thread.error.is_some())
+        .filter(|thread| thread.error.is_some() && !thread.is_deleted)
         .count();
     ensure!(
         failure_count == 0,
@@ -218,6 +219,9 @@ struct PreviousThread {
     thread: String,
     pruned: bool,
     error: Option<String>,
+    /// The host has deleted the thread, so no later sync can succeed.
+    #[serde(skip)]
+    is_deleted: bool,
 }
 
 /// Syncs the repository's other threads of which the host may lack deltas, and deletes idle ones.
@@ -244,6 +248,10 @@ fn sync_previous_threads(
             threads.push(PreviousThread {
                 thread: thread.get_name().to_owned(),
                 pruned: matches!(result, Ok(true)),
+                is_deleted: matches!(
+                    result,
+                    Err(cdg_worktree::Error::Sync(SyncError::NotFound { .. }))
+                ),
                 error: result.err().map(|error| error.format_chain()),
             });
         }

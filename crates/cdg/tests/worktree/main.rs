@@ -18,6 +18,7 @@ mod migration;
 mod nested_worktrees;
 mod owners;
 mod random_sessions;
+mod random_workflows;
 mod repository;
 mod secrets;
 mod syncing;

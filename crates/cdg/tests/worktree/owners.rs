@@ -7,7 +7,11 @@ use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
 use crate::syncing::start_host;
 
 /// Each runs in a checkout that has an uncommitted edit and a new file from the thread.
-const GIT_COMMANDS: [&str; 14] = [
+const GIT_COMMANDS: [&str; 18] = [
+    "git stash -q; echo later >> tax.py",
+    "git restore tax.py; echo later >> tax.py",
+    "git clean -qfd",
+    "git checkout -q .; git clean -qf",
     "git stash -qu",
     "git stash push -q -- tax.py",
     "git restore tax.py",
@@ -100,6 +104,29 @@ fn git_commands_of_a_guest_leave_the_owner_unchanged() {
 #[test]
 fn git_commands_beside_a_watcher_leave_the_other_checkout_unchanged() {
     check_git_commands(1, true);
+}
+
+#[test]
+fn edits_around_git_commands_that_write_no_file_reach_the_owner() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    let save = "save() { (cat $1; echo $2) > saving; mv saving $1; }";
+    for script in [
+        "save tax.py one; git add -A; save tax.py two",
+        "save notes.txt three; git commit -qam edit; save notes.txt four; git status",
+        "save tax.py five; git commit -qa --amend -m edit; git push -q origin HEAD:pushed",
+        "git mv new.py moved.py; cp tax.py copy.py; git add -A",
+        "git rm -qf copy.py; echo scratch > scratch.txt",
+        "rm scratch.txt",
+    ] {
+        checkouts[1].run_shell(&format!("{save}; {script}"));
+        sync_all(&checkouts);
+        assert_eq!(
+            read_files(&checkouts[0]),
+            read_files(&checkouts[1]),
+            "{script}"
+        );
+    }
 }
 
 #[test]
