@@ -35,7 +35,7 @@ mod verify;
 pub use cdg_core::ErrorKind;
 pub use error::Error;
 pub use login::{Login, get_config_directory};
-pub use maintenance::{Maintenance, StateHashReporter};
+pub use maintenance::Maintenance;
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
     ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey, Store,

@@ -48,7 +48,10 @@ impl Worktree {
             .ok();
         replica.defer_flushes();
         Ok(Self {
-            capture: Capture::open(layout)?,
+            capture: match replica.get_store().is_read_only() {
+                true => Capture::open_empty(layout)?,
+                false => Capture::open(layout)?,
+            },
             replica,
             author,
             is_checkout_requested: false,
@@ -98,11 +101,12 @@ impl Worktree {
     }
 
     fn record_deferred_files(&mut self, is_needed: impl Fn(&String) -> bool) -> Result<()> {
-        if self
-            .load_state()?
-            .branches
-            .list_deferred_paths()
-            .any(is_needed)
+        if !self.get_store().is_read_only()
+            && self
+                .load_state()?
+                .branches
+                .list_deferred_paths()
+                .any(is_needed)
         {
             self.open_recorder()?.create_deferred_branch()?;
             self.get_store().flush()?;
@@ -147,7 +151,7 @@ impl Worktree {
     /// Returns the version in which the recorded file at `path` has the content that is on disk.
     pub fn get_disk_version(&mut self, path: &str) -> Result<Frontier> {
         self.record_deferred_files(|deferred_path| deferred_path == path)?;
-        let version = self.open_recorder()?.get_state().get_base(path).clone();
+        let version = self.load_state()?.get_base(path).clone();
         let mut skipped = self.capture.list_skipped_paths()?.into_iter();
         if let Some((path, reason)) = skipped.find(|(skipped_path, _)| skipped_path == path) {
             return Err(Error::NotRecorded { path, reason });
@@ -223,6 +227,9 @@ impl Worktree {
     }
 
     fn record_with_timeouts(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        if self.get_store().is_read_only() {
+            return Ok(Vec::new());
+        }
         self.prepare_recording()?;
         std::thread::scope(|scope| {
             // Building the thread's file tree takes as long as the scan. A later read reports its error.

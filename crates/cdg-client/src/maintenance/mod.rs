@@ -3,10 +3,7 @@
 //! Files that requests have merged anyway are only encoded, between requests. All other work runs on
 //! one worker thread. See journal/snapshot-scheduling.md and journal/divergence-detection.md.
 
-mod hash_reporter;
 mod worker;
-
-pub use hash_reporter::StateHashReporter;
 
 use std::time::{Duration, Instant};
 

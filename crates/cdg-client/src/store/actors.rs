@@ -45,10 +45,6 @@ impl Store {
         Ok(self.lock_state()?.actors.delta_count)
     }
 
-    pub fn get_end_position(&self) -> Result<u64> {
-        self.get_delta_count()
-    }
-
     pub fn get_counts(&self) -> Result<Counts> {
         let state = self.lock_state()?;
         Ok(Counts {

@@ -55,8 +55,17 @@ pub struct Capture {
 
 impl Capture {
     pub fn open(layout: Layout) -> Result<Self> {
+        Self::open_at(&layout.get_database_path(), layout)
+    }
+
+    /// For a directory that cannot be written: the index and the spool are empty, and in memory.
+    pub fn open_empty(layout: Layout) -> Result<Self> {
+        Self::open_at(":memory:".as_ref(), layout)
+    }
+
+    fn open_at(database_path: &std::path::Path, layout: Layout) -> Result<Self> {
         Ok(Self {
-            database: Database::open(&layout.get_database_path())?,
+            database: Database::open(database_path)?,
             repository: layout.open_repository(),
             layout,
         })
