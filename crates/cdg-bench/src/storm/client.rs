@@ -152,7 +152,12 @@ impl StormClient for LibraryClient {
             self.replica
                 .get_document()
                 .blame_file(version, path, offset, Some(1), Unit::Scalar)?;
-        Ok(self.replica.read()?.get_message(spans[0].message)?.text)
+        let message =
+            self.replica
+                .read_with_transcripts(&self.driver, STEP_TIMEOUT, |document| {
+                    document.get_message(spans[0].message)
+                })?;
+        Ok(message.text)
     }
 
     fn flush_store(&mut self) -> Result<()> {

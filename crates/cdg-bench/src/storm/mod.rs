@@ -3,6 +3,7 @@
 //! Preparation uploads the deep thread from one store, copies that store for each replica and
 //! saves the replica's backlog in the copy. Only the rejoin is timed.
 
+mod barrier;
 mod client;
 mod input;
 pub mod replica;
@@ -46,12 +47,12 @@ pub struct Arguments {
     #[arg(long)]
     generate_only: bool,
     /// Run only replicas START..END, and print their samples for `combine`
-    #[arg(long, value_parser = parse_range, requires_all = ["server", "start_at"])]
+    #[arg(long, value_parser = parse_range, requires = "server")]
     range: Option<Range<usize>>,
     /// Run only the first N replicas, and upload the others' deltas before the start
     #[arg(long, conflicts_with_all = ["range", "shared_prefix"])]
     processes: Option<NonZeroUsize>,
-    /// Connect at this Unix time, in seconds [default: as soon as every replica is ready]
+    /// Connect at this Unix time, in seconds [default: once all replicas on all machines are prepared]
     #[arg(long)]
     start_at: Option<u64>,
     /// A thread that does not exist yet [default: a name derived from the start time]
@@ -91,6 +92,10 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         range.end <= replica_count,
         "replicas {range:?} are not among the storm's {replica_count}"
     );
+    ensure!(
+        arguments.range.is_none() || arguments.start_at.is_some() || arguments.thread.is_some(),
+        "--range needs --thread or --start-at, so that all machines use one thread"
+    );
     let thread = arguments
         .thread
         .clone()
@@ -105,7 +110,16 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         measure_time(|| start_replicas(arguments, &target, &thread, &input, range.clone()))?;
     upload_backlogs(&target, &thread, &input, process_count..replica_count)?;
 
-    start_rejoin(arguments, &target, &thread, &mut workers)?;
+    let start_at = match (arguments.start_at, &arguments.range) {
+        (None, Some(range)) => Some(barrier::wait_for_machines(
+            &target,
+            &thread,
+            range.len(),
+            replica_count,
+        )?),
+        (start_at, _) => start_at,
+    };
+    start_rejoin(arguments, &target, &thread, start_at, &mut workers)?;
     let mut samples = Samples::new();
     for (index, worker) in range.zip(&mut workers) {
         samples.insert(index, worker.read_value(STEP_TIMEOUT)?);
@@ -123,7 +137,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     report["equal_state_hash_count"] = json!(workers.len());
     report["preparation_ms"] = json!(preparation_ms.round());
     report["kill_host_after_ms"] = json!(arguments.kill_host_after_ms);
-    report["start_at"] = json!(arguments.start_at);
+    report["start_at"] = json!(start_at);
     if arguments.range.is_some() {
         report["samples"] = json!(samples);
     }
@@ -212,13 +226,14 @@ fn start_rejoin(
     arguments: &Arguments,
     target: &Target,
     thread: &str,
+    start_at: Option<u64>,
     workers: &mut [Worker],
 ) -> Result<()> {
     let cluster = target.cluster.as_ref();
     let host = cluster
         .map(|cluster| cluster.find_host(thread))
         .transpose()?;
-    let start = SystemTime::now() + get_start_delay(arguments.start_at)?;
+    let start = SystemTime::now() + get_start_delay(start_at)?;
     workers
         .iter_mut()
         .try_for_each(|worker| worker.send_value(&start))?;
