@@ -1,6 +1,5 @@
 //! Splits text into lines and words.
 
-use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 
 pub fn is_word_character(character: char) -> bool {
@@ -35,10 +34,10 @@ pub fn mentions_name(text: &str, name: &str) -> bool {
     })
 }
 
-/// Hashes the characters of `line` other than ASCII whitespace.
+/// Returns the FNV-1a hash of `line` without its ASCII whitespace. The origin index stores it.
 pub fn hash_line(line: &str) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    line.split_ascii_whitespace()
-        .for_each(|part| hasher.write(part.as_bytes()));
-    hasher.finish()
+    let bytes = line.bytes().filter(|byte| !byte.is_ascii_whitespace());
+    bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+    })
 }

@@ -121,20 +121,22 @@ pub fn align_lines(
 }
 
 /// Lists disjoint runs, at any position, of lines of `source` in `eligible` and open lines of
-/// `target`. Each comes with the size of its lines that are not common in either text.
-pub fn find_moved_lines(
+/// `target`. Each comes with its lines that occur once in each.
+pub fn find_moved_lines<'a>(
     source: &Lines<'_>,
     eligible: &[Range<usize>],
-    target: &Lines<'_>,
+    target: &Lines<'a>,
     is_open: impl Fn(usize) -> bool,
-) -> Vec<(LineRun, usize)> {
+) -> Vec<(LineRun, Vec<&'a str>)> {
     let eligible_indexes = eligible.iter().flat_map(Range::clone);
     let source_positions =
         source.index_lines(eligible_indexes.filter(|index| *index < source.lines.len()));
     let target_positions = target.index_lines(0..target.lines.len());
     let find_unique_source = |index: usize| {
         let line = target.lines[index].trim();
-        let positions = source_positions.get(line)?;
+        let positions = source_positions
+            .get(line)
+            .filter(|_| line.contains(is_word_character))?;
         (positions.len() == 1 && target_positions[line].len() == 1).then_some(positions[0])
     };
     let is_match = |&(source_index, target_index): &(usize, usize)| {
@@ -166,7 +168,7 @@ pub fn find_moved_lines(
                 .filter(|index| find_unique_source(*index).is_some());
             runs.push((
                 run,
-                unique.map(|index| measure_line(target.lines[index])).sum(),
+                unique.map(|index| target.lines[index].trim()).collect(),
             ));
             previous_end = index + after;
         }
@@ -189,7 +191,7 @@ mod tests {
         };
         assert_eq!(
             find_moved_lines(&source, &[0..4, 5..6], &target, |_| true),
-            [(run, 7)]
+            [(run, vec!["fn first() {"])]
         );
     }
 }

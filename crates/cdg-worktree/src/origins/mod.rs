@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
 pub(crate) use matching::Lines;
-pub(crate) use search::{LineStatus, RECENT_EDIT_MS, Search};
+pub(crate) use search::{LineStatus, Search};
 
 use crate::capture::Capture;
 use crate::error::{Error, IoContext, Result};

@@ -11,15 +11,17 @@ use rustc_hash::FxHashSet;
 use super::index::{FileVersion, LineEvent, VersionId};
 use super::matching::{LineRun, Lines, align_lines, find_moved_lines, measure_line};
 use super::{OriginFinder, TracedSpan, slice_spans};
+use crate::diff::hash_line;
 use crate::error::Result;
 
 /// The letters and digits from which equal text is taken for moved text, not for a coincidence.
 const MIN_MOVED_SIZE: usize = 20;
 /// The same for text that no recent edit of this thread deleted.
 const MIN_DISTANT_SIZE: usize = 120;
-pub const RECENT_EDIT_MS: u64 = 3600 * 1000;
+const RECENT_EDIT_MS: u64 = 3600 * 1000;
 /// Bound the work for one file.
 const MAX_SOURCE_COUNT: usize = 32;
+const MAX_PASTE_COUNT: usize = 4;
 const MAX_QUERIED_LINE_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,19 +47,25 @@ pub struct Search<'a> {
     pub end: VersionId,
 }
 
-pub struct Source {
-    pub version: FileVersion,
+struct Source {
+    version: FileVersion,
     /// The lines of the new text that equal one of its indexed lines.
-    pub seeds: Vec<usize>,
+    seeds: Vec<usize>,
     /// Those of `seeds` that no later version of the file has indexed.
     latest_seeds: FxHashSet<usize>,
     /// Those of `seeds` that no other version has indexed for the same event.
     unique_seeds: FxHashSet<usize>,
 }
 
+impl FileVersion {
+    fn is_recent(&self, thread: &str, time_ms: u64) -> bool {
+        *self.thread == *thread && time_ms <= self.time_ms + RECENT_EDIT_MS
+    }
+}
+
 impl OriginFinder<'_> {
     /// Lists the versions before `end` that have indexed any of the lines at `indexes`, which are in `path`.
-    pub fn list_sources(
+    fn list_sources(
         &self,
         path: &str,
         lines: &Lines<'_>,
@@ -103,6 +111,39 @@ impl OriginFinder<'_> {
         })
     }
 
+    /// Lists the paths into which recent edits have inserted enough of the lines at `indexes` for a
+    /// move, each with the hashes of those lines.
+    pub fn list_pastes(
+        &self,
+        lines: &Lines<'_>,
+        indexes: impl Iterator<Item = usize>,
+        time_ms: u64,
+    ) -> Result<Vec<(String, Vec<u64>)>> {
+        let sources = self
+            .list_sources("", lines, indexes, VersionId::MAX)?
+            .into_values()
+            .rev();
+        let pastes = sources.filter_map(|Source { version, seeds, .. }| {
+            let lines = seeds.iter().map(|index| lines.lines[*index]);
+            let is_paste = version.event == LineEvent::Inserted
+                && version.is_recent(&self.thread, time_ms)
+                && lines.clone().map(measure_line).sum::<usize>() >= MIN_MOVED_SIZE;
+            is_paste.then(|| (version.path, lines.map(hash_line).collect()))
+        });
+        Ok(pastes.take(MAX_PASTE_COUNT).collect())
+    }
+
+    /// Returns the newest text of the file at `path`, if that is from a version between `id` and `end`.
+    fn read_later_text(&mut self, id: VersionId, path: &str, end: VersionId) -> Result<String> {
+        let text = match self.index.list_path_versions(path, end)?.first() {
+            Some(latest_id) if *latest_id > id => {
+                self.read_text(&self.index.read_version(*latest_id)?)?
+            }
+            _ => None,
+        };
+        Ok(text.unwrap_or_default())
+    }
+
     /// Returns ascending spans of `search.new`.
     pub fn find_origins(&mut self, mut search: Search<'_>) -> Result<Vec<TracedSpan>> {
         let open_lines = (0..search.statuses.len()).filter(|index| search.is_open(*index));
@@ -141,7 +182,8 @@ impl OriginFinder<'_> {
             {
                 source_count += 1;
                 let lines = Lines::new(&text);
-                let runs = search.match_source(&source, &lines, &self.thread);
+                let latest_text = self.read_later_text(id, &source.version.path, search.end)?;
+                let runs = search.match_source(&source, &lines, &latest_text, &self.thread);
                 if !runs.is_empty() {
                     let FileVersion {
                         thread,
@@ -172,8 +214,7 @@ impl Search<'_> {
 
     /// Returns the size from which the line at `index`, with its neighbors, is a move from `source`.
     fn get_min_moved_size(&self, source: &FileVersion, index: usize, thread: &str) -> usize {
-        let is_recent =
-            *source.thread == *thread && self.time_ms <= source.time_ms + RECENT_EDIT_MS;
+        let is_recent = source.is_recent(thread, self.time_ms);
         match (source.event, self.statuses[index]) {
             (LineEvent::Deleted, LineStatus::Changed | LineStatus::Explained) if is_recent => {
                 MIN_MOVED_SIZE
@@ -206,6 +247,7 @@ impl Search<'_> {
         &mut self,
         source: &Source,
         lines: &Lines<'_>,
+        latest_text: &str,
         thread: &str,
     ) -> Vec<(LineRun, Certainty)> {
         let mut runs = Vec::new();
@@ -215,9 +257,17 @@ impl Search<'_> {
                 runs.push(run);
             }
         }
-        for (run, size) in find_moved_lines(lines, &source.version.lines, self.new, |index| {
-            self.is_open(index)
-        }) {
+        // A line that is back in its file has not moved.
+        let latest_lines = FxHashSet::from_iter(latest_text.lines().map(str::trim));
+        for (run, unique_lines) in
+            find_moved_lines(lines, &source.version.lines, self.new, |index| {
+                self.is_open(index)
+            })
+        {
+            let moved_lines = unique_lines
+                .into_iter()
+                .filter(|line| !latest_lines.contains(line));
+            let size: usize = moved_lines.map(measure_line).sum();
             if size >= self.get_min_moved_size(&source.version, run.target, thread) {
                 self.statuses[run.get_targets()].fill(LineStatus::Settled);
                 runs.push(run);
@@ -243,6 +293,19 @@ impl Search<'_> {
 
     /// Lists the lines of an earlier version of this file that are back between the same neighbors.
     fn find_restored_lines(&self, source: &Source, lines: &Lines<'_>) -> Vec<LineRun> {
+        let is_equal = lines.text == self.new.text;
+        if is_equal
+            && self
+                .statuses
+                .iter()
+                .all(|status| *status == LineStatus::CheckedOut)
+        {
+            return vec![LineRun {
+                source: 0,
+                target: 0,
+                length: lines.lines.len(),
+            }];
+        }
         let list_blocks = |text: &Lines<'_>| {
             Vec::from_iter(self.old.diff_to(text).into_iter().map(|block| block.new))
         };
@@ -253,7 +316,6 @@ impl Search<'_> {
                 .is_ok()
         };
         let event = source.version.event;
-        let is_equal = lines.text == self.new.text;
         // Without an old text, the first source takes its place in an ordinary diff.
         let is_base = self.old.text.is_empty() && !self.statuses.contains(&LineStatus::Settled);
         let mut runs = align_lines(lines, &absent_blocks, self.new, |index| self.is_open(index));

@@ -13,8 +13,8 @@ use crate::clock::get_time_ms;
 use crate::diff::{Replacement, hash_line};
 use crate::error::Result;
 use crate::origins::{
-    FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, RECENT_EDIT_MS, Search,
-    TracedSpan, VersionId, slice_spans,
+    FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, Search, TracedSpan,
+    VersionId, slice_spans,
 };
 
 /// Changes to files that are recorded together.
@@ -212,27 +212,8 @@ impl ChangeGroup<'_> {
                 .iter()
                 .flat_map(Range::clone)
                 .filter(|_| !self.is_checkout);
-            for source in finder
-                .list_sources(path, &lines, indexes, VersionId::MAX)?
-                .into_values()
-            {
-                let FileVersion {
-                    thread,
-                    path,
-                    time_ms,
-                    event,
-                    ..
-                } = source.version;
-                if event == LineEvent::Inserted
-                    && thread == finder.thread
-                    && self.time_ms <= time_ms + RECENT_EDIT_MS
-                {
-                    let hashes = source
-                        .seeds
-                        .iter()
-                        .map(|index| hash_line(lines.lines[*index]));
-                    pasted_lines.entry(path).or_default().extend(hashes);
-                }
+            for (path, hashes) in finder.list_pastes(&lines, indexes, self.time_ms)? {
+                pasted_lines.entry(path).or_default().extend(hashes);
             }
             files.push((path.as_str(), removed, lines));
         }
@@ -267,7 +248,18 @@ impl ChangeGroup<'_> {
             false => LineStatus::Settled,
         }));
         let mut is_changed = vec![false; new.lines.len()];
-        for index in old.diff_to(new).into_iter().flat_map(|block| block.new) {
+        let mut changed_lines =
+            Vec::from_iter(old.diff_to(new).into_iter().flat_map(|block| block.new));
+        // A diff may pair equal lines differently from the edits that git undoes or repeats.
+        if self.is_checkout
+            && finder
+                .index
+                .find_equal_version(path, new.text, VersionId::MAX)?
+                .is_some()
+        {
+            changed_lines = (0..new.lines.len()).collect();
+        }
+        for index in changed_lines {
             let position =
                 hunks.partition_point(|hunk| hunk.change.new.end <= new.ranges[index].start);
             is_changed[index] = true;

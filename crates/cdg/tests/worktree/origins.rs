@@ -193,3 +193,17 @@ fn a_damaged_index_is_reported_and_replaced() {
     checkout.run_git("stash pop");
     assert_origin(&checkout, "tax.py:1:8");
 }
+
+#[test]
+fn a_copy_of_text_that_was_deleted_and_restored_is_new() {
+    let checkout = create_edited_checkout();
+    let (agent, text) = (checkout.start_agent("claude"), checkout.read_file("tax.py"));
+    agent.run_edit("cut", "tax.py", FUNCTION, "");
+    checkout.write_file("tax.py", text);
+    assert_origin(&checkout, "tax.py:6:1");
+    agent.run_shell("copy", "sed -n 6,7p tax.py > copy.py");
+    assert_eq!(
+        checkout.list_causes("copy.py:1:1"),
+        ["tool: Bash", "user: Rearrange it"]
+    );
+}
