@@ -104,3 +104,74 @@ impl Cursor {
         reply.drain(..reply.len().saturating_sub(MAX_REPLY_BLOCK_COUNT));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::super::records::parse_record;
+    use super::*;
+    use crate::hooks::Agent;
+
+    /// Returns each call with the indexes of the records that hold its assistant text.
+    fn list_replies(agent: Agent, records: &[Value]) -> Value {
+        let (mut cursor, mut updates) = (Cursor::default(), IndexUpdates::default());
+        for record in records {
+            cursor.advance(
+                parse_record(agent, record.to_string().as_bytes()),
+                1,
+                &mut updates,
+            );
+        }
+        assert_eq!(updates.malformed_count, 0);
+        let calls = updates.calls.into_iter().chain(updates.completions);
+        calls
+            .map(|(call, context)| {
+                (
+                    call,
+                    Vec::from_iter(context.reply.iter().map(|text| text.offset)),
+                )
+            })
+            .collect()
+    }
+
+    #[test]
+    fn the_calls_of_one_response_share_its_text() {
+        let create_output = |id: &str, block: Value| json!({ "type": "assistant", "message": { "id": id, "content": [block] } });
+        let create_call = |id: &str| json!({ "type": "tool_use", "id": id });
+        let records = [
+            create_output("m1", json!({ "type": "text", "text": "Two calls." })),
+            create_output("m1", create_call("first")),
+            json!({ "type": "user", "message": { "content": [{ "type": "tool_result" }] } }),
+            json!({ "type": "later-addition", "id": 1, "text": [] }),
+            create_output("m1", create_call("second")),
+            create_output("m2", create_call("third")),
+        ];
+        assert_eq!(
+            list_replies(Agent::Claude, &records),
+            json!({ "first": [0], "second": [0], "third": [] })
+        );
+    }
+
+    #[test]
+    fn the_command_of_a_script_has_the_text_before_that_script() {
+        let create_item = |second: u32, payload: Value| json!({ "type": "response_item", "timestamp": format!("1970-01-01T00:00:0{second}Z"), "payload": payload });
+        let create_text =
+            |text: &str| json!({ "type": "message", "role": "assistant", "content": text });
+        let create_script = |id: &str| json!({ "type": "custom_tool_call", "call_id": id });
+        let item = json!({ "type": "CommandExecution", "id": "command" });
+        let records = [
+            create_item(1, create_text("A slow command.")),
+            create_item(2, create_script("first")),
+            create_item(3, create_text("A summary.")),
+            json!({ "type": "compacted" }),
+            create_item(4, json!({ "type": "agent_message", "content": [] })),
+            create_item(5, create_script("second")),
+            json!({ "type": "event_msg", "payload": { "type": "item_completed", "started_at_ms": 2500, "item": item } }),
+        ];
+        assert_eq!(
+            list_replies(Agent::Codex, &records),
+            json!({ "first": [0], "command": [0], "second": [] })
+        );
+    }
+}
