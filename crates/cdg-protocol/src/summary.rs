@@ -1,12 +1,19 @@
 //! The summary that lets a host or a store accept runs without reading them again.
+//!
+//! ```text
+//! dependencies = count (actor varint(sequence))*
+//! ```
 
 use std::borrow::Borrow;
 
+use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::{Chunk, DecodeError, Run, RunHeader};
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::cursor::{read_actor, write_actor};
+use crate::wire::write_list;
 use crate::{DeltaRange, DeltaRanges};
 
 /// Describes runs in causal order, of which each actor's are consecutive.
@@ -41,19 +48,31 @@ impl RunSummary {
         let mut summary = Self::default();
         let mut range_indexes = FxHashMap::<_, usize>::default();
         let mut dependencies = FxHashMap::default();
+        let mut index = 0;
         for header in headers {
             let header = header.borrow();
-            for id in header.list_dependencies() {
-                let index = range_indexes.get(&id.actor);
-                if index.is_none_or(|&index| id.sequence >= summary.ranges[index].end) {
+            header.list_dependencies().for_each(|id| {
+                // Most runs depend only on the actor of the run before them.
+                let range = (summary
+                    .ranges
+                    .get(index)
+                    .filter(|range| range.actor == id.actor))
+                .or_else(|| summary.ranges.get(*range_indexes.get(&id.actor)?));
+                if range.is_none_or(|range| id.sequence >= range.end) {
                     let latest = dependencies.entry(id.actor).or_insert(id);
                     *latest = id.max(*latest);
                 }
-            }
+            });
             let range = DeltaRange::from(header);
-            let index = *range_indexes
-                .entry(range.actor)
-                .or_insert(summary.ranges.len());
+            if summary
+                .ranges
+                .get(index)
+                .is_none_or(|previous| previous.actor != range.actor)
+            {
+                index = *range_indexes
+                    .entry(range.actor)
+                    .or_insert(summary.ranges.len());
+            }
             match summary.ranges.get_mut(index) {
                 None => summary.ranges.push(range),
                 Some(previous) if previous.end == range.start => previous.end = range.end,
@@ -70,6 +89,31 @@ impl RunSummary {
         }
         summary.dependencies = dependencies.into_values().collect();
         Ok(summary)
+    }
+
+    pub(crate) fn write_dependencies(&self, output: &mut Vec<u8>) {
+        write_list(output, &self.dependencies, |output, id| {
+            write_actor(output, id.actor);
+            write_varint(output, id.sequence.into());
+        });
+    }
+
+    /// Returns the summary of the deltas `ranges`, which have no redactions and need no blobs.
+    pub(crate) fn read_dependencies(
+        reader: &mut Reader<'_>,
+        ranges: DeltaRanges,
+    ) -> Result<Self, DecodeError> {
+        let read_id =
+            |reader: &mut Reader<'_>| Ok(DeltaId::new(read_actor(reader)?, reader.read_u32()?));
+        let dependencies = reader.read_list("dependency count", usize::MAX, read_id)?;
+        if ranges.is_empty() {
+            return Err(DecodeError::Invalid("a chunk has no runs"));
+        }
+        Ok(Self {
+            ranges,
+            dependencies,
+            ..Self::default()
+        })
     }
 
     /// Returns the ID of the first delta of the first run.

@@ -250,19 +250,21 @@ impl Inbox {
                 self.expects_items = true;
                 let state = &mut self.progress.state;
                 state.redaction_offset = state.redaction_offset.max(end.offset);
-                self.add_download(end, create_download(bytes, &uploaders)?);
+                self.add_download(end, create_download(bytes, &uploaders, None)?);
             }
-            ItemHeader::Requested => self
-                .requested
-                .push(create_download(bytes, &Uploaders::default())?),
+            ItemHeader::Requested => {
+                self.requested
+                    .push(create_download(bytes, &Uploaders::default(), None)?)
+            }
             ItemHeader::Entry {
                 end,
                 uploaders,
+                summary,
                 has_more,
             } => {
                 self.expects_items = has_more;
                 self.batch.has_stream_end |= !has_more;
-                self.add_entry(end, create_download(bytes, &uploaders)?)?;
+                self.add_entry(end, create_download(bytes, &uploaders, summary)?)?;
             }
             ItemHeader::Transcript {
                 first_id,
@@ -363,9 +365,16 @@ impl Inbox {
     }
 }
 
-fn create_download(bytes: Bytes, uploaders: &Uploaders) -> Result<Download, DecodeError> {
+fn create_download(
+    bytes: Bytes,
+    uploaders: &Uploaders,
+    summary: Option<Arc<RunSummary>>,
+) -> Result<Download, DecodeError> {
     let chunk = Chunk::from_bytes(bytes)?;
-    let summary = RunSummary::from_chunk(&chunk)?;
+    let summary = match summary {
+        Some(summary) => Arc::unwrap_or_clone(summary),
+        None => RunSummary::from_chunk(&chunk)?,
+    };
     Ok(Download {
         payload: Payload::Chunk(chunk),
         uploaders: uploaders.list_records(&summary.ranges),

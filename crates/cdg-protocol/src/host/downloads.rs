@@ -12,7 +12,7 @@ use super::sessions::SessionKind;
 use super::shards::ConfirmedRead;
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host};
-use crate::wire::{Delivery, DownloadPosition, ItemContent, ItemHeader, ServerFrame, Stream};
+use crate::wire::{Delivery, DownloadPosition, ItemContent, ServerFrame, Stream};
 use crate::{DeltaRanges, Refusal};
 
 /// A larger entry reaches subscribers through the scheduler.
@@ -153,11 +153,7 @@ impl Host {
             }),
             (_, _, Content::Inline(bytes)) if bytes.len() <= MAX_BROADCAST_BYTES => {
                 Some(ServerFrame::Item {
-                    header: ItemHeader::Entry {
-                        end: entry.end,
-                        uploaders: entry.uploaders.clone(),
-                        has_more: false,
-                    },
+                    header: entry.to_item_header(false),
                     content: ItemContent::Inline(bytes.clone()),
                 })
             }

@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! entry   = version start varint(end_position) count (actor start end)* uploaders
-//!           varint(4 * files_bytes + 2 * has_transcript + has_pieces) content
+//!           varint(8 * files_bytes + 4 * has_summary + 2 * has_transcript + has_pieces)
+//!           [dependencies] content
 //! content = chunk | varint(item number) varint(byte count) checksum
 //! ```
 //!
 //! An entry's key holds its end offset, so the first key above an offset has the delta there.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::binary::{Reader, write_varint};
@@ -16,12 +18,14 @@ use cdg_delta::{Chunk, DecodeError};
 
 use crate::cursor::mix_bits;
 use crate::range::{read_ranges, write_ranges};
-use crate::wire::{Uploaders, read_shared_bytes};
-use crate::{Cursor, DeltaRanges};
+use crate::wire::{ItemHeader, Uploaders, read_shared_bytes};
+use crate::{Cursor, DeltaRanges, RunSummary};
 
 const FORMAT_VERSION: u8 = 2;
 /// The memory that an entry or a frame takes beside its chunk, approximately.
 pub(super) const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// A summary is kept if the chunk has this many runs for each of its ranges and dependencies.
+const MIN_RUNS_PER_SUMMARY_ITEM: usize = 8;
 
 /// Names the pieces of one large chunk within its thread.
 pub(super) type ItemNumber = u64;
@@ -40,6 +44,8 @@ pub(super) struct StoredChunk {
     /// Where a transcript part that can be separated starts, or else `byte_count`.
     pub files_bytes: usize,
     pub has_transcript: bool,
+    /// It saves each replica the decoding of the chunk's headers.
+    pub summary: Option<Arc<RunSummary>>,
     /// The chunk's last checksum, which depends on all its bytes.
     checksum: [u8; 4],
 }
@@ -56,6 +62,18 @@ impl From<&Chunk> for StoredChunk {
 }
 
 impl StoredChunk {
+    /// As [`Self::from`], with the `summary` of `chunk` if that is small and has no headers.
+    pub fn with_summary(chunk: &Chunk, summary: &RunSummary) -> Self {
+        let item_count = summary.ranges.len() + summary.dependencies.len();
+        let is_kept = item_count * MIN_RUNS_PER_SUMMARY_ITEM <= chunk.get_run_count()
+            && summary.redactions.is_empty()
+            && summary.blob_headers.is_empty();
+        Self {
+            summary: is_kept.then(|| summary.clone().into()),
+            ..chunk.into()
+        }
+    }
+
     /// Returns a chunk that reads only the pieces of the files part.
     pub fn to_files_part(&self) -> Self {
         Self {
@@ -69,6 +87,7 @@ impl StoredChunk {
             byte_count: bytes.len(),
             files_bytes,
             has_transcript,
+            summary: None,
             checksum: bytes.last_chunk().copied().unwrap_or_default(),
             content: Content::Inline(bytes),
         }
@@ -100,6 +119,15 @@ impl Entry {
         chunk_bytes + size_of_val(&self.ranges[..]) + ENTRY_OVERHEAD_BYTES
     }
 
+    pub fn to_item_header(&self, has_more: bool) -> ItemHeader {
+        ItemHeader::Entry {
+            end: self.end,
+            uploaders: self.uploaders.clone(),
+            summary: self.chunk.summary.clone(),
+            has_more,
+        }
+    }
+
     /// Returns an ID of the bytes `range` of the chunk that is equal on all nodes.
     pub fn compute_item_id(&self, range: &Range<usize>) -> u64 {
         let checksum = u32::from_le_bytes(self.chunk.checksum).into();
@@ -115,16 +143,28 @@ impl Entry {
         write_varint(&mut output, self.end_position);
         write_ranges(&mut output, &self.ranges);
         self.uploaders.encode(&mut output);
-        let code = 4 * self.chunk.files_bytes as u64 + 2 * u64::from(self.chunk.has_transcript);
-        match &self.chunk.content {
-            Content::Inline(bytes) => {
-                write_varint(&mut output, code);
-                output.extend_from_slice(bytes);
-            }
+        let chunk = &self.chunk;
+        let flags = [
+            chunk.summary.is_some(),
+            chunk.has_transcript,
+            matches!(chunk.content, Content::Pieces(_)),
+        ];
+        write_varint(
+            &mut output,
+            flags
+                .into_iter()
+                .fold(chunk.files_bytes as u64, |code, flag| {
+                    2 * code + u64::from(flag)
+                }),
+        );
+        if let Some(summary) = &chunk.summary {
+            summary.write_dependencies(&mut output);
+        }
+        match &chunk.content {
+            Content::Inline(bytes) => output.extend_from_slice(bytes),
             Content::Pieces(number) => {
-                for value in [code + 1, *number, self.chunk.byte_count as u64] {
-                    write_varint(&mut output, value);
-                }
+                write_varint(&mut output, *number);
+                write_varint(&mut output, chunk.byte_count as u64);
                 output.extend_from_slice(&self.chunk.checksum);
             }
         }
@@ -137,19 +177,23 @@ impl Entry {
         let (start, end_position) = (Cursor::decode(reader)?, reader.read_varint()?);
         let (ranges, uploaders) = (read_ranges(reader)?, Uploaders::decode(reader)?);
         let code = reader.read_u32()?;
-        let (files_bytes, has_transcript) = (code as usize / 4, code & 2 != 0);
+        let (files_bytes, has_transcript) = (code as usize / 8, code & 2 != 0);
+        let summary =
+            (code & 4 != 0).then(|| RunSummary::read_dependencies(reader, ranges.clone()));
+        let summary = summary.transpose()?.map(Arc::new);
         let chunk = if code & 1 == 0 {
-            StoredChunk::new_inline(
-                read_shared_bytes(reader, bytes),
-                files_bytes,
-                has_transcript,
-            )
+            let bytes = read_shared_bytes(reader, bytes);
+            StoredChunk {
+                summary,
+                ..StoredChunk::new_inline(bytes, files_bytes, has_transcript)
+            }
         } else {
             StoredChunk {
                 content: Content::Pieces(reader.read_varint()?),
                 byte_count: reader.read_u32()? as usize,
                 files_bytes,
                 has_transcript,
+                summary,
                 checksum: reader.read_array()?,
             }
         };

@@ -8,7 +8,7 @@ use cdg_delta::{Chunk, join_runs};
 use rustc_hash::FxHashSet;
 
 use super::Host;
-use super::entry::{Content, Entry};
+use super::entry::{Content, Entry, StoredChunk};
 use super::jobs::JobClass;
 use super::keys::ThreadKey;
 use super::log_reader::LogReader;
@@ -134,7 +134,11 @@ fn join_entries(
     }
     if let [first, .., last] = &entries[..] {
         let runs = join_runs(runs);
-        let ranges = RunSummary::from_runs(&runs)?.ranges;
+        let summary = RunSummary::from_runs(&runs)?;
+        let (chunk, ranges) = (
+            StoredChunk::with_summary(&Chunk::encode(&runs), &summary),
+            summary.ranges,
+        );
         let records = entries
             .iter()
             .flat_map(|entry| entry.uploaders.list_records(&entry.ranges));
@@ -152,7 +156,7 @@ fn join_entries(
                 &UploaderRecord::new("".into()),
             ),
             ranges,
-            chunk: (&Chunk::encode(&runs)).into(),
+            chunk,
         };
         writer.write_entry(joined, batch);
     }

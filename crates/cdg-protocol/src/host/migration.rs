@@ -21,6 +21,7 @@ use cdg_delta::{Chunk, DecodeError, Run, format1, join_runs};
 use rustc_hash::FxHashMap;
 
 use super::Host;
+use super::entry::StoredChunk;
 use super::index::LogIndex;
 use super::jobs::JobClass;
 use super::keys::{ThreadKey, build_thread_key};
@@ -116,7 +117,8 @@ fn migrate_entries(
             records.clone(),
             &UploaderRecord::new("".into()),
         );
-        let entry = index.append_entry(summary.ranges, uploaders, (&Chunk::encode(runs)).into());
+        let chunk = StoredChunk::with_summary(&Chunk::encode(runs), &summary);
+        let entry = index.append_entry(summary.ranges, uploaders, chunk);
         write_redaction_record(&mut batch, &log.name, &entry, &summary.redactions);
         writer.write_entry(entry, batch);
     }

@@ -348,12 +348,7 @@ impl SessionContext<'_> {
             }
             Stream::Entries => {
                 download.advance_entries(entry.start.offset..end.offset, is_whole);
-                let has_more = !self.get_missing_offsets(stream).is_empty();
-                ItemHeader::Entry {
-                    end,
-                    uploaders: entry.uploaders.clone(),
-                    has_more,
-                }
+                entry.to_item_header(!self.get_missing_offsets(stream).is_empty())
             }
             Stream::Transcripts => {
                 download.position.transcript_offset = end.offset;

@@ -509,11 +509,11 @@ impl Host {
             candidate.upload,
             WriteBatch::default(),
         );
+        let mut chunk = StoredChunk::with_summary(&upload.chunk, &upload.summary);
         let (ranges, redactions) = (upload.summary.ranges, upload.summary.redactions);
         self.outbox.metrics.uploaded_delta_count += count_deltas(&ranges);
         *self.uploaded_bytes.entry(user.clone()).or_default() +=
             upload.chunk.as_bytes().len() as u64;
-        let mut chunk = StoredChunk::from(&upload.chunk);
         if let Some(item) = candidate.item {
             chunk.content = Content::Pieces(item.number);
             thread

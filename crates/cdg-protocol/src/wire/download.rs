@@ -7,14 +7,17 @@
 //! content  = 0 bytes | 1 id
 //! ```
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::DeltaId;
 
 use super::{Uploaders, read_shared_bytes};
-use crate::Cursor;
 use crate::cursor::{read_actor, write_actor};
+use crate::range::{read_ranges, write_ranges};
+use crate::{Cursor, RunSummary};
 
 pub(crate) const STREAM_COUNT: usize = 4;
 
@@ -172,6 +175,8 @@ pub enum ItemHeader {
     Entry {
         end: Cursor,
         uploaders: Uploaders,
+        /// If it is absent, the client decodes the chunk's headers.
+        summary: Option<Arc<RunSummary>>,
         has_more: bool,
     },
     /// The transcript part of the entry that starts with `first_id` and ends at `end_offset`.
@@ -203,10 +208,16 @@ impl ItemHeader {
             Self::Entry {
                 end,
                 uploaders,
+                summary,
                 has_more,
             } => {
                 end.encode(output);
                 uploaders.encode(output);
+                output.push(summary.is_some().into());
+                if let Some(summary) = summary {
+                    write_ranges(output, &summary.ranges);
+                    summary.write_dependencies(output);
+                }
                 output.push((*has_more).into());
             }
             Self::Transcript {
@@ -232,6 +243,13 @@ impl ItemHeader {
             Stream::Entries => Self::Entry {
                 end: Cursor::decode(reader)?,
                 uploaders: Uploaders::decode(reader)?,
+                summary: match reader.read_u8()? {
+                    0 => None,
+                    _ => {
+                        let ranges = read_ranges(reader)?;
+                        Some(RunSummary::read_dependencies(reader, ranges)?.into())
+                    }
+                },
                 has_more: reader.read_u8()? != 0,
             },
             Stream::Transcripts => Self::Transcript {

@@ -12,7 +12,7 @@ use cdg_protocol::wire::{
     ServerDecoder, ServerEncoder, ServerFrame, SessionInfo, StateHashReport, Stream, ThreadSummary,
     Upload, Uploaders, ValidUpload,
 };
-use cdg_protocol::{ClusterIdentity, Cursor, DeltaRange, ExpectedCluster, Refusal};
+use cdg_protocol::{ClusterIdentity, Cursor, DeltaRange, ExpectedCluster, Refusal, RunSummary};
 use rand::prelude::*;
 
 use crate::harness::{THREAD, parse_name};
@@ -196,6 +196,11 @@ fn list_server_frames() -> Vec<ServerFrame> {
             header: ItemHeader::Entry {
                 end: CURSOR,
                 uploaders: Uploaders::default(),
+                summary: Some(
+                    RunSummary::from_runs(&[writer.write_keystroke(0)])
+                        .unwrap()
+                        .into(),
+                ),
                 has_more: true,
             },
             content: ItemContent::Inline(Bytes::from("chunk")),
