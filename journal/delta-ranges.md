@@ -43,6 +43,12 @@ the same delegation. The request by deltas is needed anyway for a message that i
 **The migration is a rewrite, on first use.** A pass at start-up would have had to produce equal bytes on replicas that had applied
 different prefixes of their logs, and would have read 4.4 million dormant threads before serving one.
 
+**A large entry stores its summary.** In a profile of a storm, a fifth of a replica's sync thread decoded headers only to learn
+a chunk's ranges and dependencies. The host knows both from validating the chunk.
+
+**A redaction by text leaves a fingerprint.** A copy that an offline replica uploads later has no range that the redaction could
+have named. The host compares uploads with a hash of the text instead.
+
 ## Wrong guesses
 
 | Guess | What showed it | Fix |

@@ -24,6 +24,7 @@ use crate::deferred_sessions::DeferredSessions;
 use crate::host_jobs::HostWorkers;
 use crate::load_meter::LoadMeter;
 use crate::routes::RouteTable;
+use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
 use crate::transfer::Transfers;
 use crate::{
@@ -48,6 +49,7 @@ pub(crate) struct Engine {
     pub pending_damage: Vec<Damage>,
     transfers: Transfers,
     host_workers: HostWorkers,
+    scans: ScanQueue,
     routes: RouteTable,
     deferred_sessions: DeferredSessions,
     load_meter: LoadMeter,
@@ -79,15 +81,8 @@ enum Proposer {
 }
 
 enum Read {
-    Host {
-        request: u64,
-    },
-    Scan {
-        request_id: u64,
-        start: Bytes,
-        end: Option<Bytes>,
-        max_bytes: usize,
-    },
+    Host { request: u64 },
+    Scan(Scan),
 }
 
 pub(crate) fn create_retry_refusal(reason: impl Into<String>) -> Refusal {
@@ -121,6 +116,7 @@ impl Engine {
             pending_damage: Vec::new(),
             transfers: Transfers::new(config.replication.shard_count),
             host_workers: HostWorkers::default(),
+            scans: ScanQueue::default(),
             routes: RouteTable::new(&config.replication),
             deferred_sessions: DeferredSessions::default(),
             load_meter: LoadMeter::new(config.replication.shard_count),
@@ -161,6 +157,16 @@ impl Engine {
             JobResult::Storage(result) => self.store.storage.handle_job_result(result)?,
             JobResult::Transfer(result) => {
                 return self.transfers.handle_result(&mut self.replication, *result);
+            }
+            JobResult::Scan(page) => {
+                let result = match &page {
+                    Ok(page) => Ok(ShardResponse::Page(page.clone())),
+                    Err(error) => Err(create_retry_refusal(error.to_string())),
+                };
+                if let Some(request_id) = self.scans.finish_job() {
+                    self.send_response(request_id, result);
+                }
+                return Ok(page.map(drop)?);
             }
             JobResult::Host(result) => {
                 return Ok(self.host_workers.handle_result(&mut self.host, *result)?);
@@ -224,6 +230,10 @@ impl Engine {
             self.outputs
                 .push_back(NodeOutput::RunJob(Job::Transfer(job.into())));
         }
+        if let Some(job) = self.scans.poll_job() {
+            self.outputs
+                .push_back(NodeOutput::RunJob(Job::Scan(job.into())));
+        }
         self.host.set_overload(self.get_overload_reason());
         let lacks_disk_space = self.replication.lacks_disk_space();
         self.host.set_upload_refusal(
@@ -246,6 +256,10 @@ impl Engine {
     pub fn cancel_requests(&mut self) {
         for shard in 0..self.pending.len() as ShardId {
             self.handle_leadership_lost(shard);
+        }
+        for request_id in self.scans.cancel_jobs() {
+            let refusal = create_retry_refusal("the storage of this node has failed");
+            self.send_response(request_id, Err(refusal));
         }
     }
 
@@ -280,13 +294,13 @@ impl Engine {
                 max_bytes,
                 ..
             } => {
-                let read = Read::Scan {
+                let scan = Scan {
                     request_id,
                     start,
                     end,
                     max_bytes,
                 };
-                self.request_read(shard, read);
+                self.request_read(shard, Read::Scan(scan));
             }
         }
         Ok(())
@@ -454,21 +468,9 @@ impl Engine {
             Some(Read::Host { request }) => {
                 self.host.handle_read_confirmed(shard, request);
             }
-            Some(Read::Scan {
-                request_id,
-                start,
-                end,
-                max_bytes,
-            }) => {
-                let page = self
-                    .store
-                    .read_page(shard, &start, end.as_deref(), max_bytes);
-                let result = match &page {
-                    Ok(page) => Ok(ShardResponse::Page(page.clone())),
-                    Err(error) => Err(create_retry_refusal(error.to_string())),
-                };
-                self.send_response(request_id, result);
-                page?;
+            Some(Read::Scan(scan)) => {
+                let snapshot = self.store.storage.get_store().create_snapshot(shard);
+                self.scans.push(scan, snapshot);
             }
             None => {}
         }
@@ -490,7 +492,7 @@ impl Engine {
             }
         }
         for read in reads.into_values() {
-            if let Read::Scan { request_id, .. } = read {
+            if let Read::Scan(Scan { request_id, .. }) = read {
                 self.send_response(request_id, Err(refusal.clone()));
             }
         }

@@ -1,8 +1,11 @@
 //! Work that would block the node's thread, as values that the driver runs on threads of its choice.
 
 use cdg_protocol::host::WORKER_COUNT;
+use cdg_storage::StorageError;
 
+use crate::Page;
 use crate::host_jobs::{HostBatch, HostBatchResult};
+use crate::scans::ScanJob;
 use crate::transfer::{ChunkJob, ChunkResult};
 
 /// At most one job of each kind is outstanding. Jobs of different kinds may run concurrently.
@@ -12,18 +15,20 @@ pub enum JobKind {
     Flush,
     Compaction,
     Transfer,
+    Scan,
     /// One worker of the host.
     Host(u8),
 }
 
 impl JobKind {
-    pub const ALL: [Self; 4 + WORKER_COUNT as usize] = {
-        use JobKind::{Compaction, Flush, Host, Log, Transfer};
+    pub const ALL: [Self; 5 + WORKER_COUNT as usize] = {
+        use JobKind::{Compaction, Flush, Host, Log, Scan, Transfer};
         [
             Log,
             Flush,
             Compaction,
             Transfer,
+            Scan,
             Host(0),
             Host(1),
             Host(2),
@@ -40,6 +45,7 @@ impl JobKind {
 pub enum Job {
     Storage(cdg_storage::Job),
     Transfer(Box<ChunkJob>),
+    Scan(Box<ScanJob>),
     Host(HostBatch),
 }
 
@@ -49,6 +55,7 @@ pub enum Job {
 pub enum JobResult {
     Storage(cdg_storage::JobResult),
     Transfer(Box<ChunkResult>),
+    Scan(Result<Page, StorageError>),
     Host(Box<HostBatchResult>),
 }
 
@@ -61,6 +68,7 @@ impl Job {
                 cdg_storage::JobKind::Compaction => JobKind::Compaction,
             },
             Self::Transfer(_) => JobKind::Transfer,
+            Self::Scan(_) => JobKind::Scan,
             Self::Host(batch) => JobKind::Host(batch.worker),
         }
     }
@@ -69,6 +77,7 @@ impl Job {
         match self {
             Self::Storage(job) => JobResult::Storage(job.run()),
             Self::Transfer(job) => JobResult::Transfer(job.run().into()),
+            Self::Scan(job) => JobResult::Scan(job.run()),
             Self::Host(batch) => JobResult::Host(batch.run().into()),
         }
     }

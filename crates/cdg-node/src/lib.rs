@@ -22,6 +22,7 @@ mod message;
 mod metrics;
 mod node;
 mod routes;
+mod scans;
 mod shard_store;
 mod transfer;
 

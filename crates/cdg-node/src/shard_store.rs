@@ -5,7 +5,7 @@ use cdg_protocol::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Storage, StorageError};
 
-use crate::{NodeError, Page};
+use crate::NodeError;
 
 pub(crate) struct ShardStore {
     pub storage: Storage,
@@ -50,28 +50,6 @@ impl ShardStore {
             .map_err(|source| NodeError::InvalidBatch { shard, source })?;
         self.apply_batch(shard, &batch);
         Ok(batch)
-    }
-
-    /// Reads entries from `start` until `end`, or until they have at least `max_bytes`.
-    pub fn read_page(
-        &mut self,
-        shard: ShardId,
-        start: &[u8],
-        end: Option<&[u8]>,
-        max_bytes: usize,
-    ) -> Result<Page, StorageError> {
-        let mut page = Page::default();
-        let mut byte_count = 0;
-        let store = self.storage.get_store();
-        store.scan(shard, start, end, |key, value| {
-            byte_count += key.len() + value.len();
-            page.entries.push((Bytes::copy_from_slice(key), value));
-            if byte_count >= max_bytes {
-                page.next_key = Some(cdg_storage::get_successor(key).into());
-            }
-            page.next_key.is_none()
-        })?;
-        Ok(page)
     }
 
     /// Fails if a [`ShardReader`] call has failed.

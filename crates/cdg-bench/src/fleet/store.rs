@@ -28,7 +28,7 @@ pub struct CheckingStore {
     /// Whether a read returns several saves, which the client then sends as one upload.
     pub merges_saves: bool,
     pub frontier: Vec<DeltaId>,
-    /// Covers every stored run, in any order.
+    /// Covers every stored delta, in any order and any division into runs.
     pub checksum: u64,
     /// Scheduled times of this replica's newly acknowledged uploads.
     pub acknowledged_times: Vec<u64>,
@@ -43,8 +43,12 @@ pub fn set_scheduled_time(runs: &mut [Run], scheduled_us: u64) {
         .for_each(|run| run.header.time_ms = scheduled_us);
 }
 
-fn get_scheduled_time(header: &RunHeader) -> Option<u64> {
-    matches!(header.operation, Operation::Splices { .. }).then_some(header.time_ms)
+/// Lists the scheduled time of each upload that `run` joins.
+fn list_scheduled_times(run: &Run) -> impl Iterator<Item = u64> {
+    let is_scheduled = matches!(run.header.operation, Operation::Splices { .. });
+    let mut previous = None;
+    let times = run.list_deltas().map(|delta| delta.time_ms);
+    times.filter(move |&time| is_scheduled && previous.replace(time) != Some(time))
 }
 
 impl CheckingStore {
@@ -72,7 +76,7 @@ impl CheckingStore {
         self.uploads.push_back(Upload {
             chunk: chunk.clone(),
             end_sequence: self.get_length(self.actor),
-            scheduled_us: runs.last().and_then(|run| get_scheduled_time(&run.header)),
+            scheduled_us: runs.last().and_then(|run| list_scheduled_times(run).next()),
         });
         Ok(chunk)
     }
@@ -81,13 +85,9 @@ impl CheckingStore {
         self.lengths.get(&actor).copied().unwrap_or(0)
     }
 
-    /// Returns false for a known run.
-    fn add_run(&mut self, run: &Run) -> Result<bool, StoreError> {
+    fn add_run(&mut self, run: &Run) -> Result<(), StoreError> {
         let header = &run.header;
         let is_known = |id: &DeltaId| id.sequence < self.get_length(id.actor);
-        if is_known(&header.id) {
-            return Ok(false);
-        }
         if let Some(missing) = header.list_dependencies().find(|id| !is_known(id)) {
             return Err(StoreError::Corrupt(format!(
                 "run {} arrived before {missing}",
@@ -98,17 +98,15 @@ impl CheckingStore {
             .insert(header.id.actor, header.get_end_sequence());
         self.frontier.retain(|tip| !header.parents.contains(tip));
         self.frontier.push(header.get_last_id());
-        let hash = compute_hash((
-            header.id,
-            &header.parents,
-            header.cause,
-            run.body.get_text(),
-        ));
-        let hash = run.body.list_splices().fold(hash, |hash, splice| {
-            compute_hash((hash, splice.offset, splice.delete_count))
-        });
-        self.checksum = self.checksum.wrapping_add(hash);
-        Ok(true)
+        let mut parents = header.parents.clone();
+        for (delta, index) in run.list_deltas().zip(0..) {
+            let (id, splice) = (header.id.advance_by(index), delta.splice);
+            let content = (splice.offset, splice.delete_count, splice.text);
+            let hash = compute_hash((id, &parents, header.cause, content));
+            self.checksum = self.checksum.wrapping_add(hash);
+            parents = id.into();
+        }
+        Ok(())
     }
 }
 
@@ -185,9 +183,14 @@ impl ReplicaStore for CheckingStore {
         let mut new_count = 0;
         for download in &progress.downloads {
             for run in &download.payload.clone().into_runs()? {
-                if self.add_run(run)? {
-                    new_count += u64::from(run.header.get_delta_count());
-                    self.received_times.extend(get_scheduled_time(&run.header));
+                let id = run.header.id;
+                let start = self.get_length(id.actor).max(id.sequence);
+                let sequences = start..run.header.get_end_sequence();
+                if !sequences.is_empty() {
+                    new_count += sequences.len() as u64;
+                    let run = run.slice(sequences);
+                    self.add_run(&run)?;
+                    self.received_times.extend(list_scheduled_times(&run));
                 }
             }
         }
