@@ -14,7 +14,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use super::checksum::{append_checksum, remove_checksum};
+use super::checksum::{compute_checksum, remove_checksum};
 use crate::disk::handle::Metadata;
 use crate::error::{IoContext, Result};
 use crate::hooks::event::HookEvent;
@@ -72,16 +72,14 @@ impl EventFiles {
     ) -> Result<u64> {
         let name = id.format_name();
         let path = self.directory.join(&name);
-        let content = append_checksum(
-            &name,
-            [&encode_json(event), &b"\n"[..], text.as_bytes()].concat(),
-        );
+        let parts = [&encode_json(event), &b"\n"[..], text.as_bytes()];
         let write = || {
             if fs::create_dir(&self.directory).is_ok() {
                 File::open(self.directory.with_file_name(""))?.sync_all()?;
             }
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            file.write_all(&content)?;
+            parts.iter().try_for_each(|part| file.write_all(part))?;
+            file.write_all(&compute_checksum(&name, &parts))?;
             if is_durable {
                 file.as_file().sync_all()?;
             }

@@ -118,7 +118,7 @@ impl Database {
 
     /// Lists the events that are only in files: their hook could not use the database, or damage to
     /// the write-ahead log has undone its transaction.
-    fn list_unspooled_events(&self) -> Result<Vec<EventId>> {
+    pub fn list_unspooled_events(&self) -> Result<Vec<EventId>> {
         let mut ids = self.event_files.list_events()?;
         if !ids.is_empty() {
             let nonces: HashSet<i64> =

@@ -96,7 +96,16 @@ fn capture_payload(layout: &Layout, agent: Agent, payload: &Payload) -> Result<(
         return Ok(());
     };
     let (id, text) = (EventId::generate(), masking::mask_credentials(&text));
-    let result = capture.and_then(|capture| capture.observe_hook(id, &mut event, &text));
+    let result = capture.and_then(|capture| {
+        // If an earlier hook timed out and nothing has been written since, the holder is still paused.
+        let is_stalled = !capture.get_database().list_unspooled_events()?.is_empty();
+        let timeout = if is_stalled {
+            Duration::ZERO
+        } else {
+            LOCK_TIMEOUT
+        };
+        run_with_timeout(timeout, || capture.observe_hook(id, &mut event, &text))
+    });
     result.or_else(|error| {
         // A later scan can find the files again, but nothing repeats the event.
         EventFiles::new(&layout.get_database_path()).write_event(id, &event, &text, true)?;
