@@ -100,7 +100,9 @@ impl<'a> Replica<'a> {
         Ok(())
     }
 
-    pub fn close_process(self) -> Result<()> {
+    pub fn close_process(mut self) -> Result<()> {
+        // A live replica would otherwise wait for its acknowledgements, and fail without them.
+        self.process.call("disconnect", json!({}))?;
         Ok(self.process.close()?)
     }
 
