@@ -196,7 +196,8 @@ fn check_connect_proxy() {
     check_all_operations(
         &isolate_client(&cluster, server)
             .with_variable("HTTPS_PROXY", &url)
-            .with_variable("NO_PROXY", "invalid"),
+            .with_variable("NO_PROXY", "invalid")
+            .with_variable("CDG_CA_FILE", ""),
     );
 }
 

@@ -12,9 +12,11 @@ use crate::Refusal;
 use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
 
 const MIN_BACKOFF_MS: u64 = 5;
-/// Another server is probed if TCP has not connected after this long, or if a client's first
-/// connection has then not answered within this and a few round trips.
+/// Another server is probed if TCP has not connected after this long.
 const CONNECT_DELAY_MS: u64 = 300;
+/// A new client knows nothing about its servers, so it starts one probe early: if TCP has not
+/// connected after this long, or if no answer follows within this and a few round trips.
+const FIRST_PROBE_DELAY_MS: u64 = 50;
 /// The oldest probe is closed for a further one. It has then waited for several seconds, so an
 /// overloaded node has had time for its handshake.
 const MAX_PROBE_COUNT: usize = 4;
@@ -181,10 +183,11 @@ impl Dialer {
         if current.is_suspected() || !current.is_connected {
             let delay_ms = match current.is_suspected() {
                 true => 0,
-                false if self.servers.iter().any(|server| *server != current.address) => {
-                    CONNECT_DELAY_MS
+                false if self.servers.iter().all(|server| *server == current.address) => {
+                    RESPONSE_TIMEOUT_MS
                 }
-                false => RESPONSE_TIMEOUT_MS,
+                false if self.has_history => CONNECT_DELAY_MS,
+                false => FIRST_PROBE_DELAY_MS,
             };
             if let (None, Some(address)) = (self.probe_ms, successor) {
                 self.accept_hint(address.clone());
@@ -214,8 +217,16 @@ impl Dialer {
             is_replaced =
                 relocation == Relocation::Now && self.probes.iter().any(|probe| probe.has_answered);
         } else {
+            // On a long link, a probe that is behind would only cost a handshake.
+            if self
+                .probes
+                .iter()
+                .all(|probe| !probe.is_connected && Some(probe.dialed_ms) < current.connected_ms)
+            {
+                self.close_probes(transport);
+            }
             // A reconnecting client waits longer, because a slow handshake may mean that all are reconnecting.
-            let delay_ms = CONNECT_DELAY_MS + 8 * current.round_trip_ms;
+            let delay_ms = FIRST_PROBE_DELAY_MS + 4 * current.round_trip_ms;
             let is_raced = !self.has_history && self.servers.len() > 1;
             self.probe_ms = current
                 .connected_ms

@@ -498,6 +498,9 @@ impl SyncClient {
             let status = self.get_status();
             self.requests
                 .finish_completed(&mut self.transport, store, session, &status)?;
+            if self.requests.is_empty() {
+                self.advance_probes();
+            }
         }
         Ok(())
     }

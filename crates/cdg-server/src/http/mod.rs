@@ -1,5 +1,5 @@
 //! The HTTP listener: the web viewer and `/sync`, which check tokens, and health, readiness and metrics,
-//! which hold no user data and need no token.
+//! which hold no content and need no token.
 
 mod metrics;
 
