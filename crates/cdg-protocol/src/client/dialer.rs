@@ -16,7 +16,7 @@ const MIN_BACKOFF_MS: u64 = 5;
 const CONNECT_DELAY_MS: u64 = 300;
 /// A new client knows nothing about its servers, so it starts one probe early: if TCP has not
 /// connected after this long, or if no answer follows within this and a few round trips.
-const FIRST_PROBE_DELAY_MS: u64 = 50;
+const FIRST_PROBE_DELAY_MS: u64 = 25;
 /// The oldest probe is closed for a further one. It has then waited for several seconds, so an
 /// overloaded node has had time for its handshake.
 const MAX_PROBE_COUNT: usize = 4;
@@ -174,39 +174,13 @@ impl Dialer {
             (self.follows_hints, self.has_history) = (!current.is_only_route(), true);
         }
         self.check_probes(transport);
-        let has_answer = self.probes.iter().any(|probe| probe.has_answered);
-        self.replacement_ms = has_answer.then(|| {
+        self.replacement_ms = self.has_answer().then(|| {
             self.replacement_ms
                 .unwrap_or_else(|| now_ms + self.get_retransmission_wait_ms(now_ms, current))
         });
         let mut is_replaced = self.replacement_ms.is_some_and(|time_ms| time_ms <= now_ms);
         if current.is_suspected() || !current.is_connected {
-            let delay_ms = match current.is_suspected() {
-                true => 0,
-                false if self.servers.iter().all(|server| *server == current.address) => {
-                    RESPONSE_TIMEOUT_MS
-                }
-                false if self.has_history => CONNECT_DELAY_MS,
-                false => FIRST_PROBE_DELAY_MS,
-            };
-            if let (None, Some(address)) = (self.probe_ms, successor) {
-                self.accept_hint(address.clone());
-            }
-            if !has_answer && *self.probe_ms.get_or_insert(now_ms + delay_ms) <= now_ms {
-                let address = self.take_address(Some(&current.address));
-                let start_ms = *self.first_failure_ms.get_or_insert(now_ms);
-                // A hinted address may be unreachable from the client's network.
-                let delay_ms = match self.servers.contains(&address) {
-                    // A node has redirected to the silent host, and may soon know a new one.
-                    true if address == current.address && self.redirect_count > 0 => {
-                        transport.draw_backoff_ms(start_ms, MIN_BACKOFF_MS)
-                    }
-                    true => transport.draw_backoff_ms(start_ms, RESPONSE_TIMEOUT_MS),
-                    false => CONNECT_DELAY_MS,
-                };
-                self.probe_ms = Some(now_ms + delay_ms);
-                self.start_probe(transport, address);
-            }
+            self.probe_during_silence(transport, current, successor);
         } else if current.has_answered {
             (self.probe_ms, self.replacement_ms) = (None, None);
             let host = current
@@ -214,37 +188,80 @@ impl Dialer {
                 .as_ref()
                 .filter(|_| self.follows_hints && relocation != Relocation::Never);
             self.follow_host_hint(transport, host);
-            is_replaced =
-                relocation == Relocation::Now && self.probes.iter().any(|probe| probe.has_answered);
+            is_replaced = relocation == Relocation::Now && self.has_answer();
         } else {
-            // On a long link, a probe that is behind would only cost a handshake.
-            if self
-                .probes
-                .iter()
-                .all(|probe| !probe.is_connected && Some(probe.dialed_ms) < current.connected_ms)
-            {
-                self.close_probes(transport);
-            }
-            // A reconnecting client waits longer, because a slow handshake may mean that all are reconnecting.
-            let delay_ms = FIRST_PROBE_DELAY_MS + 4 * current.round_trip_ms;
-            let is_raced = !self.has_history && self.servers.len() > 1;
-            self.probe_ms = current
-                .connected_ms
-                .filter(|_| is_raced)
-                .map(|time_ms| time_ms + delay_ms);
-            if self
-                .probe_ms
-                .take_if(|probe_ms| *probe_ms <= now_ms)
-                .is_some()
-            {
-                let address = self.take_address(Some(&current.address));
-                self.start_probe(transport, address);
-            }
+            self.probe_during_handshake(transport, current);
         }
         self.probes
             .iter_mut()
             .for_each(|probe| probe.flush_output(transport, !probe.has_answered));
         is_replaced
+    }
+
+    pub fn has_answer(&self) -> bool {
+        self.probes.iter().any(|probe| probe.has_answered)
+    }
+
+    fn probe_during_silence(
+        &mut self,
+        transport: &mut Transport,
+        current: &Socket,
+        successor: Option<&String>,
+    ) {
+        let now_ms = transport.now_ms;
+        let delay_ms = match current.is_suspected() {
+            true => 0,
+            false if self.servers.iter().all(|server| *server == current.address) => {
+                RESPONSE_TIMEOUT_MS
+            }
+            false if self.has_history => CONNECT_DELAY_MS,
+            false => FIRST_PROBE_DELAY_MS,
+        };
+        if let (None, Some(address)) = (self.probe_ms, successor) {
+            self.accept_hint(address.clone());
+        }
+        if !self.has_answer() && *self.probe_ms.get_or_insert(now_ms + delay_ms) <= now_ms {
+            let address = self.take_address(Some(&current.address));
+            let start_ms = *self.first_failure_ms.get_or_insert(now_ms);
+            // A hinted address may be unreachable from the client's network.
+            let delay_ms = match self.servers.contains(&address) {
+                // A node has redirected to the silent host, and may soon know a new one.
+                true if address == current.address && self.redirect_count > 0 => {
+                    transport.draw_backoff_ms(start_ms, MIN_BACKOFF_MS)
+                }
+                true => transport.draw_backoff_ms(start_ms, RESPONSE_TIMEOUT_MS),
+                false => CONNECT_DELAY_MS,
+            };
+            self.probe_ms = Some(now_ms + delay_ms);
+            self.start_probe(transport, address);
+        }
+    }
+
+    fn probe_during_handshake(&mut self, transport: &mut Transport, current: &Socket) {
+        let now_ms = transport.now_ms;
+        // On a long link, a probe that is behind would only cost a handshake.
+        if self
+            .probes
+            .iter()
+            .all(|probe| !probe.is_connected && Some(probe.dialed_ms) < current.connected_ms)
+        {
+            self.close_probes(transport);
+        }
+        // A reconnecting client waits longer, because a slow handshake may mean that all are reconnecting.
+        let delay_ms = FIRST_PROBE_DELAY_MS + 4 * current.round_trip_ms;
+        let is_raced = !self.has_history && self.servers.len() > 1;
+        self.probe_ms = current
+            .connected_ms
+            .filter(|_| is_raced)
+            .map(|time_ms| time_ms + delay_ms);
+        if self
+            .probe_ms
+            .take_if(|probe_ms| *probe_ms <= now_ms)
+            .is_some()
+        {
+            let address = self.take_address(Some(&current.address));
+            self.start_probe(transport, address);
+        }
     }
 
     /// If the probes could not connect at first either, the client's own link was down. TCP then resumes

@@ -237,6 +237,14 @@ impl Inbox {
                     self.batch.has_stream_end,
                     self.batch.commit.has_finished_read,
                 ) = (true, true);
+                // A joined entry may also hold deltas that the store lacks.
+                for header in self
+                    .requested
+                    .iter()
+                    .flat_map(|download| &download.summary.blob_headers)
+                {
+                    self.blobs.add_header(header);
+                }
                 self.progress.downloads.append(&mut self.requested);
             }
             _ => return Err(SyncError::from_protocol_violation("unexpected frame")),

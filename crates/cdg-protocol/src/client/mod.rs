@@ -498,9 +498,10 @@ impl SyncClient {
             let status = self.get_status();
             self.requests
                 .finish_completed(&mut self.transport, store, session, &status)?;
-            if self.requests.is_empty() {
-                self.advance_probes();
-            }
+        }
+        // The session may have become idle in this turn.
+        if self.dialer.has_answer() && self.requests.is_empty() {
+            self.advance_probes();
         }
         Ok(())
     }

@@ -25,6 +25,8 @@ pub struct Session {
     pub may_adopt_cluster: bool,
     /// The cluster's timeline, while the store's blobs are being offered on it.
     new_timeline: Option<u64>,
+    /// The store's count of lost blobs when they were last requested again.
+    requested_loss_count: Option<u64>,
     pub failover_hint: FailoverHint,
     delivery: Delivery,
     /// The number of the host's latest delegation.
@@ -55,6 +57,7 @@ impl Session {
             is_open: false,
             may_adopt_cluster: false,
             new_timeline: None,
+            requested_loss_count: None,
             failover_hint: FailoverHint::default(),
             delivery: Delivery::Whole,
             delegation_number: 0,
@@ -79,6 +82,7 @@ impl Session {
 
     /// Repeats the checks that each sync needs.
     pub fn prepare_sync(&mut self) {
+        self.requested_loss_count = None;
         self.redaction_check.schedule_now();
         self.uploader.prepare_sync();
         self.inbox.cancel_backoff();
@@ -88,7 +92,9 @@ impl Session {
     /// Returns whether the cluster has the blobs and the text that it had lost and this store holds,
     /// and the store knows the project's erased blobs.
     pub fn is_reconciled(&self) -> bool {
-        self.new_timeline.is_none()
+        let stored = &self.inbox.stored;
+        (stored.blob_loss_count == stored.blob_recovery_count || self.inbox.blobs.is_finished())
+            && self.new_timeline.is_none()
             && !self.uploader.has_fills()
             && !self.redaction_check.is_running()
     }
@@ -425,13 +431,38 @@ impl Session {
         transport: &mut Transport,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
+        self.request_lost_blobs(store)?;
         let mut transfers = Transfers {
             upload: &mut self.uploader.blobs,
             download: &mut self.inbox.blobs,
             redaction_check: &mut self.redaction_check,
         };
         self.blobs
-            .handle_responses(transport, store, &mut transfers)
+            .handle_responses(transport, store, &mut transfers)?;
+        let has_lost_blob = std::mem::take(&mut self.inbox.blobs.has_lost_blob);
+        let (is_finished, state) = (self.inbox.blobs.is_finished(), self.inbox.get_state_mut());
+        if has_lost_blob {
+            state.blob_loss_count += 1;
+        } else if is_finished {
+            state.blob_recovery_count = state
+                .blob_recovery_count
+                .max(self.requested_loss_count.unwrap_or(0));
+        }
+        Ok(())
+    }
+
+    /// Asks once in each sync for the blobs that the cluster had lost, which a replica may have restored.
+    fn request_lost_blobs(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
+        let state = self.inbox.stored;
+        if self.requested_loss_count.is_none() && state.blob_loss_count > state.blob_recovery_count
+        {
+            for header in store.list_blob_headers()? {
+                self.inbox.blobs.add_header(&header);
+            }
+        }
+        self.requested_loss_count
+            .get_or_insert(state.blob_loss_count);
+        Ok(())
     }
 
     pub fn send_blob_requests(

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! state = version varint(generation) expected_cluster varint(timeline) downloaded acknowledged
-//!         varint(transcript_offset) varint(redaction_offset)
+//!         varint(transcript_offset) varint(redaction_offset) varint(blob_loss_count) varint(blob_recovery_count)
 //! ```
 
 use cdg_delta::DecodeError;
@@ -29,6 +29,10 @@ pub struct SyncState {
     pub(super) transcript_offset: u64,
     /// The store holds the redactions before this offset, which may be beyond `downloaded`.
     pub(super) redaction_offset: u64,
+    /// How often the cluster has lacked a blob that the store needs.
+    pub(super) blob_loss_count: u64,
+    /// The value of that count when the store last had all its blobs.
+    pub(super) blob_recovery_count: u64,
 }
 
 impl SyncState {
@@ -65,6 +69,8 @@ impl SyncState {
         self.acknowledged.encode(&mut output);
         write_varint(&mut output, self.transcript_offset);
         write_varint(&mut output, self.redaction_offset);
+        write_varint(&mut output, self.blob_loss_count);
+        write_varint(&mut output, self.blob_recovery_count);
         output
     }
 
@@ -79,6 +85,8 @@ impl SyncState {
             acknowledged: Cursor::decode(reader)?,
             transcript_offset: reader.read_varint()?,
             redaction_offset: reader.read_varint()?,
+            blob_loss_count: reader.read_varint()?,
+            blob_recovery_count: reader.read_varint()?,
         };
         reader.expect_end().map(|()| state)
     }
@@ -100,6 +108,8 @@ impl SyncState {
         self.acknowledged.advance_to(other.acknowledged);
         self.transcript_offset = self.transcript_offset.max(other.transcript_offset);
         self.redaction_offset = self.redaction_offset.max(other.redaction_offset);
+        self.blob_loss_count = self.blob_loss_count.max(other.blob_loss_count);
+        self.blob_recovery_count = self.blob_recovery_count.max(other.blob_recovery_count);
         true
     }
 

@@ -425,3 +425,27 @@ fn format_1_blobs_migrate_across_failovers_while_a_replica_waits() {
         );
     }
 }
+
+#[test]
+fn lost_blob_reaches_a_replica_that_synced_before_it_was_restored() {
+    let (mut world, content) = (World::new(), generate_bytes(100));
+    let (author, id) = (
+        add_file(&mut world, THREAD, &content),
+        BlobId::compute(&content),
+    );
+    world.sync_replica(author).unwrap();
+    let (mut shards, mut batch) = (world.nodes[0].shards.clone(), WriteBatch::default());
+    batch.delete_range("B", "C");
+    (0..SHARD_COUNT).for_each(|shard| shards.apply(shard, &batch));
+    world.restore_backup(&shards);
+    let reader = world.add_replica();
+    assert_eq!(sync_and_read(&mut world, reader, id), None);
+    let restarted_reader = world.copy_replica(reader);
+    world.sync_replica(author).unwrap();
+    for replica in [reader, restarted_reader] {
+        assert_eq!(
+            sync_and_read(&mut world, replica, id),
+            Some(content.clone())
+        );
+    }
+}

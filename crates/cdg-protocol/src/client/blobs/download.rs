@@ -45,6 +45,8 @@ pub struct BlobDownload {
     /// Blobs that the cluster lacked, and that are requested again after its migration.
     absent: Vec<BlobId>,
     completed: Vec<(BlobId, Option<Bytes>)>,
+    /// Whether a blob was skipped because the cluster lacks it.
+    pub has_lost_blob: bool,
 }
 
 impl BlobDownload {
@@ -186,7 +188,10 @@ impl BlobDownload {
         match result {
             BlobResult::Erased => self.complete_blob(id, None),
             // Only a forced recovery causes this, and it must not stall the thread.
-            BlobResult::Missing { .. } if blob.is_absence_final => drop(self.missing.remove(&id)),
+            BlobResult::Missing { .. } if blob.is_absence_final => {
+                self.missing.remove(&id);
+                self.has_lost_blob = true;
+            }
             BlobResult::Missing { .. } => {
                 self.operations.extend(
                     self.absent
