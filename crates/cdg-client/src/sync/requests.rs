@@ -49,9 +49,20 @@ impl RequestClient {
         prefix: &str,
         limit: usize,
     ) -> Result<Vec<ThreadSummary>, SyncError> {
+        self.filter_threads(prefix, "", limit, |_| true)
+    }
+
+    /// As [`Self::list_threads`], for the threads after the name `after` that `is_selected`.
+    pub fn filter_threads(
+        &mut self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+        is_selected: impl Fn(&ThreadSummary) -> bool,
+    ) -> Result<Vec<ThreadSummary>, SyncError> {
         let mut summaries: Vec<ThreadSummary> = Vec::new();
         // The first response tells the shard count.
-        let (mut cursors, mut started_shard_count) = (vec![(0, String::new())], 1);
+        let (mut cursors, mut started_shard_count) = (vec![(0, after.to_owned())], 1);
         while !cursors.is_empty() {
             let (shards, requests): (Vec<_>, Vec<_>) = cursors
                 .drain(..)
@@ -75,10 +86,11 @@ impl RequestClient {
                 else {
                     return Err(SyncError::from_protocol_violation("expected a thread list"));
                 };
-                summaries.extend(threads);
+                summaries.extend(threads.into_iter().filter(&is_selected));
                 cursors.extend((!next_after.is_empty()).then_some((shard, next_after)));
-                cursors
-                    .extend((started_shard_count..shard_count).map(|shard| (shard, String::new())));
+                cursors.extend(
+                    (started_shard_count..shard_count).map(|shard| (shard, after.to_owned())),
+                );
                 started_shard_count = shard_count;
             }
             summaries.sort_by(|left, right| left.name.cmp(&right.name));

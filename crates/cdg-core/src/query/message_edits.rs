@@ -30,6 +30,20 @@ impl<S: Source> Document<S> {
         message: DeltaId,
         unit: Unit,
     ) -> Result<Vec<MessageEdit>> {
+        let mut edits = self.list_message_edit_versions(version, message)?;
+        for edit in &mut edits {
+            edit.files = self.diff_versions(&edit.from, &edit.to, unit)?;
+        }
+        edits.retain(|edit| !edit.files.is_empty());
+        Ok(edits)
+    }
+
+    /// As [`Self::list_message_edits`], with empty `files`. It merges no text.
+    pub fn list_message_edit_versions(
+        &mut self,
+        version: &[DeltaId],
+        message: DeltaId,
+    ) -> Result<Vec<MessageEdit>> {
         self.index.check_message(message)?;
         let clock = self.get_clock(version)?;
         let records = self
@@ -81,10 +95,6 @@ impl<S: Source> Document<S> {
                 }),
             }
         }
-        for edit in &mut edits {
-            edit.files = self.diff_versions(&edit.from, &edit.to, unit)?;
-        }
-        edits.retain(|edit| !edit.files.is_empty());
         edits.sort_by_cached_key(|edit| self.index.get_order_key(edit.to[0]));
         Ok(edits)
     }

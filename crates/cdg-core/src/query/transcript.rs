@@ -140,6 +140,15 @@ impl<S: Source> Document<S> {
         Ok(self.load_message(message, None)?.0)
     }
 
+    /// Returns `message` with the chunks of `version`. A cause need not be an ancestor of its edit, so
+    /// a message outside `version` has the chunks of all branches.
+    pub fn get_message_at(&mut self, version: &[DeltaId], message: DeltaId) -> Result<Message> {
+        self.index.check_message(message)?;
+        let clock = self.get_clock(version)?;
+        let scope = self.index.graph.includes(clock, message).then_some(clock);
+        Ok(self.load_message(message, scope)?.0)
+    }
+
     /// Returns `message`, then its parent, and so on.
     pub fn list_message_chain(&mut self, message: DeltaId) -> Result<Vec<Message>> {
         let mut chain = vec![self.get_message(message)?];
@@ -182,11 +191,20 @@ impl<S: Source> Document<S> {
     /// Lists the IDs of all messages of `version`, by causal depth and ID. It reads no text, so it
     /// includes the repeated messages that [`Self::list_messages`] hides.
     pub fn list_message_ids(&mut self, version: &[DeltaId]) -> Result<Vec<DeltaId>> {
+        self.list_later_message_ids(version, None, usize::MAX)
+    }
+
+    /// As [`Self::list_message_ids`], for up to `limit` messages after the delta `after`.
+    pub fn list_later_message_ids(
+        &mut self,
+        version: &[DeltaId],
+        after: Option<DeltaId>,
+        limit: usize,
+    ) -> Result<Vec<DeltaId>> {
         let clock = self.get_clock(version)?;
-        Ok(self
-            .index
-            .list_transcript(clock, Clock::default(), None)
-            .collect())
+        after.map_or(Ok(()), |after| self.index.check_delta(after))?;
+        let ids = self.index.list_transcript(clock, Clock::default(), after);
+        Ok(ids.take(limit).collect())
     }
 
     /// As [`Self::list_message_ids`], for up to `limit` messages before the delta `before`, latest first.

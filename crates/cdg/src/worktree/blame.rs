@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cdg_client::Document;
+use cdg_client::{Authorship, Document};
 use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{Line, LinkArguments, Location, list_lines};
-use super::messages::{Authorship, MAX_PREVIEW_LINE_LENGTH, MessageView};
+use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, truncate_text};
 
 #[derive(clap::Args)]

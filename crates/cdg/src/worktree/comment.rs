@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use cdg_client::Authorship;
 use cdg_core::Unit;
 use cdg_graph::DeltaId;
 use cdg_worktree::{Worktree, is_within_path};
@@ -10,7 +11,6 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{Location, list_lines, locate_offset};
-use super::messages::Authorship;
 use super::output::{FormatArguments, Style};
 
 #[derive(clap::Args)]
@@ -100,7 +100,11 @@ fn print_comments(
                 offset: comment.offset,
                 length: comment.length,
                 text: comment.text,
-                authorship: Authorship::load(worktree, comment.comment, comment.author)?,
+                authorship: Authorship::read(
+                    worktree.get_store(),
+                    comment.comment,
+                    comment.author,
+                )?,
             });
         }
     }

@@ -1,11 +1,9 @@
 //! Shows messages and their authors.
 
-use std::fmt;
 use std::io;
-use std::sync::Arc;
 
 use anyhow::Result;
-use cdg_client::{Document, Store};
+use cdg_client::{Authorship, Document, Store};
 use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
@@ -17,47 +15,6 @@ use super::output::{Printer, Style, format_count, format_time, truncate_text};
 const MAX_SUMMARY_LENGTH: usize = 100;
 const MAX_PREVIEW_LINE_COUNT: usize = 12;
 pub const MAX_PREVIEW_LINE_LENGTH: usize = 240;
-
-/// The author that a delta claims, and who really uploaded it.
-#[derive(Clone, Serialize)]
-pub struct Authorship {
-    author: Arc<str>,
-    /// The authenticated uploader, if that is someone else.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    relayed_by: Option<String>,
-}
-
-impl Authorship {
-    pub fn load(worktree: &Worktree, delta: DeltaId, author: Arc<str>) -> Result<Self> {
-        Self::read(worktree.get_store(), delta, author)
-    }
-
-    pub fn read(store: &Store, delta: DeltaId, author: Arc<str>) -> Result<Self> {
-        let uploader = store.get_uploader(delta)?;
-        Ok(Self {
-            relayed_by: uploader.filter(|uploader| **uploader != *author),
-            author,
-        })
-    }
-}
-
-impl From<Arc<str>> for Authorship {
-    fn from(author: Arc<str>) -> Self {
-        Self {
-            author,
-            relayed_by: None,
-        }
-    }
-}
-
-impl fmt::Display for Authorship {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.relayed_by {
-            Some(uploader) => write!(formatter, "{} (relayed by {uploader})", self.author),
-            None => formatter.write_str(&self.author),
-        }
-    }
-}
 
 #[derive(Clone, Serialize)]
 pub struct MessageView {

@@ -1,0 +1,136 @@
+//! Who wrote a delta, and which edit first wrote a range of text. `cdg blame` and the viewer share this.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_core::CharacterSpan;
+use cdg_delta::{CharacterId, FileId, Origin, RunHeader};
+use cdg_graph::DeltaId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Document, Store, StoreError};
+
+/// The author that a delta claims, and who really uploaded it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Authorship {
+    author: Arc<str>,
+    /// The authenticated uploader, if that is someone else.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relayed_by: Option<String>,
+    /// The user who uploaded the delta again after a restore of the cluster.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restored_by: Option<String>,
+}
+
+impl Authorship {
+    pub fn read(store: &Store, delta: DeltaId, author: Arc<str>) -> Result<Self, StoreError> {
+        let uploader = store.get_uploader(delta)?;
+        Ok(Self {
+            relayed_by: uploader.filter(|uploader| **uploader != *author),
+            restored_by: store.get_restorer(delta)?,
+            author,
+        })
+    }
+}
+
+impl From<Arc<str>> for Authorship {
+    fn from(author: Arc<str>) -> Self {
+        Self {
+            author,
+            relayed_by: None,
+            restored_by: None,
+        }
+    }
+}
+
+impl fmt::Display for Authorship {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.author)?;
+        for (verb, user) in [
+            ("relayed", &self.relayed_by),
+            ("restored", &self.restored_by),
+        ] {
+            if let Some(user) = user {
+                write!(formatter, " ({verb} by {user})")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Consecutive characters of one delta. The offset and the length count Unicode scalar values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TracedSpan {
+    pub offset: u64,
+    pub length: u64,
+    /// Where the characters were first written. It always names its thread.
+    pub origin: Origin,
+}
+
+impl TracedSpan {
+    pub fn get_thread(&self) -> &Arc<str> {
+        self.origin
+            .thread
+            .as_ref()
+            .expect("a traced origin names its thread")
+    }
+}
+
+/// Gives each of the `characters` of `file` the origin that its delta stores, or else that delta.
+pub fn trace_stored_origins(
+    document: &mut Document,
+    file: FileId,
+    characters: &[CharacterSpan],
+) -> cdg_core::Result<Vec<TracedSpan>> {
+    let thread = Arc::<str>::from(document.get_source().get_thread());
+    let (mut spans, mut last_header) = (Vec::new(), None::<RunHeader>);
+    for span in characters {
+        let delta = span.character.delta;
+        let has_delta = |header: &RunHeader| (header.id..=header.get_last_id()).contains(&delta);
+        let header = match last_header.take().filter(has_delta) {
+            Some(header) => header,
+            None => document.get_run_structure(delta)?,
+        };
+        let (message, certainty, attribution) = document.get_cause(delta)?;
+        let stored = attribution.and_then(|attribution| attribution.origin.clone());
+        let mut origin = stored.unwrap_or_else(|| Origin {
+            thread: None,
+            file,
+            character: CharacterId { delta, offset: 0 },
+            message,
+            author: header.author.clone(),
+            certainty,
+        });
+        origin.character.offset = (origin.character.offset).saturating_add(span.character.offset);
+        origin.thread.get_or_insert_with(|| thread.clone());
+        spans.push(TracedSpan {
+            offset: span.offset,
+            length: span.length,
+            origin,
+        });
+        last_header = Some(header);
+    }
+    Ok(spans)
+}
+
+/// Returns the span that was written last, of the ascending `spans` that overlap `range`. `imports`
+/// are those of the version that was traced.
+pub fn find_newest_span<'a>(
+    document: &Document,
+    imports: &[DeltaId],
+    spans: &'a [TracedSpan],
+    range: Range<u64>,
+) -> Option<&'a TracedSpan> {
+    let first_index = spans.partition_point(|span| span.offset + span.length <= range.start);
+    let spans = spans[first_index..].iter();
+    // Another thread's edit is newer than the rest of the import, and older than this thread's edits.
+    spans
+        .take_while(|span| span.offset < range.end)
+        .max_by_key(|span| {
+            let delta = span.origin.character.delta;
+            let is_local = **span.get_thread() == *document.get_source().get_thread();
+            let depth = is_local.then(|| document.get_graph().get_depth(delta));
+            (!imports.contains(&delta), depth, delta)
+        })
+}
