@@ -56,3 +56,4 @@ have named. The host compares uploads with a hash of the text instead.
 | Only queued uploads need to count against the node's memory | The overload test: 20 sessions each had one upload inside a validation job | A step counts until it ends |
 | A job's snapshot and the redactions that it was given agree | Reading the code: a rewrite can commit between the two, and an equal duplicate then looks different | Compare again if a redaction committed meanwhile |
 | Tests may redact any range of a keystroke | The random test: a range past the end of its delta reaches the next one once they are joined | A range must lie within its delta, as the writers already ensure |
+| An offset names an entry until it is sent | 4 of 20,000 simulator seeds: a rewrite divided a requested entry, and only its last part was sent | A request keeps ranges of offsets |

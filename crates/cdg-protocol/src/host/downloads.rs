@@ -115,7 +115,12 @@ impl Host {
         let run = move |log: &mut LogReader<'_>| {
             let mut offsets = Vec::new();
             log.find_entries(&locator, |_, entry| {
-                offsets.extend(entry.chunk.has_transcript.then_some(entry.end.offset - 1));
+                offsets.extend(
+                    entry
+                        .chunk
+                        .has_transcript
+                        .then_some(entry.start.offset..entry.end.offset),
+                );
                 Ok(true)
             })?;
             Ok(offsets)

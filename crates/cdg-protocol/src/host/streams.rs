@@ -52,7 +52,8 @@ pub(super) struct DownloadState {
     pub is_scheduled: bool,
     /// Whether a request for deltas is unanswered, and the offsets of its entries once they are known.
     pub has_request: bool,
-    pub requested_entries: VecDeque<u64>,
+    /// These are ranges because a rewrite may divide an entry before it is sent.
+    pub requested_entries: VecDeque<Range<u64>>,
     own_ranges: VecDeque<OwnRange>,
     pub read_result: ReadResult,
     pub source: DownloadSource,
@@ -174,7 +175,7 @@ impl SessionContext<'_> {
         let download = &self.session.download;
         let next = match download.requested_entries.front() {
             _ if self.session.is_opening() => return None,
-            Some(&offset) => (Stream::Requested, offset),
+            Some(offsets) => (Stream::Requested, offsets.start),
             None if download.delivery == Delivery::Paused => return None,
             None => [Stream::Entries, Stream::Transcripts]
                 .into_iter()
@@ -339,11 +340,11 @@ impl SessionContext<'_> {
                 }
             }
             Stream::Requested => {
-                while download
-                    .requested_entries
-                    .pop_front_if(|offset| *offset < end.offset)
-                    .is_some()
-                {}
+                let requested = &mut download.requested_entries;
+                while (requested.pop_front_if(|offsets| offsets.end <= end.offset)).is_some() {}
+                if let Some(offsets) = requested.front_mut() {
+                    offsets.start = offsets.start.max(end.offset);
+                }
                 ItemHeader::Requested
             }
             Stream::Entries => {

@@ -8,13 +8,16 @@ use cdg_protocol::wire::{
     BLOB_PIECE_BYTES, BlobOperation, BlobPiece, ClientFrame, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
     OpenRequest, Request, ServerFrame,
 };
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, wait_until};
 use serde_json::json;
 
 use crate::raw_connection::{
     RawConnection, encode_frame, encode_frame_length, encode_message_upload,
 };
-use crate::support::{BINARY, Client, THREAD, download_messages, generate_text, upload_message};
+use crate::support::{
+    BINARY, Client, THREAD, create_command, download_messages, generate_text, start_cluster,
+    upload_message,
+};
 
 const MEMORY_CAP_BYTES: u64 = 1 << 30;
 
@@ -236,4 +239,52 @@ fn excess_frame_rate_is_asked_to_retry() {
         "{refusal}"
     );
     check_node_still_serves(&cluster);
+}
+
+#[test]
+fn redaction_of_many_large_entries_survives_the_loss_of_its_host() {
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    let mut client = Client::start(&endpoint, THREAD);
+    for _ in 0..24 {
+        client.append_message(&format!("hunter2-secret {}", generate_text(500_000)));
+    }
+    client.sync_thread().unwrap();
+    let arguments = "redact --text=hunter2-secret --store";
+    run_command(create_command(&endpoint, arguments).arg(client.store.path())).unwrap();
+    cluster
+        .kill_node(cluster.find_host(THREAD).unwrap())
+        .unwrap();
+
+    let messages = download_messages(&endpoint, THREAD);
+    assert!(messages == client.list_messages() && messages.len() == 24);
+    assert!(!messages.iter().any(|text| text.contains("hunter2")));
+}
+
+#[test]
+fn processes_that_share_a_store_download_a_thread_once() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let mut author = Client::start(&cluster.get_endpoint(), THREAD);
+    for _ in 0..60 {
+        author.append_message(&generate_text(500_000));
+    }
+    let thread_bytes = author.sync_thread().unwrap()["bytes_sent"]
+        .as_u64()
+        .unwrap();
+    let processes = [(); 6].map(|()| cluster.start_replica("shared", THREAD).unwrap());
+    let syncs = processes.map(|mut process| {
+        std::thread::spawn(move || {
+            let report = process
+                .call("sync", json!({"timeout_ms": 100_000}))
+                .unwrap();
+            let status = process.call("get_status", json!({})).unwrap();
+            assert_eq!(status["pending_transcript_bytes"], 0, "{status}");
+            report["bytes_received"].as_u64().unwrap()
+        })
+    });
+    let received_bytes = syncs.map(|sync| sync.join().unwrap());
+    assert!(
+        received_bytes.iter().sum::<u64>() < 2 * thread_bytes,
+        "{received_bytes:?} for {thread_bytes} bytes"
+    );
 }
