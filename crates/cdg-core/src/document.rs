@@ -30,7 +30,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            memory_budget_bytes: 256 << 20,
+            memory_budget_bytes: 320 << 20,
             is_parallel: true,
             snapshot_interval: 1024,
             reads_snapshots: true,

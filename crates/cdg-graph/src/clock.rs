@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use crate::labels::{Label, LabelArena};
+use crate::labels::{ActorSet, Label, LabelArena};
 
 /// The first `count` deltas of the actor with the number `actor`.
 #[derive(
@@ -105,15 +105,23 @@ impl Clock {
         }
     }
 
-    /// Calls `visit(actor, from_count, to_count)` once for each actor whose counts differ.
+    /// Calls `visit(actor, from_count, to_count)` once for each actor whose counts differ. Actors
+    /// outside `filter` may be omitted.
     #[inline]
-    pub(crate) fn diff(self, labels: &LabelArena, to: Self, mut visit: impl FnMut(u32, u32, u32)) {
+    pub(crate) fn diff(
+        self,
+        labels: &LabelArena,
+        to: Self,
+        filter: Option<&ActorSet>,
+        mut visit: impl FnMut(u32, u32, u32),
+    ) {
         let actors = [self.own.actor, self.peer.actor, to.own.actor, to.peer.actor];
         if self.label != to.label {
             labels.diff_labels(
                 self.label,
                 to.label,
                 0,
+                filter,
                 &mut |actor, from_count, to_count| {
                     if actors.iter().all(|&other| other != actor) {
                         visit(actor, from_count, to_count);

@@ -49,6 +49,29 @@ impl Default for LabelArena {
     }
 }
 
+/// Some actors of one graph. It lets a difference of two versions skip all others.
+#[derive(Default)]
+pub struct ActorSet {
+    /// One bit for each slot of each lowest node of a label.
+    masks: Vec<u16>,
+}
+
+impl ActorSet {
+    pub(crate) fn insert(&mut self, actor: u32) {
+        let index = actor as usize / RADIX;
+        self.masks.resize(self.masks.len().max(index + 1), 0);
+        self.masks[index] |= 1 << get_slot(actor, 0);
+    }
+
+    #[inline]
+    fn get_mask(&self, first_actor: u32) -> u16 {
+        self.masks
+            .get(first_actor as usize / RADIX)
+            .copied()
+            .unwrap_or(0)
+    }
+}
+
 fn get_slot(actor: u32, height: u32) -> usize {
     (actor >> (height * RADIX_BITS)) as usize % RADIX
 }
@@ -181,15 +204,23 @@ impl LabelArena {
         Label(index | height)
     }
 
-    /// Calls `visit(actor, from_count, to_count)` for each actor whose counts differ.
+    /// Calls `visit(actor, from_count, to_count)` for each actor whose counts differ, or only for
+    /// those in `filter`.
     pub fn diff_labels(
         &self,
         from: Label,
         to: Label,
         first_actor: u32,
+        filter: Option<&ActorSet>,
         visit: &mut impl FnMut(u32, u32, u32),
     ) {
         let height = from.get_height().max(to.get_height());
+        let filter_mask = filter
+            .filter(|_| height == 0)
+            .map_or(u16::MAX, |set| set.get_mask(first_actor));
+        if filter_mask == 0 {
+            return;
+        }
         let (from, to) = (
             self.get_children(from, height),
             self.get_children(to, height),
@@ -197,6 +228,7 @@ impl LabelArena {
         let mut mask = (0..RADIX).fold(0u32, |mask, slot| {
             mask | u32::from(from[slot] != to[slot]) << slot
         });
+        mask &= u32::from(filter_mask);
         while mask != 0 {
             let slot = mask.trailing_zeros();
             mask &= mask - 1;
@@ -205,7 +237,7 @@ impl LabelArena {
             if height == 0 {
                 visit(actor, from.0, to.0);
             } else {
-                self.diff_labels(from, to, actor, visit);
+                self.diff_labels(from, to, actor, filter, visit);
             }
         }
     }

@@ -9,5 +9,6 @@ mod replay_order;
 
 pub use clock::Clock;
 pub use frontier::Frontier;
-pub use graph::{Arrival, Graph, GraphError};
+pub use graph::{Graph, GraphError};
 pub use id::{ActorId, DeltaId, ParseIdError};
+pub use labels::ActorSet;

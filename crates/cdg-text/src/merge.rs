@@ -4,6 +4,9 @@
 //! *live* path then edits the tree in place. That is the fastest way while few branches are
 //! concurrent, but each merged branch splits the text that the next one sees into more pieces. So
 //! [`crate::bulk`] takes the layers of the history in which many branches are concurrent.
+//!
+//! During a download, a layer stays open and resolves the forks in rounds as they arrive. The first
+//! read writes it to the tree.
 
 use cdg_graph::Graph;
 
@@ -18,6 +21,12 @@ use crate::{Result, Weave};
 const PACKED_PIECES_PER_EDIT: usize = if cfg!(test) { 200 } else { 32 };
 const MIN_BULK_EDIT_COUNT: usize = if cfg!(test) { 2 } else { 256 };
 
+/// Each round of resolution sweeps over the tree's versions, so it waits for one edit for this many pieces.
+const PIECES_PER_PREPARED_EDIT: usize = if cfg!(test) { 50 } else { 10 };
+/// Longer segments are only composed in advance. Resolving them takes a small part of their time, and
+/// the expanded tree would double their memory.
+const MAX_RESOLVED_MEAN_EDIT_COUNT: usize = 64;
+
 /// The buffers of a merge.
 #[derive(Default)]
 struct Merger {
@@ -28,49 +37,100 @@ struct Merger {
 impl Weave {
     #[inline]
     pub(crate) fn merge_queue(&mut self, graph: &Graph) -> Result<()> {
-        if self.queue.segments.is_empty() {
-            return Ok(());
+        if self.has_unmerged_runs() {
+            self.extend_open_layer(graph)?;
+            self.merge_layers(graph, self.plan_queue(graph))?;
+            self.close_layer();
         }
-        let queue = std::mem::take(&mut self.queue);
-        let is_wide = queue.get_actor_count() > MIN_LAYER_WIDTH as usize;
-        self.merge_segments(graph, queue.segments, is_wide)
+        Ok(())
     }
 
-    fn merge_segments(
-        &mut self,
-        graph: &Graph,
-        mut segments: Vec<Segment>,
-        is_wide: bool,
-    ) -> Result<()> {
-        let mut merger = Merger::default();
-        let mut order = Vec::from_iter(0..segments.len() as u32);
-        graph.sort_for_replay(&mut order, |&index| segments[index as usize].parent_clock);
-        let is_planned = is_wide && self.is_worth_packing(&segments, &order);
-        let layers = if is_planned {
-            plan_layers(graph, &segments, order)
-        } else {
-            vec![(order, false)]
-        };
-        let is_split = layers.len() > 1;
-        for (mut indexes, is_wide) in layers {
-            if is_split {
-                indexes.sort_unstable();
-                graph.sort_for_replay(&mut indexes, |&index| segments[index as usize].parent_clock);
+    /// Does the part of merging the queued runs that later runs do not affect.
+    pub fn prepare_merge(&mut self, graph: &Graph) -> Result<()> {
+        let edit_count = self.queue.edit_count;
+        let piece_count = self.tree.estimate_packing_cost() + self.tree.get_packed_piece_count();
+        let min_edit_count = MIN_BULK_EDIT_COUNT.max(piece_count / PIECES_PER_PREPARED_EDIT);
+        if edit_count > self.queue.segments.len() * MAX_RESOLVED_MEAN_EDIT_COUNT
+            && self.layer.is_none()
+        {
+            self.queue.prepare_patches();
+        } else if edit_count >= min_edit_count && self.layer.is_some() {
+            self.extend_open_layer(graph)?;
+        } else if edit_count >= min_edit_count.max(2 * self.queue.planned_edit_count) {
+            // Without a bulk layer, these may be the first few forks of a storm, which must not be merged in place.
+            self.queue.planned_edit_count = edit_count;
+            let layers = self.plan_queue(graph);
+            if layers.iter().any(|(_, is_bulk)| *is_bulk) {
+                self.merge_layers(graph, layers)?;
             }
-            if is_wide && self.is_worth_packing(&segments, &indexes) {
-                let mut layer = Layer::new(&mut self.tree);
-                for index in indexes {
-                    self.resolve_segment(
-                        graph,
-                        &mut segments[index as usize],
-                        &mut merger,
-                        &mut layer,
-                    )?;
-                }
-                layer.write_tree(&mut self.tree);
-            } else {
-                for index in indexes {
-                    self.apply_segment(graph, &mut segments[index as usize], &mut merger)?;
+        }
+        Ok(())
+    }
+
+    fn close_layer(&mut self) {
+        if let Some(layer) = self.layer.take() {
+            layer.write_tree(&mut self.tree);
+        }
+    }
+
+    fn sort_segments(&self, graph: &Graph, indexes: &mut [u32]) {
+        graph.sort_for_replay(indexes, |&index| {
+            self.queue.segments[index as usize].parent_clock
+        });
+    }
+
+    /// Moves queued segments to the open layer, until that closes.
+    fn extend_open_layer(&mut self, graph: &Graph) -> Result<()> {
+        if self.layer.is_none() {
+            return Ok(());
+        }
+        let mut order = Vec::from_iter(0..self.queue.segments.len() as u32);
+        self.sort_segments(graph, &mut order);
+        let (mut segments, mut merger) =
+            (std::mem::take(&mut self.queue).segments, Merger::default());
+        for index in order {
+            self.try_resolve_segment(graph, &mut segments[index as usize], &mut merger, false)?;
+        }
+        let remaining_runs = segments.into_iter().flat_map(|segment| segment.runs);
+        remaining_runs.for_each(|run| self.queue.push_run(graph, run));
+        Ok(())
+    }
+
+    /// Lists the indexes of the queued segments in the order of their merge, in layers. Each layer comes
+    /// with whether it is merged in bulk.
+    fn plan_queue(&self, graph: &Graph) -> Vec<(Vec<u32>, bool)> {
+        let mut order = Vec::from_iter(0..self.queue.segments.len() as u32);
+        self.sort_segments(graph, &mut order);
+        if self.queue.get_actor_count() <= MIN_LAYER_WIDTH as usize
+            || !self.is_worth_packing(&order)
+        {
+            return vec![(order, false)];
+        }
+        let mut layers = plan_layers(graph, &self.queue.segments, order, |indexes| {
+            self.is_worth_packing(indexes)
+        });
+        if layers.len() > 1 {
+            for (indexes, _) in &mut layers {
+                indexes.sort_unstable();
+                self.sort_segments(graph, indexes);
+            }
+        }
+        layers
+    }
+
+    /// Merges the whole queue. The last bulk layer may stay open.
+    fn merge_layers(&mut self, graph: &Graph, layers: Vec<(Vec<u32>, bool)>) -> Result<()> {
+        let (mut segments, mut merger) =
+            (std::mem::take(&mut self.queue).segments, Merger::default());
+        for (indexes, is_bulk) in layers {
+            if is_bulk {
+                self.close_layer();
+                self.layer = Some(Box::new(Layer::new(&mut self.tree)));
+            }
+            for index in indexes {
+                let segment = &mut segments[index as usize];
+                if !self.try_resolve_segment(graph, segment, &mut merger, is_bulk)? {
+                    self.apply_segment(graph, segment, &mut merger)?;
                 }
             }
         }
@@ -78,10 +138,10 @@ impl Weave {
     }
 
     /// Returns whether the segments at `indexes` justify a bulk merge, which packs the whole tree.
-    fn is_worth_packing(&self, segments: &[Segment], indexes: &[u32]) -> bool {
+    fn is_worth_packing(&self, indexes: &[u32]) -> bool {
         let edit_count: usize = indexes
             .iter()
-            .map(|&index| segments[index as usize].edit_count as usize)
+            .map(|&index| self.queue.segments[index as usize].edit_count as usize)
             .sum();
         edit_count >= MIN_BULK_EDIT_COUNT
             && edit_count * PACKED_PIECES_PER_EDIT >= self.tree.estimate_packing_cost()
@@ -105,22 +165,35 @@ impl Weave {
         Ok(content_start)
     }
 
-    fn resolve_segment(
+    /// Adds `segment` to the open layer, if there is one, and returns whether it did. Unless the segment
+    /// `is_planned` for that layer, too many ancestors in it close the layer instead.
+    #[inline]
+    fn try_resolve_segment(
         &mut self,
         graph: &Graph,
         segment: &mut Segment,
         merger: &mut Merger,
-        layer: &mut Layer,
-    ) -> Result<()> {
+        is_planned: bool,
+    ) -> Result<bool> {
+        let Some(mut layer) = self.layer.take() else {
+            return Ok(false);
+        };
+        layer.select_version(&mut self.tree, graph, segment.parent_clock)?;
+        if !is_planned && !layer.has_few_ancestors() {
+            layer.write_tree(&mut self.tree);
+            return Ok(false);
+        }
         let start = segment.get_id();
         let length = (segment.get_end_sequence() - start.sequence) as u16;
-        let file_length = layer.select_version(&mut self.tree, graph, segment.parent_clock)?;
+        let file_length = layer.update_view(&mut self.tree);
         let origin = PatchOrigin {
             stretch: self.tree.stretches.add_stretch(Stretch { start, length }),
             first_index: 0,
             content_start: self.compose_segment(segment, file_length, merger)?,
         };
-        layer.add_patch(&mut self.tree, &mut merger.patch, origin, start.actor)
+        layer.add_patch(&mut self.tree, &mut merger.patch, origin, start.actor)?;
+        self.layer = Some(layer);
+        Ok(true)
     }
 
     fn apply_segment(

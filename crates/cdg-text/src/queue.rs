@@ -24,6 +24,18 @@ pub struct SpliceRun {
     pub body: RunBody,
 }
 
+impl SpliceRun {
+    #[inline]
+    pub(crate) fn count_characters(&self) -> u32 {
+        let text = self.body.get_text();
+        (if text.is_ascii() {
+            text.len()
+        } else {
+            text.chars().count()
+        }) as u32
+    }
+}
+
 /// Runs of one actor, between which it merged nothing. They fit in one stretch.
 pub struct Segment {
     pub runs: SmallVec<[SpliceRun; 1]>,
@@ -58,9 +70,13 @@ impl Segment {
 pub struct RunQueue {
     /// Ancestors first.
     pub segments: Vec<Segment>,
-    last_segments: FxHashMap<ActorId, u32>,
+    /// For each actor, its last segment, and a hint for finding its next run in the graph.
+    last_segments: FxHashMap<ActorId, (u32, u32)>,
     /// The segments before this index have not changed since the last preparation.
     prepared_count: usize,
+    pub edit_count: usize,
+    /// The edit count at which a plan last ended without a bulk layer.
+    pub planned_edit_count: usize,
     pub character_count: u32,
     pub byte_count: usize,
 }
@@ -71,17 +87,14 @@ impl RunQueue {
     }
 
     pub fn get_end_sequence(&self, actor: ActorId) -> Option<u32> {
-        Some(self.segments[*self.last_segments.get(&actor)? as usize].get_end_sequence())
+        Some(self.segments[self.last_segments.get(&actor)?.0 as usize].get_end_sequence())
     }
 
     #[inline]
     pub fn push_run(&mut self, graph: &Graph, run: SpliceRun) {
-        let parent_clock = graph
-            .get_parent_clock(run.id)
-            .expect("the graph has the run");
-        self.character_count += run.body.get_text().chars().count() as u32;
+        self.character_count += run.count_characters();
         if run.count <= MAX_STRETCH_LENGTH {
-            return self.push_short_run(parent_clock, run);
+            return self.push_short_run(graph, run);
         }
         let starts = (0..run.count).step_by(MAX_STRETCH_LENGTH as usize);
         let get_count = |start: u32| (run.count - start).min(MAX_STRETCH_LENGTH);
@@ -90,21 +103,25 @@ impl RunQueue {
             .zip(run.body.split_splices(starts.map(get_count)))
         {
             let (id, count) = (run.id.advance_by(start), get_count(start));
-            self.push_short_run(
-                parent_clock.advance_by(start),
-                SpliceRun { id, count, body },
-            );
+            self.push_short_run(graph, SpliceRun { id, count, body });
         }
     }
 
     #[inline]
-    fn push_short_run(&mut self, parent_clock: Clock, run: SpliceRun) {
+    fn push_short_run(&mut self, graph: &Graph, run: SpliceRun) {
         let (edit_count, text_bytes) = (
             run.body.get_edit_count().clamp(1, run.count as usize) as u32,
             run.body.get_text().len(),
         );
         self.byte_count += size_of::<Segment>() + RUN_OVERHEAD_BYTES + run.body.get_byte_count();
-        let index = self.last_segments.entry(run.id.actor).or_insert(u32::MAX);
+        self.edit_count += edit_count as usize;
+        let (index, hint) = self
+            .last_segments
+            .entry(run.id.actor)
+            .or_insert((u32::MAX, 0));
+        let parent_clock = graph
+            .get_parent_clock_near(run.id, hint)
+            .expect("the graph has the run");
         if let Some(segment) = self.segments.get_mut(*index as usize)
             && let distance = run.id.sequence - segment.get_id().sequence
             && segment.parent_clock.advance_by(distance) == parent_clock

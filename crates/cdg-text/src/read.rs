@@ -112,18 +112,6 @@ impl Weave {
         })
     }
 
-    /// As [`Self::visit_fragments`].
-    pub fn visit_changed_fragments(
-        &mut self,
-        graph: &Graph,
-        clock: Clock,
-        _base: Clock,
-        _is_boundary: impl Fn(Span) -> bool,
-        visit: impl FnMut(Fragment<'_>),
-    ) -> Result<()> {
-        self.visit_fragments(graph, clock, visit)
-    }
-
     /// Returns the changes that turn the text at `from` into the text at `to`.
     pub fn diff_versions(
         &mut self,

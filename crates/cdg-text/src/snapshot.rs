@@ -172,6 +172,7 @@ impl Weave {
             tree: PieceTree::from_blocks(blocks, stretches, storage),
             content: Content::from_pages(character_count, pages),
             queue: RunQueue::default(),
+            layer: None,
             invalid_deltas,
             delta_count,
             source_bytes,

@@ -4,7 +4,7 @@
 //! stretch, so it is one count for each, and testing a delta is one array load. Each stretch lists
 //! the leaves that it touched: those are the leaves to recount when its count changes.
 
-use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use cdg_graph::{ActorId, ActorSet, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -62,6 +62,9 @@ pub struct Stretches {
     pub counts: Vec<u16>,
     touches: Vec<SmallVec<[Touch; 2]>>,
     actors: FxHashMap<ActorId, ActorStretches>,
+    /// The keys of `actors`, except those in `new_actors`, which the graph may not know yet.
+    actor_set: ActorSet,
+    new_actors: SmallVec<[ActorId; 2]>,
     clock: Clock,
     /// The tree's other selection. `alternate_counts` is empty if there is none.
     alternate_counts: Vec<u16>,
@@ -136,11 +139,14 @@ impl Stretches {
         if !self.alternate_counts.is_empty() {
             self.alternate_counts.push(0);
         }
-        self.actors
+        let stretches = &mut self
+            .actors
             .entry(stretch.start.actor)
             .or_default()
-            .stretches
-            .push(number);
+            .stretches;
+        self.new_actors
+            .extend(stretches.is_empty().then_some(stretch.start.actor));
+        stretches.push(number);
         number
     }
 
@@ -259,11 +265,20 @@ impl Stretches {
                 update_actor(actor, graph.get_included_count(clock, id));
             }
         } else {
-            graph.diff_clocks(previous_clock, clock, |id, _, included_count| {
-                if let Some(actor) = self.actors.get_mut(&id) {
-                    update_actor(actor, included_count);
-                }
-            });
+            if !clock.is_near(previous_clock) {
+                self.new_actors
+                    .retain(|actor| !graph.add_to_set(&mut self.actor_set, *actor));
+            }
+            graph.diff_clocks_within(
+                previous_clock,
+                clock,
+                &self.actor_set,
+                |id, _, included_count| {
+                    if let Some(actor) = self.actors.get_mut(&id) {
+                        update_actor(actor, included_count);
+                    }
+                },
+            );
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 
+use crate::bulk::Layer;
 use crate::content::Content;
 use crate::queue::RunQueue;
 use crate::storage::Storage;
@@ -22,6 +23,8 @@ pub struct Weave {
     pub(crate) tree: PieceTree,
     pub(crate) content: Content,
     pub(crate) queue: RunQueue,
+    /// Resolved patches that are not in the tree yet. They precede `queue`.
+    pub(crate) layer: Option<Box<Layer>>,
     /// The first ID and the count of merged deltas that were out of range.
     pub(crate) invalid_deltas: Vec<(DeltaId, u32)>,
     pub(crate) delta_count: u64,
@@ -40,6 +43,7 @@ impl Weave {
             tree: PieceTree::with_base_text(content.get_length()),
             content,
             queue: RunQueue::default(),
+            layer: None,
             invalid_deltas: Vec::new(),
             delta_count: 0,
             source_bytes: 0,
@@ -55,9 +59,9 @@ impl Weave {
         self.queue.push_run(graph, run);
     }
 
-    /// Does the part of merging the queued runs that later runs do not affect.
-    pub fn prepare_merge(&mut self) {
-        self.queue.prepare_patches();
+    #[inline]
+    pub fn has_unmerged_runs(&self) -> bool {
+        !self.queue.segments.is_empty() || self.layer.is_some()
     }
 
     /// Returns the sequence number after the last delta of `actor` that the weave has.
@@ -107,6 +111,10 @@ impl Weave {
         self.tree.get_memory_bytes()
             + self.content.get_memory_bytes()
             + self.queue.byte_count
+            + self
+                .layer
+                .as_ref()
+                .map_or(0, |layer| layer.get_memory_bytes())
             + self.source_bytes
     }
 

@@ -219,7 +219,7 @@ impl ChunkCache {
             ranges,
         });
         self.chunks.insert(key, chunk.clone(), byte_count);
-        for evicted in self.chunks.evict_to(self.max_bytes) {
+        for evicted in self.chunks.evict_to(|_| self.max_bytes) {
             for range in &evicted.ranges {
                 if self.keys.get(&range.start) == Some(&evicted.key) {
                     self.keys.remove(&range.start);

@@ -68,20 +68,16 @@ impl<K: Ord + Copy, V> LruMap<K, V> {
         Some(&entry.value)
     }
 
-    pub fn get_oldest(&self) -> Option<&V> {
-        Some(&self.entries[self.keys_by_use.first_key_value()?.1].value)
-    }
-
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.entries.values().map(|entry| &entry.value)
     }
 
-    /// Removes and returns entries until the rest fit in `max_bytes` or only one is left.
-    pub fn evict_to(&mut self, max_bytes: usize) -> Vec<V> {
+    /// Removes and returns entries until only one is left, or all fit in the `get_budget` of the oldest.
+    pub fn evict_to(&mut self, get_budget: impl Fn(&V) -> usize) -> Vec<V> {
         let mut evicted = Vec::new();
-        while self.byte_count > max_bytes
-            && self.entries.len() > 1
+        while self.entries.len() > 1
             && let Some((_, &key)) = self.keys_by_use.first_key_value()
+            && self.byte_count > get_budget(&self.entries[&key].value)
         {
             evicted.extend(self.remove(key));
         }

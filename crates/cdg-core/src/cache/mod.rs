@@ -20,22 +20,22 @@ use crate::Options;
 /// The shares of [`Options::memory_budget_bytes`]. The rest is for the merge that is in progress.
 impl Options {
     fn get_chunk_budget(self) -> usize {
-        self.memory_budget_bytes / 16
+        self.memory_budget_bytes / 20
     }
 
     /// Returns the budget of merged files between reads.
     fn get_weave_budget(self) -> usize {
-        self.memory_budget_bytes / 16 * 5
+        self.memory_budget_bytes / 4
     }
 
     /// Returns the budget of files while runs wait for their merge, including those runs.
     fn get_replay_budget(self) -> usize {
-        self.memory_budget_bytes / 16 * 12
+        self.memory_budget_bytes / 20 * 17
     }
 
     /// Returns the size of the runs of one file that are merged together.
     fn get_step_bytes(self) -> usize {
-        self.memory_budget_bytes / 16 * 3
+        self.memory_budget_bytes / 8
     }
 }
 

@@ -238,7 +238,10 @@ impl<S: Source> Document<S> {
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs)?;
         for mut cached in weaves {
-            cached.weave.prepare_merge();
+            if cached.weave.prepare_merge(&self.index.graph).is_err() {
+                self.reject_snapshot(cached.file);
+                continue;
+            }
             let byte_count = cached.get_memory_bytes();
             self.weaves.insert(cached.file, cached, byte_count);
         }

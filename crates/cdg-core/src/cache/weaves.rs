@@ -219,12 +219,12 @@ impl<S: Source> Document<S> {
         })
     }
 
-    /// Caches `weaves`, and evicts the files that exceed the budget. Prepared runs raise the budget
-    /// until they are merged.
+    /// Caches `weaves`, and evicts the files that exceed the budget. Files that wait for their merge or
+    /// their snapshot may use the larger budget of a replay.
     pub(super) fn cache_weaves(&mut self, weaves: impl IntoIterator<Item = Box<CachedWeave>>) {
         let options = self.options;
         for mut cached in weaves {
-            if cached.get_memory_bytes() > options.get_weave_budget()
+            if cached.get_memory_bytes() > options.get_replay_budget() / 2
                 && self.spill_weave(&mut cached).is_err()
             {
                 continue;
@@ -232,13 +232,11 @@ impl<S: Source> Document<S> {
             let byte_count = cached.get_memory_bytes();
             self.weaves.insert(cached.file, cached, byte_count);
         }
-        let has_prepared_runs = self
-            .weaves
-            .get_oldest()
-            .is_some_and(|cached| cached.weave.get_queued_bytes() > 0);
-        let mut evicted = self.weaves.evict_to(match has_prepared_runs {
-            true => options.get_replay_budget(),
-            false => options.get_weave_budget(),
+        let mut evicted = self.weaves.evict_to(|cached| {
+            match cached.weave.has_unmerged_runs() || cached.needs_snapshot(options) {
+                true => options.get_replay_budget(),
+                false => options.get_weave_budget(),
+            }
         });
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.

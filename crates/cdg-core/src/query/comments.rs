@@ -98,7 +98,14 @@ impl FileReader<'_> {
 
     fn locate_comments(&mut self, is_file_hidden: bool) -> Result<CommentLocations> {
         let (graph, clock) = (&self.index.graph, self.clock);
-        let comments = Vec::from_iter(list_comment_ranges(self.index, self.state, clock));
+        let mut comments = Vec::from_iter(list_comment_ranges(self.index, self.state, clock));
+        let get_parents = |comment: &AnchoredRange| {
+            graph
+                .get_parent_clock(comment.delta)
+                .expect("the comment was ingested")
+        };
+        // Each comment selects its own version.
+        graph.sort_for_replay(&mut comments, get_parents);
         let ranges = AnchoredRange::map_ranges(&comments, self.get_weave(), graph, clock)?;
         let text = self.read_text()?;
         let (lines, mut locations, mut deleted) =
@@ -117,19 +124,14 @@ impl FileReader<'_> {
             }
         }
         for (comment, offset) in deleted {
-            let parents = graph
-                .get_parent_clock(comment.delta)
-                .expect("the comment was ingested");
-            let old_text = self.get_weave().read_text(graph, parents)?;
-            let characters = old_text
-                .chars()
-                .skip(comment.offset as usize)
-                .take(comment.length as usize);
+            let parents = get_parents(comment);
+            let old_range = comment.offset..comment.offset.saturating_add(comment.length);
+            let old_text = self.get_weave().read_range(graph, parents, old_range)?;
             locations.insert(
                 comment.delta,
                 CommentLocation {
                     range: offset..offset,
-                    deleted_text: Some(characters.collect()),
+                    deleted_text: Some(old_text),
                 },
             );
         }

@@ -54,11 +54,14 @@ impl FileReader<'_> {
         mut visit: impl FnMut(OriginSpan),
     ) -> Result<()> {
         let (index, state, clock) = (self.index, self.state, self.clock);
-        let splice_count = index
+        let slot_count = index
             .files
             .find_record(state.entry.file)
-            .map_or(0, |record| record.splice_count);
-        let mut causes = CauseCache::new(index, range.len().min(splice_count as usize));
+            .map_or(0, |record| {
+                2 * record.splice_runs.len()
+                    + (record.splice_count >> CauseCache::SEQUENCE_SHIFT) as usize
+            });
+        let mut causes = CauseCache::new(index, slot_count.min(range.len() / 16));
         let visit_span = std::convert::identity(
             #[inline(always)]
             |span: Span| {
@@ -118,17 +121,17 @@ struct CauseCache<'a> {
 }
 
 impl<'a> CauseCache<'a> {
-    const MAX_SLOT_COUNT: usize = 8192;
+    const MAX_SLOT_COUNT: usize = 1 << 15;
+    /// Deltas of one actor whose sequence numbers differ only below this bit share a slot.
+    const SEQUENCE_SHIFT: u32 = 7;
 
-    fn new(index: &'a Index, max_delta_count: usize) -> Self {
+    fn new(index: &'a Index, slot_count: usize) -> Self {
         let empty_slot = CachedCause {
             actor: ActorId(0),
             sequences: 0..0,
             message: DeltaId::new(ActorId(0), 0),
         };
-        let slot_count = (max_delta_count / 16)
-            .next_power_of_two()
-            .min(Self::MAX_SLOT_COUNT);
+        let slot_count = slot_count.next_power_of_two().min(Self::MAX_SLOT_COUNT);
         Self {
             index,
             slots: vec![empty_slot; slot_count],
@@ -139,7 +142,7 @@ impl<'a> CauseCache<'a> {
     #[inline]
     fn find_cause(&mut self, delta: DeltaId) -> (DeltaId, u32) {
         let hash = (delta.actor.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize
-            + (delta.sequence >> 9) as usize;
+            + (delta.sequence >> Self::SEQUENCE_SHIFT) as usize;
         let slot_index = hash & (self.slots.len() - 1);
         let slot = &mut self.slots[slot_index];
         if slot.actor != delta.actor || !slot.sequences.contains(&delta.sequence) {

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use self::append::LastMerge;
 use self::bounds::ActorBounds;
 use crate::clock::{Clock, Prefix};
-use crate::labels::{Label, LabelArena};
+use crate::labels::{ActorSet, Label, LabelArena};
 use crate::replay_order::GroupGraph;
 use crate::{ActorId, DeltaId, Frontier};
 
@@ -34,14 +34,6 @@ pub enum GraphError {
     OutOfOrder { id: DeltaId, expected: u32 },
     #[error("run {id} has the invalid delta count {count}")]
     InvalidCount { id: DeltaId, count: u32 },
-}
-
-/// The position of a delta's segment in this replica's order of arrival. Every ancestor outside the
-/// segment has a rank of at most `latest_parent_rank`.
-#[derive(Clone, Copy)]
-pub struct Arrival {
-    pub rank: u32,
-    pub latest_parent_rank: Option<u32>,
 }
 
 /// What the index knows about one delta.
@@ -296,12 +288,15 @@ impl Graph {
         Some(segment.get_clock(number, id.sequence))
     }
 
-    pub fn get_arrival(&self, id: DeltaId) -> Option<Arrival> {
-        let (_, segment) = self.find_segment(id)?;
-        Some(Arrival {
-            rank: segment.group,
-            latest_parent_rank: (segment.start_depth > 0).then_some(segment.latest_parent_group),
-        })
+    /// As [`Self::get_parent_clock`]. It takes constant time for ascending deltas of one actor, if the
+    /// caller keeps `hint` between them.
+    #[inline]
+    pub fn get_parent_clock_near(&self, id: DeltaId, hint: &mut u32) -> Option<Clock> {
+        let number = *self.actor_numbers.get(&id.actor)?;
+        let chain =
+            Some(&self.chains[number as usize]).filter(|chain| id.sequence < chain.length)?;
+        *hint = chain.find_segment_from(*hint as usize, id.sequence) as u32;
+        Some(chain.segments[*hint as usize].get_clock(number, id.sequence))
     }
 
     /// Reorders `items`, in which ancestors come first, so that neighbors have similar parents: branches
@@ -367,9 +362,35 @@ impl Graph {
     /// Calls `visit(actor, from_count, to_count)` once for each actor whose included counts differ.
     #[inline]
     pub fn diff_clocks(&self, from: Clock, to: Clock, mut visit: impl FnMut(ActorId, u32, u32)) {
-        from.diff(&self.labels, to, |actor, from_count, to_count| {
+        from.diff(&self.labels, to, None, |actor, from_count, to_count| {
             visit(self.chains[actor as usize].actor, from_count, to_count)
         });
+    }
+
+    /// As [`Self::diff_clocks`], but may omit the actors that are not in `actors`.
+    #[inline]
+    pub fn diff_clocks_within(
+        &self,
+        from: Clock,
+        to: Clock,
+        actors: &ActorSet,
+        mut visit: impl FnMut(ActorId, u32, u32),
+    ) {
+        from.diff(
+            &self.labels,
+            to,
+            Some(actors),
+            |actor, from_count, to_count| {
+                visit(self.chains[actor as usize].actor, from_count, to_count)
+            },
+        );
+    }
+
+    /// Adds `actor` to `actors`, and returns whether the graph knows it. Otherwise nothing changes.
+    pub fn add_to_set(&self, actors: &mut ActorSet, actor: ActorId) -> bool {
+        self.get_actor_number(actor)
+            .map(|number| actors.insert(number))
+            .is_some()
     }
 
     /// Drops each of `ids` that is an ancestor of another one. Unknown IDs are kept.

@@ -53,6 +53,16 @@ struct Subtree {
 }
 
 impl Subtree {
+    /// Orders the subtrees of one point. A deeper one belongs to the preceding character's own descendants.
+    #[inline]
+    fn get_sibling_key(&self, patches: &[ResolvedPatch]) -> impl Ord + use<> {
+        (
+            Reverse(self.root.right),
+            self.root.left,
+            patches[self.patch as usize].actor,
+        )
+    }
+
     /// Returns the point after the last character, which precedes those of the patch's next subtree.
     #[inline(always)]
     fn get_end_point(&self) -> Point {
@@ -131,6 +141,14 @@ impl Layer {
         layer
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        let piece_count = self.next_ordinal as usize - self.leaves.len() * LEAF_CAPACITY;
+        piece_count * size_of::<PatchPiece>()
+            + size_of_val(&self.patches[..])
+            + size_of_val(&self.subtrees[..])
+            + size_of_val(&self.deletions[..])
+    }
+
     #[inline(always)]
     fn create_tree_point(&mut self, tree: &PieceTree, position: Position, offset: u16) -> Point {
         let rank = tree.get_leaf_rank(position.leaf);
@@ -141,15 +159,11 @@ impl Layer {
 
 /// Sorts `subtrees` by point, and those of one point in Fugue order.
 fn sort_subtrees(subtrees: &mut Vec<Subtree>, patches: &[ResolvedPatch]) {
-    // At one point, a deeper subtree belongs to the preceding character's own descendants.
-    let get_key = |subtree: &Subtree| {
-        (
-            Reverse(subtree.root.right),
-            subtree.root.left,
-            patches[subtree.patch as usize].actor,
-        )
-    };
-    sort_by_point(subtrees, |subtree| subtree.point, get_key);
+    sort_by_point(
+        subtrees,
+        |subtree| subtree.point,
+        |subtree| subtree.get_sibling_key(patches),
+    );
 }
 
 /// Visits the tree and the sorted `subtrees` in document order, as ranges of points, each with the

@@ -11,7 +11,7 @@
 
 use std::ops::Range;
 
-use cdg_graph::Graph;
+use cdg_graph::{ActorSet, Graph};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -45,7 +45,9 @@ struct Ancestry {
 impl Ancestry {
     fn new(graph: &Graph, segments: &[Segment], order: &[u32]) -> Self {
         let mut actors = FxHashMap::<_, SmallVec<[(u32, u32); 2]>>::default();
+        let mut actor_set = ActorSet::default();
         for (id, index) in segments.iter().map(Segment::get_id).zip(0..) {
+            graph.add_to_set(&mut actor_set, id.actor);
             actors
                 .entry(id.actor)
                 .or_default()
@@ -55,7 +57,7 @@ impl Ancestry {
         let record_step = |&index: &u32| {
             let previous_clock =
                 std::mem::replace(&mut clock, segments[index as usize].parent_clock);
-            graph.diff_clocks(previous_clock, clock, |actor, from, to| {
+            graph.diff_clocks_within(previous_clock, clock, &actor_set, |actor, from, to| {
                 let Some(starts) = actors.get(&actor) else {
                     return;
                 };
@@ -140,8 +142,13 @@ fn measure_layer(nodes: &[Node], members: &[u32]) -> (u64, f64) {
 }
 
 /// Divides `order`, the indexes of `segments` in replay order, into layers. Each comes with whether
-/// it is suited to a bulk merge. A single layer keeps its order.
-pub fn plan_layers(graph: &Graph, segments: &[Segment], order: Vec<u32>) -> Vec<(Vec<u32>, bool)> {
+/// it is suited to a bulk merge, which requires `is_large`. A single layer keeps its order.
+pub fn plan_layers(
+    graph: &Graph,
+    segments: &[Segment],
+    order: Vec<u32>,
+    is_large: impl Fn(&[u32]) -> bool,
+) -> Vec<(Vec<u32>, bool)> {
     let ancestry = Ancestry::new(graph, segments, &order);
     let create_node = |segment: &Segment| Node {
         weight: segment.edit_count.into(),
@@ -194,7 +201,8 @@ pub fn plan_layers(graph: &Graph, segments: &[Segment], order: Vec<u32>) -> Vec<
     let mut plan = Vec::<(Vec<u32>, bool)>::new();
     for members in layers {
         let (descendant_count, width) = measure_layer(&nodes, &members);
-        let is_wide = width >= MIN_LAYER_WIDTH.into()
+        let is_wide = is_large(&members)
+            && width >= MIN_LAYER_WIDTH.into()
             && descendant_count <= MAX_MEAN_DESCENDANT_COUNT.max(width as u64);
         match plan.last_mut() {
             Some((previous, false)) if !is_wide => previous.extend(members),

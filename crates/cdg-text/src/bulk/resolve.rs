@@ -2,7 +2,7 @@
 
 use cdg_graph::ActorId;
 
-use super::view::{IN_TREE, ViewRange};
+use super::view::ViewRange;
 use super::{Deletion, Layer, Point, ResolvedPatch, Subtree, create_point};
 use crate::Result;
 use crate::patch::{Patch, PatchOrigin};
@@ -42,6 +42,15 @@ impl ViewCursor {
     }
 }
 
+/// Appends `item`. The lists of all files grow during a download, so they grow by less than usual.
+#[inline(always)]
+fn push_item<T>(items: &mut Vec<T>, item: T) {
+    if items.len() == items.capacity() {
+        items.reserve_exact(items.len() / 3 + 64);
+    }
+    items.push(item);
+}
+
 impl Layer {
     /// Adds `patch`, whose parents are the selected version, and takes its pieces.
     pub fn add_patch(
@@ -66,16 +75,20 @@ impl Layer {
             }
             let left = cursor.seek_offset(&self.view.ranges, change.offset);
             let Placement { point, root, .. } = self.place_subtree(tree, left, actor)?;
-            self.subtrees.push(Subtree {
-                point,
-                root,
-                root_index: change.index,
-                patch: self.patches.len() as u32,
-                first_ordinal: self.next_ordinal,
-                end_ordinal: self.next_ordinal + change.count,
-            });
+            push_item(
+                &mut self.subtrees,
+                Subtree {
+                    point,
+                    root,
+                    root_index: change.index,
+                    patch: self.patches.len() as u32,
+                    first_ordinal: self.next_ordinal,
+                    end_ordinal: self.next_ordinal + change.count,
+                },
+            );
             self.next_ordinal += change.count;
         }
+        std::mem::swap(&mut self.view.last_changes, &mut patch.changes);
         // A buffer with spare capacity is kept for the next patch.
         let is_exact = patch.pieces.len() == patch.pieces.capacity();
         self.patches.push(ResolvedPatch {
@@ -105,15 +118,18 @@ impl Layer {
             let range = cursor.seek_offset(&self.view.ranges, offsets.start);
             let (mut point, mut length) =
                 (range.start, range.length.min(offsets.end - offsets.start));
-            if range.subtree == IN_TREE {
+            if range.is_in_tree {
                 let (position, visible) = tree.seek_character(range.start as u32)?;
                 point = self.create_tree_point(tree, position, visible.start);
                 length = length.min((visible.end - visible.start).into());
             }
-            self.deletions.push(Deletion {
-                packed_range: point << 16 | u64::from(length),
-                stamp,
-            });
+            push_item(
+                &mut self.deletions,
+                Deletion {
+                    packed_range: point << 16 | u64::from(length),
+                    stamp,
+                },
+            );
             stamp = stamp.shift_by(length as u16);
             offsets.start += length;
         }
@@ -128,7 +144,7 @@ impl Layer {
         left: ViewRange,
         actor: ActorId,
     ) -> Result<Placement> {
-        let (mut gap_start, mut placement) = if left.subtree == IN_TREE {
+        let (mut gap_start, mut placement) = if left.is_in_tree {
             let (position, visible) = tree.seek_character(left.start as u32)?;
             let found = tree.find_insertion_point(position, visible.start + 1, actor)?;
             let [gap_start, point, gap_end] = [
@@ -146,10 +162,10 @@ impl Layer {
                 },
             )
         } else {
-            let (subtree, ordinal) = (
-                &self.view.subtrees[left.subtree as usize],
-                (left.start >> 16) as u32,
-            );
+            let ordinal = (left.start >> 16) as u32;
+            let subtree = &self.subtrees[self
+                .subtrees
+                .partition_point(|subtree| subtree.end_ordinal <= ordinal)];
             let mut pieces =
                 self.patches[subtree.patch as usize].list_pieces(subtree, ordinal..ordinal + 1);
             let depth = pieces.next().expect("the range has one piece").right_depth

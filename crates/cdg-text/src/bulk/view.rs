@@ -6,6 +6,7 @@ use cdg_graph::{Clock, Graph};
 
 use super::{Layer, Point, Subtree, create_point, sort_by_point, sort_subtrees, visit_ranges};
 use crate::Result;
+use crate::patch::Change;
 use crate::tree::{LEAF_CAPACITY, PieceTree, Position};
 
 /// Visible characters that are adjacent in the tree's selected version, or in one piece of a patch.
@@ -14,11 +15,16 @@ pub(super) struct ViewRange {
     /// The tree offset of the first character, or its point in a patch.
     pub start: u64,
     pub length: u32,
-    /// The index in [`View::subtrees`], or [`IN_TREE`].
-    pub subtree: u32,
+    pub is_in_tree: bool,
 }
 
-pub(super) const IN_TREE: u32 = u32::MAX;
+/// An open layer is closed once its views have passed its changes this many times.
+const MAX_VIEW_COST_FACTOR: usize = if cfg!(test) { 4 } else { 32 };
+/// The same if one view has this share of them, and at least [`MIN_LARGE_VIEW_CHANGE_COUNT`].
+const LARGE_VIEW_DIVISOR: usize = 2;
+const MIN_LARGE_VIEW_CHANGE_COUNT: usize = if cfg!(test) { 16 } else { 1 << 15 };
+/// Applying a patch to a view is this many times as fast as building the view.
+const VIEW_UPDATE_SPEEDUP: usize = 8;
 
 #[derive(Default)]
 pub(super) struct View {
@@ -32,6 +38,13 @@ pub(super) struct View {
     subtree_cursors: Vec<u32>,
     deletion_cursors: Vec<u32>,
     pub ranges: Vec<ViewRange>,
+    /// The changes of the last patch, which `ranges` and `subtrees` lack.
+    pub last_changes: Vec<Change>,
+    /// Whether the selected version is the previous one with the whole last patch.
+    follows_last_patch: bool,
+    /// The number of changes in `patches`, and that all views so far have passed.
+    change_count: usize,
+    total_cost: usize,
 }
 
 /// Visits the parts of `range` that are in none of `deleted` from `cursor` on. Calls with one cursor
@@ -58,33 +71,133 @@ fn visit_undeleted(
 }
 
 impl Layer {
-    /// Selects `clock` in the tree and in the patches, and returns the length of its text.
+    /// Selects `clock` in the tree and in the patches.
     pub fn select_version(
         &mut self,
         tree: &mut PieceTree,
         graph: &Graph,
         clock: Clock,
-    ) -> Result<u32> {
+    ) -> Result<()> {
         let first_stretch = self
             .patches
             .first()
             .map_or(u32::MAX, |patch| patch.origin.stretch);
-        let included = &mut self.view.patches;
+        let (view, mut changed_stretch_count) = (&mut self.view, 0);
         tree.select_version_with(graph, clock, |stretch| {
-            included.extend(stretch.checked_sub(first_stretch))
+            changed_stretch_count += 1;
+            view.patches.extend(stretch.checked_sub(first_stretch))
         })?;
-        included.retain(|&patch| tree.stretches.counts[(first_stretch + patch) as usize] > 0);
-        included.sort_unstable();
-        included.dedup();
-        self.collect_changes(&tree.stretches.counts);
-        self.list_view_ranges(tree);
-        Ok(self
-            .view
+        let (counts, stretches) = (&tree.stretches.counts, tree.stretches.list_stretches());
+        view.follows_last_patch = changed_stretch_count == 1
+            && !self.patches.is_empty()
+            && counts.last() == stretches.last().map(|stretch| &stretch.length);
+        view.patches
+            .retain(|&patch| counts[(first_stretch + patch) as usize] > 0);
+        view.patches.sort_unstable();
+        view.patches.dedup();
+        let patches = view
+            .patches
+            .iter()
+            .map(|&patch| &self.patches[patch as usize]);
+        view.change_count = patches
+            .map(|patch| 1 + patch.subtrees.len() + patch.deletions.len())
+            .sum();
+        view.total_cost += view.change_count
+            / if view.follows_last_patch {
+                VIEW_UPDATE_SPEEDUP
+            } else {
+                1
+            };
+        Ok(())
+    }
+
+    /// Returns whether a segment at the selected version still belongs in this layer.
+    pub fn has_few_ancestors(&self) -> bool {
+        let change_count = self.patches.len() + self.subtrees.len() + self.deletions.len();
+        self.view.total_cost <= change_count * MAX_VIEW_COST_FACTOR
+            && self.view.change_count
+                < MIN_LARGE_VIEW_CHANGE_COUNT.max(change_count / LARGE_VIEW_DIVISOR)
+    }
+
+    /// Makes the view show the selected version, and returns the length of its text.
+    pub fn update_view(&mut self, tree: &mut PieceTree) -> u32 {
+        if self.view.follows_last_patch {
+            self.apply_last_patch();
+        } else {
+            self.collect_changes(&tree.stretches.counts);
+            self.list_view_ranges(tree);
+        }
+        self.view
             .ranges
             .iter()
             .map(|range| range.length)
             .sum::<u32>()
-            - 1)
+            - 1
+    }
+
+    fn apply_last_patch(&mut self) {
+        let (view, patch) = (&mut self.view, &self.patches[self.patches.len() - 1]);
+        let new_subtrees = &self.subtrees[patch.subtrees.clone()];
+        let capacity = view.ranges.len() + view.last_changes.len() + patch.pieces.len();
+        let mut old_ranges = std::mem::replace(&mut view.ranges, Vec::with_capacity(capacity));
+        let (mut index, mut offset) = (0, 0);
+        // Passes the old characters before `end`, and appends them to `ranges` if that is set.
+        let mut advance_to = |end: u32, mut ranges: Option<&mut Vec<ViewRange>>| {
+            while offset < end
+                && let Some(range) = old_ranges.get_mut(index)
+            {
+                let length = range.length.min(end - offset);
+                if let Some(ranges) = &mut ranges {
+                    ranges.push(ViewRange { length, ..*range });
+                }
+                (range.start, range.length, offset) = (
+                    range.start + u64::from(length),
+                    range.length - length,
+                    offset + length,
+                );
+                index += usize::from(range.length == 0);
+            }
+        };
+        let mut subtrees = new_subtrees.iter();
+        for change in &view.last_changes {
+            let is_deletion = change.get_deletion(patch.origin).is_some();
+            advance_to(
+                change.offset + u32::from(!is_deletion),
+                Some(&mut view.ranges),
+            );
+            if is_deletion {
+                advance_to(change.offset + change.count, None);
+            } else if let Some(subtree) = subtrees.next() {
+                let ordinals = subtree.first_ordinal..subtree.end_ordinal;
+                let pieces = patch.list_pieces(subtree, ordinals.clone()).zip(ordinals);
+                view.ranges
+                    .extend(pieces.filter(|(piece, _)| !piece.has_deletion()).map(
+                        |(piece, ordinal)| ViewRange {
+                            start: create_point(ordinal, 0),
+                            length: piece.length.into(),
+                            is_in_tree: false,
+                        },
+                    ));
+            }
+        }
+        advance_to(u32::MAX, Some(&mut view.ranges));
+        // Merges the new subtrees into the sorted ones, from the end.
+        let (mut added, mut old_count) = (new_subtrees.to_vec(), view.subtrees.len());
+        sort_subtrees(&mut added, &self.patches);
+        view.subtrees.extend_from_slice(&added);
+        while let Some(subtree) = added.pop() {
+            let index = view.subtrees[..old_count].partition_point(|other| {
+                other.point < subtree.point
+                    || (other.point == subtree.point
+                        && other.get_sibling_key(&self.patches)
+                            < subtree.get_sibling_key(&self.patches))
+            });
+            view.subtrees.copy_within(
+                index..std::mem::replace(&mut old_count, index),
+                index + added.len() + 1,
+            );
+            view.subtrees[index + added.len()] = subtree;
+        }
     }
 
     /// Fills the view's lists with the changes of its patches that the version `counts` includes.
@@ -154,7 +267,7 @@ impl Layer {
                         ranges.push(ViewRange {
                             start: start.into(),
                             length: end - start,
-                            subtree: IN_TREE,
+                            is_in_tree: true,
                         });
                     }
                 });
@@ -175,7 +288,7 @@ impl Layer {
                     ranges.push(ViewRange {
                         start,
                         length: (end - start) as u32,
-                        subtree: index,
+                        is_in_tree: false,
                     })
                 });
             }

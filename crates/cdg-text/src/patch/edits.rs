@@ -48,7 +48,7 @@ impl Composer {
         for run in runs {
             let mut index = run.id.sequence - first_id.sequence;
             let end_index = index + run.count;
-            content = content.end..content.end + run.body.get_text().chars().count() as u32;
+            content = content.end..content.end + run.count_characters();
             for mut edit in run.body.list_edits() {
                 let (delta_count, content_start) = (edit.get_delta_count(), content.start);
                 if delta_count > end_index - index

@@ -127,7 +127,7 @@ impl History {
         for run in &self.runs[runs] {
             weave.queue_run(&self.graph, run.clone());
             if self.rng.random_bool(0.1) {
-                weave.prepare_merge();
+                weave.prepare_merge(&self.graph).unwrap();
             }
         }
     }

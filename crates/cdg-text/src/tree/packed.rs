@@ -43,6 +43,21 @@ impl PieceTree {
 
     /// Returns a tree of the first `length` characters of the content.
     pub fn with_base_text(length: u32) -> Self {
+        if length == 0 {
+            Self::default()
+        } else {
+            Self::build_base_tree(length)
+        }
+    }
+
+    /// Allocates the nodes of an empty tree. Thousands of new files may wait for their first merge.
+    pub(super) fn ensure_root(&mut self) {
+        if self.leaves.is_empty() {
+            *self = Self::build_base_tree(0);
+        }
+    }
+
+    fn build_base_tree(length: u32) -> Self {
         let mut tree = Self::with_root(Stretches::new(true), Storage::default());
         list_base_pieces(length).for_each(|piece| tree.push_piece(piece));
         tree.push_piece(Piece::new(Stamp::BASE, 0, 0));
@@ -73,6 +88,7 @@ impl PieceTree {
     /// Gives the leaves ascending ranks, with gaps for the expansion of packed ones. Returns the number
     /// of ranks and the position of the end sentinel.
     pub fn rank_leaves(&mut self) -> (usize, Position) {
+        self.ensure_root();
         let (mut number, mut rank) = (0, 0);
         loop {
             let leaf = &mut self.leaves[number as usize];

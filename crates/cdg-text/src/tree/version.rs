@@ -17,6 +17,7 @@ impl PieceTree {
         mut handle_change: impl FnMut(u32),
     ) -> Result<()> {
         if !self.is_counted {
+            self.ensure_root();
             self.stretches
                 .select_version(graph, clock, |change| handle_change(change.stretch));
             return self.count_all_leaves();
