@@ -15,7 +15,7 @@ use crate::disk::ignore_rules::{IgnoreRules, is_ignored_by_default, update_ignor
 use crate::disk::index::IndexEntry;
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
-use crate::git::{Conversion, ConversionReport, Settings};
+use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport, Settings};
 use crate::layout::LockKind;
 
 const RULES_KEY: &str = "file_rules";
@@ -46,10 +46,19 @@ impl Capture {
         if let Some(rules) = cached.filter(|rules| rules.fingerprint == fingerprint) {
             return Ok((rules, None));
         }
-        let settings = Settings::read(repository)?;
+        let mut settings = Settings::read(repository)?;
         let (mut hidden_paths, mut listing) = (BTreeSet::new(), IndexListing::default());
         if let Some(repository) = repository {
             let mut tracked = repository.list_tracked_paths()?;
+            let paths = tracked
+                .visible
+                .iter()
+                .chain(&tracked.skip_worktree)
+                .chain(&tracked.assume_unchanged);
+            settings.tracked_attribute_paths = paths
+                .filter(|path| split_path(path).1 == ATTRIBUTES_FILE_NAME)
+                .cloned()
+                .collect();
             if repository.is_borrowed() && settings.is_sparse {
                 // A fork has all files of the thread.
                 tracked.skip_worktree.clear();
@@ -209,7 +218,9 @@ impl Capture {
             return Ok(true);
         }
         match &self.repository {
-            Some(repository) if rules.settings.has_filters => repository.has_filter(path),
+            Some(repository) if rules.settings.has_filters => {
+                repository.has_filter(&rules.settings, path)
+            }
             _ => Ok(false),
         }
     }

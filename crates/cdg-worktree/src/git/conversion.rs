@@ -6,14 +6,18 @@
 use std::collections::HashMap;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
 use cdg_delta::FileMode;
 use tempfile::TempDir;
 
 use super::{Repository, Settings, TreeEntry, create_error, join_fields, split_fields};
 use crate::disk::content::FileContent;
+use crate::disk::{join_path, list_ancestors};
 use crate::error::{IoContext, Result};
 
+pub const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
+/// The first three can change a file that has no carriage return.
 const ATTRIBUTE_NAMES: [&str; 6] = [
     "filter",
     "ident",
@@ -52,11 +56,34 @@ pub struct ConversionReport {
 type NamedContent<'a> = (&'a str, &'a mut FileContent);
 
 impl Repository {
-    pub(crate) fn has_filter(&self, path: &str) -> Result<bool> {
-        Ok(self
-            .list_attributes([path])?
-            .iter()
-            .any(|attributes| attributes.has_filter))
+    /// Returns `false` if no attributes file for `path` mentions a transformation. That spares most
+    /// hooks a git process.
+    fn may_transform(&self, settings: &Settings, path: &str) -> bool {
+        let mentions_transformation = |file: PathBuf| {
+            let text = String::from_utf8_lossy(&fs::read(file).ok()?).into_owned();
+            Some(ATTRIBUTE_NAMES[..3].iter().any(|name| text.contains(name)))
+        };
+        let Some(outer_files) = settings.attribute_files.clone() else {
+            return true;
+        };
+        let mut outer_files = outer_files
+            .into_iter()
+            .chain([self.get_common_directory().join("info/attributes")]);
+        let mut paths =
+            list_ancestors(path).map(|directory| join_path(directory, ATTRIBUTES_FILE_NAME));
+        outer_files.any(|file| mentions_transformation(file) == Some(true))
+            || paths.any(|path| {
+                mentions_transformation(self.root.join(&path))
+                    .unwrap_or_else(|| settings.tracked_attribute_paths.contains(&path))
+            })
+    }
+
+    pub(crate) fn has_filter(&self, settings: &Settings, path: &str) -> Result<bool> {
+        Ok(self.may_transform(settings, path)
+            && self
+                .list_attributes([path])?
+                .iter()
+                .any(|attributes| attributes.has_filter))
     }
 
     /// Converts the bytes of `files` in place.
@@ -67,7 +94,12 @@ impl Repository {
         mut files: Vec<NamedContent<'_>>,
     ) -> Result<ConversionReport> {
         let mut report = ConversionReport::default();
-        files.retain(|(_, content)| content.mode != FileMode::Symlink);
+        files.retain(|(path, content)| {
+            content.mode != FileMode::Symlink
+                && (matches!(conversion, Conversion::Smudge)
+                    || content.bytes.contains(&b'\r')
+                    || self.may_transform(settings, path))
+        });
         let mut attributes = self
             .list_attributes(files.iter().map(|(path, _)| *path))?
             .into_iter();

@@ -24,6 +24,10 @@ pub struct Settings {
     pub has_filters: bool,
     /// `core.excludesFile`, or its default.
     pub excludes_file: Option<PathBuf>,
+    /// The system's and the user's attributes files. `None` if git may have other sources.
+    pub attribute_files: Option<Vec<PathBuf>>,
+    /// Git reads these from its index while they are missing from the disk.
+    pub tracked_attribute_paths: BTreeSet<String>,
 }
 
 impl Settings {
@@ -50,6 +54,8 @@ impl Settings {
         let has_value = |key, value| values.get(key) == Some(&value);
         let excludes_file = query(&["--path", "core.excludesFile"])?;
         Ok(Self {
+            attribute_files: repository.and_then(Repository::list_attribute_files),
+            tracked_attribute_paths: BTreeSet::new(),
             ignores_case: has_value("core.ignorecase", "true"),
             ignores_executable_bit: has_value("core.filemode", "false"),
             lacks_symlinks: has_value("core.symlinks", "false"),
@@ -110,6 +116,20 @@ pub struct TrackedPaths {
 }
 
 impl Repository {
+    /// Git names these files from version 2.42.
+    fn list_attribute_files(&self) -> Option<Vec<PathBuf>> {
+        let output = self.query(&["var", "-l"]).ok()??;
+        let variables: HashMap<_, _> = output
+            .lines()
+            .filter_map(|line| line.split_once('='))
+            .collect();
+        let paths = ["GIT_ATTR_SYSTEM", "GIT_ATTR_GLOBAL"]
+            .into_iter()
+            .filter_map(|name| variables.get(name));
+        Some(Vec::from_iter(paths.map(PathBuf::from)))
+            .filter(|paths| !paths.is_empty() && !variables.contains_key("attr.tree"))
+    }
+
     pub(crate) fn get_origin_url(&self) -> Result<Option<String>> {
         self.query(&["config", "remote.origin.url"])
     }

@@ -68,7 +68,21 @@ pub struct OriginIndex {
 
 impl OriginIndex {
     pub fn open(path: &Path) -> Result<Self> {
-        let connection = Connection::open(path)?;
+        let is_writable =
+            rustix::fs::access(path.with_file_name(""), rustix::fs::Access::WRITE_OK).is_ok();
+        if !is_writable && path.exists() {
+            // Otherwise SQLite would create a shared memory file beside the database.
+            let bytes = path.as_os_str().as_encoded_bytes().iter();
+            let escaped_path = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
+            return Ok(Self {
+                connection: Connection::open(format!("file:{escaped_path}?immutable=1"))?,
+            });
+        }
+        let connection = if is_writable {
+            Connection::open(path)?
+        } else {
+            Connection::open_in_memory()?
+        };
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.execute_batch(SCHEMA)?;
         Ok(Self { connection })

@@ -34,7 +34,7 @@ use crate::disk::scan::Scope;
 use crate::disk::write::{FileWrite, StagedFile, WriteError, sync_directory};
 use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
-use crate::git::{Conversion, Settings};
+use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, Settings};
 use crate::layout::LockKind;
 
 const RESULT_KEY: &str = "checkout";
@@ -377,7 +377,7 @@ impl Recorder<'_> {
         // Attributes come before the files whose conversion they select.
         let (attribute_paths, other_paths): (Vec<_>, Vec<_>) = paths
             .iter()
-            .partition(|path| split_path(path).1 == ".gitattributes");
+            .partition(|path| split_path(path).1 == ATTRIBUTES_FILE_NAME);
         for paths in [attribute_paths, other_paths] {
             let mut remaining_paths = &paths[..];
             while !remaining_paths.is_empty() {

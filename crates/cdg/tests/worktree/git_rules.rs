@@ -82,6 +82,27 @@ fn a_filtered_file_is_stored_and_exported_clean_and_written_smudged() {
 }
 
 #[test]
+fn a_filter_applies_from_every_source_of_attributes() {
+    for script in [
+        "echo \"$rule\" > .git/info/attributes",
+        "mkdir -p ~/.config/git; echo \"$rule\" > ~/.config/git/attributes",
+        "echo \"$rule\" > ~/attributes; git config core.attributesFile ~/attributes",
+        "echo \"$rule\" > .gitattributes; git add .gitattributes; rm .gitattributes",
+    ] {
+        let checkout = Checkout::create_thread();
+        configure_cipher(&checkout);
+        checkout.run_cdg("status");
+        checkout.run_shell(&format!("rule='*.key filter=shift'; {script}"));
+        checkout.write_file("keys/a.key", PLAINTEXT);
+        assert_eq!(
+            checkout.run_cdg("show HEAD:keys/a.key"),
+            "txpsegjti",
+            "{script}"
+        );
+    }
+}
+
+#[test]
 fn a_failing_filter_skips_only_its_file() {
     let checkout = Checkout::create_thread();
     checkout
