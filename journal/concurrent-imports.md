@@ -1,5 +1,7 @@
 # One commit imported by several checkouts
 
+This design has been replaced; see [owners-and-guests.md](owners-and-guests.md).
+
 ## Problem
 
 Only a thread's first import derives its IDs from content. A later `git pull` is a diff, so two checkouts that pull without a sync in

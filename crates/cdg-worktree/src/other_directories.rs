@@ -184,7 +184,8 @@ impl Worktree {
                 )?;
             }
             Ok(())
-        })
+        })?;
+        database.compact()
     }
 }
 

@@ -83,6 +83,13 @@ impl Database {
         file.persist(path).add_context("create", path).map(drop)
     }
 
+    /// Returns unused pages and the write-ahead log to the file system.
+    pub fn compact(&self) -> Result<()> {
+        Ok(self
+            .connection
+            .execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")?)
+    }
+
     pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
         let transaction =
             Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
