@@ -59,16 +59,28 @@ impl Lease {
                 let path = path.to_owned();
                 return Ok(Some(Self { file, path }).filter(Self::renew));
             }
-            let age = file.metadata()?.modified()?.elapsed();
-            if age.unwrap_or_else(|error| error.duration()) < LEASE_TIMEOUT {
+            if !remove_if_expired(&file, path)? {
                 break;
-            }
-            if is_linked_at(&file, path) {
-                SystemDisk.remove(path)?;
             }
         }
         Ok(None)
     }
+
+    /// Returns whether the lease has a holder, without becoming one.
+    fn is_held(path: &Path) -> io::Result<bool> {
+        let file = File::open(path)?;
+        Ok(!remove_if_expired(&file, path)? && file.try_lock_shared().is_err())
+    }
+}
+
+/// Returns whether the lease `file` has expired.
+fn remove_if_expired(file: &File, path: &Path) -> io::Result<bool> {
+    let age = file.metadata()?.modified()?.elapsed();
+    let has_expired = age.unwrap_or_else(|error| error.duration()) >= LEASE_TIMEOUT;
+    if has_expired && is_linked_at(file, path) {
+        SystemDisk.remove(path)?;
+    }
+    Ok(has_expired)
 }
 
 impl Drop for Lease {
@@ -106,8 +118,9 @@ impl Store {
 
     /// Waits until no write holds its lease. The commit that follows reports a failed disk.
     pub(crate) fn wait_for_write_lease(&self) {
-        if self.get_lease_path(LeaseKind::Write).exists() {
-            drop(self.acquire_lease(LeaseKind::Write));
+        let path = self.get_lease_path(LeaseKind::Write);
+        while Lease::is_held(&path).unwrap_or(false) {
+            std::thread::sleep(LEASE_POLL_INTERVAL);
         }
     }
 }

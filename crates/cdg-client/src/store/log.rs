@@ -67,6 +67,8 @@ impl Log {
         while file.state.is_fenced
             && find_last_generation(&*self.disk, &self.directory)? > Some(file.generation)
         {
+            // If a write error lost this fence, another process has ended the generation differently.
+            file.read_new_records()?;
             *file = LogFile::open_last(&*self.disk, &self.directory)?;
         }
         Ok(file)

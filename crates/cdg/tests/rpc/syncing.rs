@@ -169,6 +169,11 @@ fn the_end_of_input_waits_for_live_uploads_or_reports_them() {
         "admin"
     );
 
+    assert_eq!(
+        start_replica(directory.path(), None).request("list_messages", json!({})),
+        reader.request("list_messages", json!({}))
+    );
+
     cluster.kill_node(0).unwrap();
     for should_disconnect in [true, false] {
         let mut replica = start_replica(directory.path(), Some(&endpoint));
