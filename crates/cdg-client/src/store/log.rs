@@ -20,6 +20,9 @@ use super::watermark::Watermark;
 /// A writer that finds a fence polls this often for the next generation, and then creates it.
 const FENCE_POLL_COUNT: u32 = 100;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The longest delay after the first collision of two appends. It doubles with each further one.
+const BACKOFF_MICROS: u64 = 25;
+const MAX_BACKOFF_DOUBLING_COUNT: u32 = 8;
 
 pub(super) struct Log {
     disk: Arc<dyn Disk>,
@@ -128,6 +131,7 @@ impl Log {
             let Some(edits) = build(&file.state, file.generation)? else {
                 return Ok(None);
             };
+            let collision_count = file.collision_count;
             let interval_count = file.count_seal_intervals(self.seal_interval_bytes);
             if edits.is_empty() || file.try_append_commit(edits)? {
                 (self.required_number).fetch_max(file.get_last_number(), Ordering::SeqCst);
@@ -135,6 +139,18 @@ impl Log {
                     file.count_seal_intervals(self.seal_interval_bytes) > interval_count;
                 return Ok(Some(Appended { is_seal_due }));
             }
+            self.back_off(file, collision_count);
+        }
+    }
+
+    /// Sleeps for a random time if `file` has had more than `previous_count` collisions.
+    fn back_off(&self, file: MutexGuard<'_, LogFile>, previous_count: u32) {
+        let has_collided = file.collision_count > previous_count;
+        drop(file);
+        if has_collided {
+            let max_micros = BACKOFF_MICROS << previous_count.min(MAX_BACKOFF_DOUBLING_COUNT);
+            self.disk
+                .sleep(Duration::from_micros(self.disk.generate_id() % max_micros));
         }
     }
 
@@ -198,10 +214,14 @@ impl Log {
         let mut has_failed = false;
         while durability.commit_number < number {
             let mut file = self.lock_durable_file(&mut durability)?;
-            if durability.commit_number >= number
-                || file.unverified_number > durability.commit_number
-                    && !file.try_append_copies(durability.commit_number)?
+            if durability.commit_number >= number {
+                break;
+            }
+            let collision_count = file.collision_count;
+            if file.unverified_number > durability.commit_number
+                && !file.try_append_copies(durability.commit_number)?
             {
+                self.back_off(file, collision_count);
                 continue;
             }
             let (generation, covered_number) = (file.generation, file.get_last_number());

@@ -31,6 +31,8 @@ pub(super) struct LogFile {
     pub unverified_number: u64,
     /// The number of the last commit that stored deltas or transcripts.
     pub last_chunk_number: u64,
+    /// The number of records in a row that landed after another handle's.
+    pub collision_count: u32,
     salt: Salt,
     base_number: u64,
     base_end_offset: u64,
@@ -142,6 +144,7 @@ impl LogFile {
             state: State::default(),
             unverified_number: 0,
             last_chunk_number: 0,
+            collision_count: 0,
             salt: Salt::decode_file_header(header)?,
             base_number: 0,
             base_end_offset: 0,
@@ -277,10 +280,16 @@ impl LogFile {
         commits.extend(edits.as_deref().map(encode_edits));
         let mut bytes = vec![0; padding_bytes as usize];
         (self.salt).write_record(&mut bytes, self.length, previous, &commits);
-        let end_offset = (self.file.append(&bytes)).add_context("append to", &self.path)?;
-        if end_offset != self.length + bytes.len() as u64 {
+        // A record that loses also makes every writer lose that has read the length before it.
+        if self.file.get_length().add_context("stat", &self.path)? != self.length {
             return Ok(false);
         }
+        let end_offset = (self.file.append(&bytes)).add_context("append to", &self.path)?;
+        if end_offset != self.length + bytes.len() as u64 {
+            self.collision_count += 1;
+            return Ok(false);
+        }
+        self.collision_count = 0;
         (self.length, self.scan_offset) = (end_offset, end_offset);
         if let Some((edits, commit)) = edits.zip(commits.pop()) {
             self.apply_commit((last.compute_next(&commit), commit), edits, end_offset)?;

@@ -308,3 +308,25 @@ fn a_listener_is_called_until_it_is_dropped() {
         .unwrap();
     assert_eq!(delta_count.load(Ordering::SeqCst), 1);
 }
+
+/// Each new handle copies the unsynced commits, and a copy that loses its race is garbage.
+#[test]
+fn racing_copies_of_unsynced_commits_leave_little_garbage() {
+    const HANDLE_COUNT: usize = 24;
+    for _ in 0..10 {
+        let (directory, store) = create_store();
+        let batch = create_batch(&[create_message(1, 0, &generate_text(0, 40_000))]);
+        store.commit_unsynced(batch).unwrap();
+        let barrier = std::sync::Barrier::new(HANDLE_COUNT);
+        std::thread::scope(|scope| {
+            for _ in 0..HANDLE_COUNT {
+                scope.spawn(|| {
+                    barrier.wait();
+                    Store::open_existing(directory.path()).unwrap()
+                });
+            }
+        });
+        let log_bytes = fs::metadata(find_log_file(directory.path())).unwrap().len();
+        assert!(log_bytes < 10 * 40_000 * HANDLE_COUNT as u64, "{log_bytes}");
+    }
+}
