@@ -11,9 +11,6 @@ use serde_json::{Value, json};
 use super::ledger::{FileDiff, Hunk, split_lines};
 use crate::report::measure_time;
 
-/// The agent rewrites a file that needs more edits.
-const MAX_EDIT_COUNT: usize = 32;
-
 pub struct Checkout {
     pub root: PathBuf,
     pub program: PathBuf,
@@ -174,7 +171,7 @@ impl Checkout {
                 Ok(fs::remove_file(checkout.root.join(path))?)
             });
         };
-        if diff.old_text.is_none() || diff.hunks.len() > MAX_EDIT_COUNT {
+        if diff.is_written_whole() {
             let input = json!({ "file_path": path, "content": new_text });
             return self.run_call("Write", input, |checkout| {
                 checkout.write_file(path, new_text)

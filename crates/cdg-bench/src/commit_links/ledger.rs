@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
+/// The agent rewrites a file that needs more edits.
+const MAX_EDIT_COUNT: usize = 32;
+
 /// The tasks that may have written a token. `None` stands for text that no task wrote.
 pub type Authors = BTreeSet<Option<usize>>;
 
@@ -29,6 +32,14 @@ pub struct Line {
 #[derive(Default)]
 pub struct Ledger {
     pub files: BTreeMap<String, Vec<Line>>,
+    /// Each task that wrote a whole file, with its path.
+    pub rewrites: BTreeSet<(usize, String)>,
+}
+
+impl FileDiff {
+    pub fn is_written_whole(&self) -> bool {
+        self.old_text.is_none() || self.hunks.len() > MAX_EDIT_COUNT
+    }
 }
 
 pub fn split_lines(text: &Option<String>) -> Vec<&str> {
@@ -71,6 +82,8 @@ impl Ledger {
     pub fn apply_task(&mut self, task: usize, diffs: &[FileDiff]) {
         let mut removed_tokens = HashMap::<String, Authors>::new();
         for diff in diffs {
+            self.rewrites
+                .extend(diff.is_written_whole().then(|| (task, diff.path.clone())));
             let lines = self.files.entry(diff.path.clone()).or_insert_with(|| {
                 let lines = split_lines(&diff.old_text).into_iter();
                 lines

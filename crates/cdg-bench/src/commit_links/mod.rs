@@ -17,7 +17,7 @@ use crate::report::{Distribution, measure_time, print_report};
 use crate::scratch::ScratchDirectory;
 use crate::target::ProgramArgument;
 use checkout::Checkout;
-use ledger::{FileDiff, Ledger, Line, list_tokens};
+use ledger::{FileDiff, Ledger, list_tokens};
 
 /// A teammate's line. It is removed on `main` while the task runs, so that git has to merge the file.
 const UPSTREAM_LINE: &str = "A line that a teammate removes.\n";
@@ -61,6 +61,8 @@ struct Score {
     /// Written by a task, and linked to no prompt.
     unlinked_count: usize,
     wrong_count: usize,
+    /// Those of `wrong_count` whose prompt rewrote the whole file, where git's diff calls them unchanged.
+    rewritten_count: usize,
     examples: Vec<String>,
 }
 
@@ -100,11 +102,12 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         watcher.wait()?;
     }
     let report = result?;
-    let wrong_count = report["characters"]["wrong_count"].clone();
+    let get_count = |name: &str| report["characters"][name].as_u64().unwrap_or_default();
+    let wrong_count = get_count("wrong_count") - get_count("rewritten_count");
     print_report("commit-links", report)?;
     ensure!(
         wrong_count == 0,
-        "{wrong_count} characters are linked to a wrong prompt"
+        "{wrong_count} characters are linked to a prompt that did not write them"
     );
     Ok(())
 }
@@ -134,10 +137,10 @@ fn replay_commits<'a>(
     }
     checkout.run_cdg(&["status"])?;
     let (mut score, mut blame_times_ms) = (Score::default(), Vec::new());
-    for (path, lines) in &ledger.files {
+    for path in ledger.files.keys() {
         let (blame, time_ms) = measure_time(|| checkout.run_cdg(&["blame", &format!("./{path}")]))?;
         score
-            .add_file(path, lines, &blame)
+            .add_file(path, &ledger, &blame)
             .with_context(|| format!("the blame of {path} does not cover its text"))?;
         blame_times_ms.push(time_ms);
     }
@@ -199,7 +202,7 @@ fn run_task(checkout: &mut Checkout, task: usize, diffs: &[FileDiff]) -> Result<
 }
 
 impl Score {
-    fn add_file(&mut self, path: &str, lines: &[Line], blame: &Value) -> Option<()> {
+    fn add_file(&mut self, path: &str, ledger: &Ledger, blame: &Value) -> Option<()> {
         let messages = blame["messages"]
             .as_array()?
             .iter()
@@ -220,7 +223,7 @@ impl Score {
             ));
         }
         let mut line_offset = 0;
-        for (number, line) in (1..).zip(lines) {
+        for (number, line) in (1..).zip(&ledger.files[path]) {
             let mut example = None;
             for ((offset, token), authors) in list_tokens(&line.text).iter().zip(&line.authors) {
                 for prompt in prompts
@@ -238,7 +241,12 @@ impl Score {
                         usize::from(is_expected && task.is_some() && authors.len() > 1);
                     self.unlinked_count += usize::from(!is_expected && task.is_none());
                     self.wrong_count += usize::from(!is_expected && task.is_some());
-                    if !is_expected {
+                    if !is_expected
+                        && task
+                            .is_some_and(|task| ledger.rewrites.contains(&(task, path.to_owned())))
+                    {
+                        self.rewritten_count += 1;
+                    } else if !is_expected {
                         example.get_or_insert_with(|| {
                             format!(
                                 "{path}:{number}: {token:?} has {prompt:?}, expected {authors:?}"

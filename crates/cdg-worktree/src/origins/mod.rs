@@ -302,6 +302,7 @@ impl OriginFinder<'_> {
                 old: &Lines::new(""),
                 new,
                 statuses: vec![LineStatus::CheckedOut; new.lines.len()],
+                changed_texts: &FxHashMap::default(),
                 time_ms: u64::MAX,
                 end,
             });

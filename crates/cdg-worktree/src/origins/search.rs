@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use cdg_delta::Certainty;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::{FileVersion, LineEvent, VersionId};
 use super::matching::{LineRun, Lines, align_lines, find_moved_lines, measure_line};
@@ -42,6 +42,8 @@ pub struct Search<'a> {
     pub new: &'a Lines<'a>,
     /// One for each line of `new`.
     pub statuses: Vec<LineStatus>,
+    /// The new text, by old path, of each file that changes together with this one.
+    pub changed_texts: &'a FxHashMap<&'a str, &'a str>,
     pub time_ms: u64,
     /// Only earlier versions are sources.
     pub end: VersionId,
@@ -182,15 +184,18 @@ impl OriginFinder<'_> {
             {
                 source_count += 1;
                 let lines = Lines::new(&text);
-                let latest_text = self.read_later_text(id, &source.version.path, search.end)?;
+                let FileVersion {
+                    thread,
+                    version,
+                    path,
+                    ..
+                } = &source.version;
+                let latest_text = match search.changed_texts.get(path.as_str()) {
+                    Some(text) if path != search.path => (*text).to_owned(),
+                    _ => self.read_later_text(id, path, search.end)?,
+                };
                 let runs = search.match_source(&source, &lines, &latest_text, &self.thread);
                 if !runs.is_empty() {
-                    let FileVersion {
-                        thread,
-                        version,
-                        path,
-                        ..
-                    } = &source.version;
                     let traced = self.trace_text(thread, version, path, 0, None)?;
                     spans.extend(search.copy_spans(&lines, &traced, &runs));
                 }

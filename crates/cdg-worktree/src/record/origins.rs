@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use cdg_delta::split_at_scalar;
 use cdg_graph::Frontier;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Recorder;
 use super::files::{FileUpdate, Hunk};
@@ -67,9 +67,16 @@ impl Recorder<'_> {
                     updates.extend(update.old.is_some().then_some(update));
                 }
             }
-            for update in updates.iter_mut() {
+            let texts = updates
+                .iter()
+                .filter_map(|update| Some((update.old.as_ref()?.0.as_str(), update.get_texts().1)));
+            let (changed_texts, mut hunk_lists) = (texts.collect(), Vec::new());
+            for update in updates.iter() {
                 let pasted = update.list_paths().find_map(|path| pasted_lines.get(path));
-                update.hunks = Some(group.find_hunks(finder, update, pasted)?);
+                hunk_lists.push(group.find_hunks(finder, update, pasted, &changed_texts)?);
+            }
+            for (update, hunks) in updates.iter_mut().zip(hunk_lists) {
+                update.hunks = Some(hunks);
             }
             updates.retain(|update| update.old != update.new || !update.get_hunks().is_empty());
             Ok(())
@@ -231,6 +238,7 @@ impl ChangeGroup<'_> {
         finder: &mut OriginFinder<'_>,
         update: &FileUpdate,
         pasted: Option<&FxHashSet<u64>>,
+        changed_texts: &FxHashMap<&str, &str>,
     ) -> Result<Vec<Hunk>> {
         let hunks = update.get_hunks().into_owned();
         let (old, new) = update.get_texts();
@@ -275,6 +283,7 @@ impl ChangeGroup<'_> {
             old,
             new,
             statuses,
+            changed_texts,
             time_ms,
             end,
         })?;
