@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::{Buf, Bytes};
+use cdg_protocol::client::LinkStatus;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
@@ -86,10 +87,12 @@ impl Connection {
         }
     }
 
-    /// Returns the number of bytes that the kernel has not taken yet.
-    pub fn get_unsent_bytes(&self) -> usize {
-        let outputs = self.attempts.iter().map(|attempt| attempt.output.len());
-        self.payload.len() + outputs.sum::<usize>()
+    pub fn get_link_status(&self) -> LinkStatus {
+        let attempt = self.attempts.first();
+        LinkStatus {
+            unsent_bytes: self.payload.len() + attempt.map_or(0, |attempt| attempt.output.len()),
+            round_trip_ms: attempt.map_or(0, |attempt| read_round_trip_ms(&attempt.stream)),
+        }
     }
 
     /// Reads and writes until the sockets would block, and starts the attempt that is due.
@@ -232,4 +235,28 @@ fn ignore_would_block(result: io::Result<()>) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
         result => result,
     }
+}
+
+#[cfg(target_os = "linux")]
+fn read_round_trip_ms(stream: &TcpStream) -> u64 {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: all zeros is a valid `tcp_info`, and the kernel writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut length,
+        );
+        info
+    };
+    (u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)) / 1000
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_round_trip_ms(_: &TcpStream) -> u64 {
+    0
 }

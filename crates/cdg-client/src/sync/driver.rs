@@ -265,11 +265,11 @@ impl Worker {
                 *poll_ms = now_ms + STORE_POLL_INTERVAL_MS;
                 self.client.handle_saved();
             }
-            self.update_backpressure();
+            self.update_link();
             self.client.advance(now_ms, &mut *self.store);
             self.publish_status();
             self.run_outputs();
-            self.update_backpressure();
+            self.update_link();
             self.wait_for_input(
                 self.client
                     .get_deadline_ms()
@@ -280,9 +280,9 @@ impl Worker {
         }
     }
 
-    fn update_backpressure(&mut self) {
+    fn update_link(&mut self) {
         self.client
-            .update_backpressure(|socket| self.network.get_unsent_bytes(socket));
+            .update_link(|socket| self.network.get_link_status(socket));
     }
 
     fn convert_time(&self, time: Instant) -> u64 {

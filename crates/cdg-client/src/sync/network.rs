@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use cdg_protocol::client::SocketId;
+use cdg_protocol::client::{LinkStatus, SocketId};
 use mio::{Events, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 
@@ -89,10 +89,11 @@ impl Network {
         }
     }
 
-    /// Returns the number of queued bytes that the kernel has not taken yet.
-    pub fn get_unsent_bytes(&self, socket: SocketId) -> usize {
-        let connection = self.connections.get(&socket);
-        connection.map_or(0, |connection| connection.get_unsent_bytes())
+    pub fn get_link_status(&self, socket: SocketId) -> LinkStatus {
+        self.connections
+            .get(&socket)
+            .map(|connection| connection.get_link_status())
+            .unwrap_or_default()
     }
 
     pub fn close(&mut self, socket: SocketId) {

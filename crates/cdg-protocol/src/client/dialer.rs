@@ -229,6 +229,7 @@ impl Dialer {
                 true if address == current.address && self.redirect_count > 0 => {
                     transport.draw_backoff_ms(start_ms, MIN_BACKOFF_MS)
                 }
+                true if current.get_stall_start_ms().is_some() => current.get_timeout_ms(),
                 true => transport.draw_backoff_ms(start_ms, RESPONSE_TIMEOUT_MS),
                 false => CONNECT_DELAY_MS,
             };
@@ -264,16 +265,17 @@ impl Dialer {
         }
     }
 
-    /// If the probes could not connect at first either, the client's own link was down. TCP then resumes
-    /// within about the length of the outage, and a transfer that waits for it repeats nothing.
+    /// If the probes were slow to connect too, the client's own link was down or congested. TCP then
+    /// resumes within about the length of the silence, and a transfer that waits for it repeats nothing.
     fn get_retransmission_wait_ms(&self, now_ms: u64, current: &Socket) -> u64 {
-        let was_link_down = self.probes.iter().any(|probe| {
-            probe.connected_ms.unwrap_or(now_ms) >= probe.dialed_ms + RESPONSE_TIMEOUT_MS / 2
-        });
-        let start_ms = current.get_stall_start_ms().filter(|_| was_link_down);
-        start_ms.map_or(0, |start_ms| {
-            MAX_RETRANSMISSION_WAIT_MS.min(now_ms - start_ms)
-        })
+        let delays = self
+            .probes
+            .iter()
+            .map(|probe| probe.connected_ms.unwrap_or(now_ms) - probe.dialed_ms);
+        let max_wait_ms = MAX_RETRANSMISSION_WAIT_MS.min(16 * delays.max().unwrap_or(0));
+        current
+            .get_stall_start_ms()
+            .map_or(0, |start_ms| max_wait_ms.min(now_ms - start_ms))
     }
 
     /// Keeps only a probe to `host`, and starts one when it is due.

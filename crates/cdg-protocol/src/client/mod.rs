@@ -33,6 +33,7 @@ pub use self::request_channel::RequestChannel;
 use self::requests::{Goal, SyncRequests};
 use self::resumption::Resumption;
 use self::session::Session;
+pub use self::socket::LinkStatus;
 use self::socket::{Socket, Transport};
 pub use self::store::{Download, Payload, PendingTranscript, Progress, ReplicaStore, StoreError};
 pub use self::sync_state::SyncState;
@@ -296,11 +297,11 @@ impl SyncClient {
         }
     }
 
-    /// Lets the client keep its bulk frames back while a socket is busy. `get_unsent_bytes` returns
-    /// what the driver still holds for a socket. Call it after each send and each wait.
-    pub fn update_backpressure(&mut self, get_unsent_bytes: impl FnOnce(SocketId) -> usize) {
+    /// Lets the client keep its bulk frames back while a socket is busy, and scale its timeouts. Call
+    /// it after each send and each wait.
+    pub fn update_link(&mut self, get_status: impl FnOnce(SocketId) -> LinkStatus) {
         if let Some(session) = &mut self.session {
-            session.socket.unsent_bytes = get_unsent_bytes(session.socket.id);
+            session.socket.link = get_status(session.socket.id);
         }
     }
 

@@ -12,9 +12,11 @@ use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, Se
 /// The silence after which the client pings, while it expects a reply.
 const BUSY_PING_INTERVAL_MS: u64 = 400;
 const IDLE_PING_INTERVAL_MS: u64 = 3000;
-/// The time allowed for the reply to a ping, beyond two round trips.
+/// The time allowed for the reply to a ping, beyond the round trips below.
 pub const RESPONSE_TIMEOUT_MS: u64 = 1100;
-const MAX_ROUND_TRIP_MS: u64 = 5000;
+/// Covers three retransmission timeouts of TCP in a row.
+const TIMEOUT_ROUND_TRIP_COUNT: u64 = 8;
+const MAX_TIMEOUT_MS: u64 = 15_000;
 const MIN_BATCH_BYTES: usize = 16 << 10;
 /// A batch is what the socket has taken in one such interval.
 const BATCH_INTERVAL_MS: u64 = 500;
@@ -60,6 +62,15 @@ impl Transport {
     }
 }
 
+/// What a driver knows about the TCP connection of a socket.
+#[derive(Clone, Copy, Default)]
+pub struct LinkStatus {
+    /// What the driver holds, and the kernel has not taken.
+    pub unsent_bytes: usize,
+    /// The kernel's estimate plus its variation, or 0 if that is unknown.
+    pub round_trip_ms: u64,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Keepalive {
     Quiet {
@@ -100,10 +111,11 @@ pub struct Socket {
     has_progress: bool,
     is_busy: bool,
     keepalive: Keepalive,
-    /// Includes queueing. It follows an increase at once, and a decrease gradually.
+    /// The time that the host takes to answer a ping. It follows an increase at once, and a decrease gradually.
     pub round_trip_ms: u64,
-    /// What the driver holds, and the kernel has not taken.
-    pub unsent_bytes: usize,
+    pub link: LinkStatus,
+    /// Whether a bulk frame was sent since the client last expected no reply.
+    has_sent_bulk: bool,
     /// Whether the last turn ended without send capacity.
     was_full: bool,
     /// The current batch interval, the bytes sent in it, and those sent in the one before.
@@ -139,7 +151,8 @@ impl Socket {
             is_busy: true,
             keepalive: Keepalive::Probing,
             round_trip_ms: 0,
-            unsent_bytes: 0,
+            link: LinkStatus::default(),
+            has_sent_bulk: false,
             was_full: false,
             recent_output: (0, 0, 0),
         };
@@ -211,7 +224,7 @@ impl Socket {
 
     /// Returns whether a bulk frame may be queued. A turn follows when this becomes true again.
     pub fn has_send_capacity(&self) -> bool {
-        self.unsent_bytes + self.output.len() < 2 * self.get_batch_bytes()
+        self.link.unsent_bytes + self.output.len() < 2 * self.get_batch_bytes()
     }
 
     /// Returns the next frame. Credit requests are answered here, so a node sends more only as
@@ -240,7 +253,7 @@ impl Socket {
             if let Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms } =
                 self.keepalive
             {
-                let sample_ms = MAX_ROUND_TRIP_MS.min(now_ms.saturating_sub(since_ms));
+                let sample_ms = now_ms.saturating_sub(since_ms).min(MAX_TIMEOUT_MS);
                 self.round_trip_ms = sample_ms.max(sample_ms.midpoint(self.round_trip_ms));
             }
             self.keepalive = Keepalive::Quiet { since_ms: now_ms };
@@ -262,7 +275,8 @@ impl Socket {
 
     /// Returns the silence after a ping that makes the node suspected.
     pub fn get_timeout_ms(&self) -> u64 {
-        RESPONSE_TIMEOUT_MS + 2 * self.round_trip_ms
+        let link_ms = TIMEOUT_ROUND_TRIP_COUNT * self.link.round_trip_ms;
+        (RESPONSE_TIMEOUT_MS + link_ms.max(2 * self.round_trip_ms)).min(MAX_TIMEOUT_MS)
     }
 
     /// Returns whether the server is a site node or an HTTP ingress, whose clients dial no other node.
@@ -277,9 +291,7 @@ impl Socket {
     /// Returns since when the connection has been silent in the middle of a bulk transfer.
     pub fn get_stall_start_ms(&self) -> Option<u64> {
         match self.keepalive {
-            Keepalive::Suspected { since_ms }
-                if self.unsent_bytes > 0 || !self.input.is_empty() =>
-            {
+            Keepalive::Suspected { since_ms } if self.has_sent_bulk || !self.input.is_empty() => {
                 Some(since_ms)
             }
             _ => None,
@@ -306,6 +318,8 @@ impl Socket {
             *since_ms = transport.now_ms;
         }
         (self.is_busy, self.was_full) = (is_busy, !self.has_send_capacity());
+        self.has_sent_bulk =
+            is_busy && (self.has_sent_bulk || self.output.len() >= MIN_BATCH_BYTES);
         if !self.has_output() {
             return;
         }

@@ -13,7 +13,7 @@ use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::outbox::Outgoing;
@@ -34,6 +34,7 @@ const HTTP2_PREFACE_START: u8 = b'P';
 /// Lets one turn of a download leave in one system call. The buffer holds only unsent records.
 const MAX_TLS_BUFFER_BYTES: usize = 320 << 10;
 const MAX_INLINE_BYTES_PER_WRITE: usize = 256 * 1024;
+const MAX_UNVERIFIED_STREAM_COUNT: usize = 8;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Connection {
@@ -44,6 +45,8 @@ pub(crate) struct Connection {
     pub(super) context: Arc<ClientContext>,
     pub(super) outbox: Arc<Outbox>,
     pub(super) _slot: OwnedSemaphorePermit,
+    /// For a stream of a link: the limit that its first valid token lifts, by closing it.
+    pub(super) unverified_slots: Option<Arc<Semaphore>>,
 }
 
 struct Negotiated {
@@ -134,19 +137,32 @@ impl Connection {
         })
     }
 
+    /// Anyone can open a link. Until one of its streams has a valid token, it gets few connection slots
+    /// and little time.
     async fn serve_link(&self, link: Stream, is_encrypted: bool) -> io::Result<()> {
+        let unverified_slots = Arc::new(Semaphore::new(MAX_UNVERIFIED_STREAM_COUNT));
         let start_connection = |stream, payloads| {
-            if let Some(connection) = self.context.admit_connection(self.remote_address) {
-                tokio::spawn(async move {
-                    connection
-                        .serve_stream(stream, is_encrypted, Some(payloads))
-                        .await
-                });
-            }
+            let (context, address, slots) = (
+                self.context.clone(),
+                self.remote_address,
+                unverified_slots.clone(),
+            );
+            tokio::spawn(async move {
+                let _slot = slots.clone().acquire_owned().await;
+                let mut connection = context.admit_connection(address)?;
+                connection.unverified_slots = Some(slots);
+                connection
+                    .serve_stream(stream, is_encrypted, Some(payloads))
+                    .await
+                    .ok()
+            });
         };
-        accept_streams(link, start_connection)
-            .await
-            .map_err(io::Error::other)
+        let mut streams = std::pin::pin!(accept_streams(link, start_connection));
+        let result = match timeout(HANDSHAKE_TIMEOUT, &mut streams).await {
+            Err(_) if unverified_slots.is_closed() => streams.await,
+            result => result?,
+        };
+        result.map_err(io::Error::other)
     }
 
     async fn serve_stream(
@@ -196,6 +212,9 @@ impl Connection {
                 }))
             }
         };
+        if let Some(slots) = &self.unverified_slots {
+            slots.close();
+        }
         // Nodes have this role too, so a full node does not stop the others from verifying tokens.
         if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
             return Err(context.create_full_refusal().into());

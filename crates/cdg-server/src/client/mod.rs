@@ -120,6 +120,7 @@ impl ClientContext {
             context: self.clone(),
             outbox: Arc::default(),
             _slot: slot,
+            unverified_slots: None,
         })
     }
 

@@ -35,6 +35,7 @@ const UPLOAD_WINDOW_BYTES: u32 = 1 << 20;
 /// The protocol's maximum, so that slow clients do not stop the others. The host's credit bounds
 /// the bytes in this direction.
 const DIALER_WINDOW_BYTES: u32 = (1 << 31) - 1;
+const MAX_STREAM_COUNT: u32 = 1 << 16;
 const MAX_HTTP_FRAME_BYTES: u32 = 64 << 10;
 
 /// Each lane has its own link, so that live edits do not queue behind blobs and backups.
@@ -203,7 +204,8 @@ pub(crate) async fn accept_streams(
         .initial_connection_window_size(ACCEPTOR_WINDOW_BYTES)
         .max_frame_size(MAX_HTTP_FRAME_BYTES)
         .max_header_list_size(1024)
-        .max_pending_accept_reset_streams(1 << 16)
+        .max_concurrent_streams(MAX_STREAM_COUNT)
+        .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .max_local_error_reset_streams(None)
         .handshake(link)
         .await?;

@@ -9,8 +9,8 @@ use cdg_delta::{Chunk, FileMode, Role};
 use cdg_graph::ActorId;
 use cdg_node::NodeConfig;
 use cdg_protocol::client::{
-    ClientConfig, ClientOutput, MemoryStore, ReplicaStore, SocketId, SyncClient, SyncError,
-    SyncTimeout, Until,
+    ClientConfig, ClientOutput, LinkStatus, MemoryStore, ReplicaStore, SocketId, SyncClient,
+    SyncError, SyncTimeout, Until,
 };
 use cdg_protocol::host::ConnectionId;
 use rand::distr::{Alphanumeric, SampleString};
@@ -170,11 +170,14 @@ fn run_sync(cluster: &mut Cluster, link: Link, store: &mut MemoryStore) -> (u64,
                 client.handle_closed(socket, SyncError::Unavailable("reset".into()))
             });
         }
-        client.update_backpressure(|socket| {
+        client.update_link(|socket| {
             let unsent = connections
                 .get(&socket)
                 .and_then(|connection| uplink.unsent.get(connection));
-            unsent.into_iter().flatten().map(get_byte_count).sum()
+            LinkStatus {
+                unsent_bytes: unsent.into_iter().flatten().map(get_byte_count).sum(),
+                round_trip_ms: 0,
+            }
         });
         client.advance(now_ms, store);
         while let Some(output) = client.poll_output() {
