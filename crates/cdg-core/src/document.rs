@@ -1,5 +1,6 @@
 //! [`Document`]: construction, ingestion and versions. Reads are in `query`, writes in `write`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_delta::{Chunk, FileId, GitRecord, Run, SeriesTable};
@@ -51,6 +52,8 @@ pub struct Document<S> {
     pub(crate) weaves: WeaveCache,
     /// The first run that [`Self::prepare_merges`] has not examined.
     pub(crate) next_unprepared_run: RunNumber,
+    /// The files whose queued runs [`Self::prepare_merges`] resolves when it has no other work.
+    pub(crate) resolvable_files: BTreeSet<FileId>,
     /// Loaded on first use.
     pub(crate) external_ids: Option<ExternalIds>,
     /// The files whose next load ignores their snapshot.
@@ -67,6 +70,7 @@ impl<S: Source> Document<S> {
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
             next_unprepared_run: RunNumber::default(),
+            resolvable_files: BTreeSet::new(),
             external_ids: None,
             damaged_snapshots: FxHashSet::default(),
             foreign_erasure_count: 0,

@@ -87,16 +87,18 @@ impl RunBody {
         (self.text.len() <= N).then_some((chunk, self.text.len()))
     }
 
+    /// Returns the tag column of the edits.
     #[inline]
-    pub(crate) fn get_tags(&self) -> &[u8] {
+    pub fn get_tags(&self) -> &[u8] {
         let range = self.tags.start as usize..self.tags.end as usize;
         self.columns
             .as_ref()
             .map_or(&[], |columns| &columns.tags[range])
     }
 
+    /// Returns the operand column of the edits.
     #[inline]
-    pub(crate) fn get_operands(&self) -> &[u8] {
+    pub fn get_operands(&self) -> &[u8] {
         let range = self.operands.start as usize..self.operands.end as usize;
         self.columns
             .as_ref()

@@ -148,7 +148,8 @@ pub struct Edits<'a> {
 }
 
 impl<'a> Edits<'a> {
-    pub(crate) fn new(tags: &'a [u8], operands: &'a [u8]) -> Self {
+    #[inline]
+    pub fn new(tags: &'a [u8], operands: &'a [u8]) -> Self {
         Self {
             tags,
             operands: Reader::new(operands),

@@ -8,6 +8,8 @@
 //! During a download, a layer stays open and resolves the forks in rounds as they arrive. The first
 //! read writes it to the tree.
 
+use std::cell::RefCell;
+
 use cdg_graph::Graph;
 
 use crate::bulk::{Layer, MIN_LAYER_WIDTH, plan_layers};
@@ -22,16 +24,33 @@ const PACKED_PIECES_PER_EDIT: usize = if cfg!(test) { 200 } else { 32 };
 const MIN_BULK_EDIT_COUNT: usize = if cfg!(test) { 2 } else { 256 };
 
 /// Each round of resolution sweeps over the tree's versions, so it waits for one edit for this many pieces.
-const PIECES_PER_PREPARED_EDIT: usize = if cfg!(test) { 50 } else { 10 };
+const PIECES_PER_PREPARED_EDIT: usize = if cfg!(test) { 50 } else { 6 };
 /// Longer segments are only composed in advance. Resolving them takes a small part of their time, and
 /// the expanded tree would double their memory.
-const MAX_RESOLVED_MEAN_EDIT_COUNT: usize = 64;
+const MAX_RESOLVED_MEAN_EDIT_COUNT: usize = if cfg!(test) { 6 } else { 48 };
 
-/// The buffers of a merge.
+/// Buffers that have held more pieces are freed after use.
+const MAX_RETAINED_PIECE_COUNT: usize = 1 << 15;
+
+thread_local! {
+    /// Most patches are small, and reused buffers are already in the CPU cache.
+    static BUFFERS: RefCell<Buffers> = RefCell::default();
+}
+
 #[derive(Default)]
-struct Merger {
+struct Buffers {
     composer: Composer,
     patch: Patch,
+}
+
+fn use_buffers<T>(operation: impl FnOnce(&mut Buffers) -> T) -> T {
+    BUFFERS.with_borrow_mut(|buffers| {
+        let result = operation(buffers);
+        if buffers.patch.pieces.capacity() > MAX_RETAINED_PIECE_COUNT {
+            *buffers = Buffers::default();
+        }
+        result
+    })
 }
 
 impl Weave {
@@ -45,24 +64,33 @@ impl Weave {
         Ok(())
     }
 
-    /// Does the part of merging the queued runs that later runs do not affect.
-    pub fn prepare_merge(&mut self, graph: &Graph) -> Result<()> {
-        let edit_count = self.queue.edit_count;
+    fn has_long_segments(&self) -> bool {
+        self.layer.is_none()
+            && self.queue.edit_count > self.queue.segments.len() * MAX_RESOLVED_MEAN_EDIT_COUNT
+    }
+
+    /// Composes the queued segments if they are long. Returns whether [`Self::resolve_queued_runs`] is
+    /// worthwhile instead.
+    pub fn prepare_merge(&mut self) -> bool {
+        if self.has_long_segments() {
+            use_buffers(|Buffers { composer, patch }| self.queue.compose_patches(composer, patch));
+            return false;
+        }
         let piece_count = self.tree.estimate_packing_cost() + self.tree.get_packed_piece_count();
         let min_edit_count = MIN_BULK_EDIT_COUNT.max(piece_count / PIECES_PER_PREPARED_EDIT);
-        if edit_count > self.queue.segments.len() * MAX_RESOLVED_MEAN_EDIT_COUNT
-            && self.layer.is_none()
-        {
-            self.queue.prepare_patches();
-        } else if edit_count >= min_edit_count && self.layer.is_some() {
-            self.extend_open_layer(graph)?;
-        } else if edit_count >= min_edit_count.max(2 * self.queue.planned_edit_count) {
-            // Without a bulk layer, these may be the first few forks of a storm, which must not be merged in place.
-            self.queue.planned_edit_count = edit_count;
-            let layers = self.plan_queue(graph);
-            if layers.iter().any(|(_, is_bulk)| *is_bulk) {
-                self.merge_layers(graph, layers)?;
-            }
+        self.queue.edit_count >= min_edit_count.max(2 * self.queue.planned_edit_count)
+    }
+
+    /// Adds the queued runs to a layer that stays open for later runs.
+    pub fn resolve_queued_runs(&mut self, graph: &Graph) -> Result<()> {
+        if self.layer.is_some() {
+            return self.extend_open_layer(graph);
+        }
+        self.queue.planned_edit_count = self.queue.edit_count;
+        let layers = self.plan_queue(graph);
+        // Without a bulk layer, these may be the first few forks of a storm, which must not be merged in place.
+        if layers.iter().any(|(_, is_bulk)| *is_bulk) {
+            self.merge_layers(graph, layers)?;
         }
         Ok(())
     }
@@ -73,34 +101,37 @@ impl Weave {
         }
     }
 
-    fn sort_segments(&self, graph: &Graph, indexes: &mut [u32]) {
-        graph.sort_for_replay(indexes, |&index| {
+    /// Returns the ascending `indexes` of queued segments in replay order.
+    fn sort_segments(&self, graph: &Graph, mut indexes: Vec<u32>) -> Vec<u32> {
+        graph.sort_for_replay(&mut indexes, |&index| {
             self.queue.segments[index as usize].parent_clock
         });
+        indexes
+    }
+
+    fn sort_queue(&self, graph: &Graph) -> Vec<u32> {
+        self.sort_segments(graph, (0..self.queue.segments.len() as u32).collect())
     }
 
     /// Moves queued segments to the open layer, until that closes.
     fn extend_open_layer(&mut self, graph: &Graph) -> Result<()> {
-        if self.layer.is_none() {
-            return Ok(());
+        if self.layer.is_some() {
+            let mut order = self.sort_queue(graph).into_iter();
+            use_buffers(|buffers| {
+                order.try_for_each(|index| {
+                    self.try_resolve_segment(graph, index as usize, buffers, false)
+                        .map(drop)
+                })
+            })?;
+            self.queue.remove_merged_segments();
         }
-        let mut order = Vec::from_iter(0..self.queue.segments.len() as u32);
-        self.sort_segments(graph, &mut order);
-        let (mut segments, mut merger) =
-            (std::mem::take(&mut self.queue).segments, Merger::default());
-        for index in order {
-            self.try_resolve_segment(graph, &mut segments[index as usize], &mut merger, false)?;
-        }
-        let remaining_runs = segments.into_iter().flat_map(|segment| segment.runs);
-        remaining_runs.for_each(|run| self.queue.push_run(graph, run));
         Ok(())
     }
 
     /// Lists the indexes of the queued segments in the order of their merge, in layers. Each layer comes
     /// with whether it is merged in bulk.
     fn plan_queue(&self, graph: &Graph) -> Vec<(Vec<u32>, bool)> {
-        let mut order = Vec::from_iter(0..self.queue.segments.len() as u32);
-        self.sort_segments(graph, &mut order);
+        let order = self.sort_queue(graph);
         if self.queue.get_actor_count() <= MIN_LAYER_WIDTH as usize
             || !self.is_worth_packing(&order)
         {
@@ -112,29 +143,10 @@ impl Weave {
         if layers.len() > 1 {
             for (indexes, _) in &mut layers {
                 indexes.sort_unstable();
-                self.sort_segments(graph, indexes);
+                *indexes = self.sort_segments(graph, std::mem::take(indexes));
             }
         }
         layers
-    }
-
-    /// Merges the whole queue. The last bulk layer may stay open.
-    fn merge_layers(&mut self, graph: &Graph, layers: Vec<(Vec<u32>, bool)>) -> Result<()> {
-        let (mut segments, mut merger) =
-            (std::mem::take(&mut self.queue).segments, Merger::default());
-        for (indexes, is_bulk) in layers {
-            if is_bulk {
-                self.close_layer();
-                self.layer = Some(Box::new(Layer::new(&mut self.tree)));
-            }
-            for index in indexes {
-                let segment = &mut segments[index as usize];
-                if !self.try_resolve_segment(graph, segment, &mut merger, is_bulk)? {
-                    self.apply_segment(graph, segment, &mut merger)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether the segments at `indexes` justify a bulk merge, which packs the whole tree.
@@ -147,75 +159,105 @@ impl Weave {
             && edit_count * PACKED_PIECES_PER_EDIT >= self.tree.estimate_packing_cost()
     }
 
-    /// Composes `segment` for `file_length`, adds its text, and returns where that starts.
-    #[inline]
-    fn compose_segment(
-        &mut self,
-        segment: &mut Segment,
-        file_length: u32,
-        merger: &mut Merger,
-    ) -> Result<u32> {
-        segment.take_patch(&mut merger.composer, file_length, &mut merger.patch);
-        self.invalid_deltas.append(&mut merger.patch.invalid_deltas);
-        let content_start = self.content.get_length();
-        for run in &std::mem::take(&mut segment.runs) {
-            self.content
-                .append_text(run.body.get_text(), &self.tree.storage)?;
-        }
-        Ok(content_start)
+    /// Merges the whole queue. The last bulk layer may stay open.
+    fn merge_layers(&mut self, graph: &Graph, layers: Vec<(Vec<u32>, bool)>) -> Result<()> {
+        use_buffers(|buffers| {
+            for (indexes, is_bulk) in layers {
+                if is_bulk {
+                    self.close_layer();
+                    self.layer = Some(Box::new(Layer::new(&mut self.tree)));
+                }
+                for index in indexes {
+                    if self.layer.is_none()
+                        || !self.try_resolve_segment(graph, index as usize, buffers, is_bulk)?
+                    {
+                        self.apply_segment(graph, index as usize, buffers)?;
+                    }
+                }
+            }
+            self.queue.remove_merged_segments();
+            Ok(())
+        })
     }
 
-    /// Adds `segment` to the open layer, if there is one, and returns whether it did. Unless the segment
-    /// `is_planned` for that layer, too many ancestors in it close the layer instead.
-    #[inline]
+    /// Adds the segment `index` to the open layer, if there is one, and returns whether it did. Unless
+    /// the segment `is_planned` for that layer, too many ancestors in it close the layer instead.
     fn try_resolve_segment(
         &mut self,
         graph: &Graph,
-        segment: &mut Segment,
-        merger: &mut Merger,
+        index: usize,
+        buffers: &mut Buffers,
         is_planned: bool,
     ) -> Result<bool> {
-        let Some(mut layer) = self.layer.take() else {
+        let Some(layer) = &mut self.layer else {
             return Ok(false);
         };
-        layer.select_version(&mut self.tree, graph, segment.parent_clock)?;
+        let Segment {
+            id,
+            end_sequence,
+            parent_clock,
+            ..
+        } = self.queue.segments[index];
+        layer.select_version(&mut self.tree, graph, parent_clock)?;
         if !is_planned && !layer.has_few_ancestors() {
-            layer.write_tree(&mut self.tree);
+            self.close_layer();
             return Ok(false);
         }
-        let start = segment.get_id();
-        let length = (segment.get_end_sequence() - start.sequence) as u16;
         let file_length = layer.update_view(&mut self.tree);
-        let origin = PatchOrigin {
-            stretch: self.tree.stretches.add_stretch(Stretch { start, length }),
-            first_index: 0,
-            content_start: self.compose_segment(segment, file_length, merger)?,
-        };
-        layer.add_patch(&mut self.tree, &mut merger.patch, origin, start.actor)?;
-        self.layer = Some(layer);
+        let mut prepared = self.queue.take_patch(
+            index,
+            &mut buffers.composer,
+            file_length,
+            &mut buffers.patch,
+        );
+        let patch = prepared.as_deref_mut().unwrap_or(&mut buffers.patch);
+        self.invalid_deltas.extend(&patch.invalid_deltas);
+        let stretch = self.tree.stretches.add_stretch(Stretch {
+            start: id,
+            length: (end_sequence - id.sequence) as u16,
+        });
+        layer.add_patch(
+            &mut self.tree,
+            patch,
+            PatchOrigin {
+                stretch,
+                first_index: 0,
+            },
+            id.actor,
+        )?;
         Ok(true)
     }
 
-    fn apply_segment(
-        &mut self,
-        graph: &Graph,
-        segment: &mut Segment,
-        merger: &mut Merger,
-    ) -> Result<()> {
-        let (id, parent_clock) = (segment.get_id(), segment.parent_clock);
-        let delta_count = segment.get_end_sequence() - id.sequence;
+    fn apply_segment(&mut self, graph: &Graph, index: usize, buffers: &mut Buffers) -> Result<()> {
+        let Segment {
+            id,
+            end_sequence,
+            parent_clock,
+            ..
+        } = self.queue.segments[index];
         self.tree
             .select_version_for(graph, parent_clock, Requester::Writer(id.actor))?;
-        let content_start = self.compose_segment(segment, self.tree.get_text_length(), merger)?;
-        let (stretch, first_index) = self.tree.stretches.append_deltas(id, delta_count);
+        let mut prepared = self.queue.take_patch(
+            index,
+            &mut buffers.composer,
+            self.tree.get_text_length(),
+            &mut buffers.patch,
+        );
+        let patch = prepared.as_deref_mut().unwrap_or(&mut buffers.patch);
+        if !patch.invalid_deltas.is_empty() {
+            self.invalid_deltas.extend(&patch.invalid_deltas);
+        }
+        let (stretch, first_index) = self
+            .tree
+            .stretches
+            .append_deltas(id, end_sequence - id.sequence);
         let origin = PatchOrigin {
             stretch,
             first_index,
-            content_start,
         };
         // From right to left, no change shifts the offset of a remaining one.
-        let mut pieces = &merger.patch.pieces[..];
-        for change in merger.patch.changes.iter().rev() {
+        let mut pieces = &patch.pieces[..];
+        for change in patch.changes.iter().rev() {
             if let Some(stamp) = change.get_deletion(origin) {
                 self.tree.delete_range(change.offset, change.count, stamp)?;
                 continue;

@@ -1,20 +1,22 @@
 //! The runs that wait for their merge, grouped into linear segments.
+//!
+//! A run's text goes to the content at once and its edits to one buffer, so the queue keeps no chunk in
+//! memory and allocates nothing for a run.
 
-use cdg_delta::RunBody;
+use std::ops::Range;
+
+use cdg_delta::{Edits, RunBody};
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
-use smallvec::{SmallVec, smallvec};
 
 use crate::content::MAX_CONTENT_LENGTH;
 use crate::patch::{Composer, Patch};
 use crate::stretches::MAX_STRETCH_LENGTH;
 
-/// A segment takes no further run once it has this much text, so that lengths stay far below 2^32.
-const MAX_SEGMENT_BYTES: usize = 1 << 24;
-/// The allocations of a run's body.
-const RUN_OVERHEAD_BYTES: usize = 128;
-/// A shorter segment takes less time to compose than its patch takes to store.
-const MIN_PREPARED_EDIT_COUNT: u32 = if cfg!(test) { 2 } else { 8 };
+/// A segment takes no further run beyond this many characters, so that its text and the longest file
+/// together stay below 2^32.
+const MAX_SEGMENT_CHARACTER_COUNT: u32 = 1 << 24;
+const NO_RUN: u32 = u32::MAX;
 
 /// A run of `count` splices on the weave's file.
 #[derive(Clone, Debug)]
@@ -24,61 +26,45 @@ pub struct SpliceRun {
     pub body: RunBody,
 }
 
-impl SpliceRun {
-    #[inline]
-    pub(crate) fn count_characters(&self) -> u32 {
-        let text = self.body.get_text();
-        (if text.is_ascii() {
-            text.len()
-        } else {
-            text.chars().count()
-        }) as u32
-    }
+pub struct QueuedRun {
+    pub sequences: Range<u32>,
+    pub content: Range<u32>,
+    /// The tags start here in the queue's buffer, and the operands follow them.
+    edits_start: usize,
+    tag_count: u32,
+    operand_bytes: u32,
+    /// The next run of the segment.
+    next: u32,
 }
 
 /// Runs of one actor, between which it merged nothing. They fit in one stretch.
 pub struct Segment {
-    pub runs: SmallVec<[SpliceRun; 1]>,
+    pub id: DeltaId,
+    pub end_sequence: u32,
     pub parent_clock: Clock,
     pub edit_count: u32,
-    text_bytes: u32,
+    character_count: u32,
+    /// `NO_RUN` once the segment is merged.
+    first_run: u32,
+    last_run: u32,
     /// The patch for a file that is long enough, if it was composed in advance.
     patch: Option<Box<Patch>>,
-}
-
-impl Segment {
-    pub fn get_id(&self) -> DeltaId {
-        self.runs[0].id
-    }
-
-    pub fn get_end_sequence(&self) -> u32 {
-        let last = &self.runs[self.runs.len() - 1];
-        last.id.sequence + last.count
-    }
-
-    /// Sets `patch` to the effect of the segment on a file of `file_length` characters.
-    #[inline]
-    pub fn take_patch(&mut self, composer: &mut Composer, file_length: u32, patch: &mut Patch) {
-        match self.patch.take() {
-            Some(prepared) if prepared.min_file_length <= file_length => *patch = *prepared,
-            _ => composer.compose(&self.runs, file_length, patch),
-        }
-    }
 }
 
 #[derive(Default)]
 pub struct RunQueue {
     /// Ancestors first.
     pub segments: Vec<Segment>,
+    runs: Vec<QueuedRun>,
+    edits: Vec<u8>,
     /// For each actor, its last segment, and a hint for finding its next run in the graph.
     last_segments: FxHashMap<ActorId, (u32, u32)>,
-    /// The segments before this index have not changed since the last preparation.
-    prepared_count: usize,
+    /// The segments before this index have patches.
+    composed_count: usize,
+    patch_bytes: usize,
     pub edit_count: usize,
-    /// The edit count at which a plan last ended without a bulk layer.
+    /// The edit count at which a plan last had no bulk layer.
     pub planned_edit_count: usize,
-    pub character_count: u32,
-    pub byte_count: usize,
 }
 
 impl RunQueue {
@@ -87,76 +73,141 @@ impl RunQueue {
     }
 
     pub fn get_end_sequence(&self, actor: ActorId) -> Option<u32> {
-        Some(self.segments[self.last_segments.get(&actor)?.0 as usize].get_end_sequence())
+        Some(self.segments[self.last_segments.get(&actor)?.0 as usize].end_sequence)
     }
 
     #[inline]
-    pub fn push_run(&mut self, graph: &Graph, run: SpliceRun) {
-        self.character_count += run.count_characters();
-        if run.count <= MAX_STRETCH_LENGTH {
-            return self.push_short_run(graph, run);
-        }
-        let starts = (0..run.count).step_by(MAX_STRETCH_LENGTH as usize);
-        let get_count = |start: u32| (run.count - start).min(MAX_STRETCH_LENGTH);
-        for (start, body) in starts
-            .clone()
-            .zip(run.body.split_splices(starts.map(get_count)))
-        {
-            let (id, count) = (run.id.advance_by(start), get_count(start));
-            self.push_short_run(graph, SpliceRun { id, count, body });
-        }
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.segments[..])
+            + size_of_val(&self.runs[..])
+            + self.edits.len()
+            + self.patch_bytes
     }
 
+    /// Adds `run`, which fits in a stretch and whose text is at `content`.
     #[inline]
-    fn push_short_run(&mut self, graph: &Graph, run: SpliceRun) {
-        let (edit_count, text_bytes) = (
-            run.body.get_edit_count().clamp(1, run.count as usize) as u32,
-            run.body.get_text().len(),
+    pub fn push_run(&mut self, graph: &Graph, run: &SpliceRun, content: Range<u32>) {
+        let (id, tags, operands) = (run.id, run.body.get_tags(), run.body.get_operands());
+        let (edit_count, character_count) = (
+            tags.len().clamp(1, run.count as usize) as u32,
+            content.end - content.start,
         );
-        self.byte_count += size_of::<Segment>() + RUN_OVERHEAD_BYTES + run.body.get_byte_count();
+        let (number, end_sequence) = (self.runs.len() as u32, id.sequence + run.count);
+        self.runs.push(QueuedRun {
+            sequences: id.sequence..end_sequence,
+            content,
+            edits_start: self.edits.len(),
+            tag_count: tags.len() as u32,
+            operand_bytes: operands.len() as u32,
+            next: NO_RUN,
+        });
+        self.edits.extend_from_slice(tags);
+        self.edits.extend_from_slice(operands);
         self.edit_count += edit_count as usize;
-        let (index, hint) = self
-            .last_segments
-            .entry(run.id.actor)
-            .or_insert((u32::MAX, 0));
+        let (index, hint) = self.last_segments.entry(id.actor).or_insert((u32::MAX, 0));
         let parent_clock = graph
-            .get_parent_clock_near(run.id, hint)
+            .get_parent_clock_near(id, hint)
             .expect("the graph has the run");
         if let Some(segment) = self.segments.get_mut(*index as usize)
-            && let distance = run.id.sequence - segment.get_id().sequence
-            && segment.parent_clock.advance_by(distance) == parent_clock
-            && distance + run.count <= MAX_STRETCH_LENGTH
-            && segment.text_bytes as usize + text_bytes <= MAX_SEGMENT_BYTES
+            && segment
+                .parent_clock
+                .advance_by(id.sequence - segment.id.sequence)
+                == parent_clock
+            && end_sequence - segment.id.sequence <= MAX_STRETCH_LENGTH
+            && segment.character_count + character_count <= MAX_SEGMENT_CHARACTER_COUNT
         {
-            self.byte_count -= segment
+            self.patch_bytes -= segment
                 .patch
                 .take()
                 .map_or(0, |patch| patch.get_memory_bytes());
-            self.prepared_count = self.prepared_count.min(*index as usize);
+            self.composed_count = self.composed_count.min(*index as usize);
+            self.runs[std::mem::replace(&mut segment.last_run, number) as usize].next = number;
             segment.edit_count += edit_count;
-            segment.text_bytes += text_bytes as u32;
-            return segment.runs.push(run);
+            segment.character_count += character_count;
+            segment.end_sequence = end_sequence;
+            return;
         }
         *index = self.segments.len() as u32;
         self.segments.push(Segment {
-            runs: smallvec![run],
+            id,
+            end_sequence,
             parent_clock,
             edit_count,
-            text_bytes: text_bytes as u32,
+            character_count,
+            first_run: number,
+            last_run: number,
             patch: None,
         });
     }
 
+    #[inline]
+    fn compose_segment(
+        &self,
+        index: usize,
+        composer: &mut Composer,
+        file_length: u32,
+        patch: &mut Patch,
+    ) {
+        let segment = &self.segments[index];
+        let runs = std::iter::successors(self.runs.get(segment.first_run as usize), |run| {
+            self.runs.get(run.next as usize)
+        });
+        let runs = runs.map(|run| {
+            let (tags, operands) = self.edits[run.edits_start..].split_at(run.tag_count as usize);
+            (
+                run,
+                Edits::new(tags, &operands[..run.operand_bytes as usize]),
+            )
+        });
+        composer.compose(segment.id, runs, file_length, patch);
+    }
+
     /// Composes the patches of the new segments.
-    pub fn prepare_patches(&mut self) {
-        let (mut composer, mut patch) = (Composer::default(), Patch::default());
-        let start = std::mem::replace(&mut self.prepared_count, self.segments.len());
-        for segment in &mut self.segments[start..] {
-            if segment.patch.is_none() && segment.edit_count >= MIN_PREPARED_EDIT_COUNT {
-                composer.compose(&segment.runs, MAX_CONTENT_LENGTH, &mut patch);
-                self.byte_count += patch.get_memory_bytes();
-                segment.patch = Some(Box::new(patch.clone()));
+    pub fn compose_patches(&mut self, composer: &mut Composer, patch: &mut Patch) {
+        for index in
+            std::mem::replace(&mut self.composed_count, self.segments.len())..self.segments.len()
+        {
+            if self.segments[index].patch.is_none() {
+                self.compose_segment(index, composer, MAX_CONTENT_LENGTH, patch);
+                self.patch_bytes += patch.get_memory_bytes();
+                self.segments[index].patch = Some(Box::new(patch.clone()));
             }
         }
+    }
+
+    /// Marks the segment `index` as merged. Returns its effect on a file of `file_length` characters if
+    /// that was composed in advance, and otherwise writes it to `patch`.
+    #[inline]
+    pub fn take_patch(
+        &mut self,
+        index: usize,
+        composer: &mut Composer,
+        file_length: u32,
+        patch: &mut Patch,
+    ) -> Option<Box<Patch>> {
+        let prepared = self.segments[index].patch.take();
+        self.patch_bytes -= prepared
+            .as_ref()
+            .map_or(0, |patch| patch.get_memory_bytes());
+        let prepared = prepared.filter(|patch| patch.min_file_length <= file_length);
+        if prepared.is_none() {
+            self.compose_segment(index, composer, file_length, patch);
+        }
+        self.segments[index].first_run = NO_RUN;
+        self.edit_count -= self.segments[index].edit_count as usize;
+        prepared
+    }
+
+    pub fn remove_merged_segments(&mut self) {
+        if self.edit_count == 0 {
+            *self = Self::default();
+        }
+        self.segments.retain(|segment| segment.first_run != NO_RUN);
+        let actors = self
+            .segments
+            .iter()
+            .zip(0..)
+            .map(|(segment, index)| (segment.id.actor, (index, 0)));
+        (self.last_segments, self.composed_count) = (actors.collect(), 0);
     }
 }

@@ -6,6 +6,7 @@ use crate::bulk::Layer;
 use crate::content::Content;
 use crate::queue::RunQueue;
 use crate::storage::Storage;
+use crate::stretches::MAX_STRETCH_LENGTH;
 use crate::tree::{PieceTree, Requester};
 use crate::{Result, SpliceRun};
 
@@ -54,9 +55,36 @@ impl Weave {
     /// its ancestors on this file and none of its deltas. The character count must stay within
     /// [`crate::MAX_CONTENT_LENGTH`].
     #[inline]
-    pub fn queue_run(&mut self, graph: &Graph, run: SpliceRun) {
+    pub fn queue_run(&mut self, graph: &Graph, run: &SpliceRun) -> Result<()> {
+        if run.count > MAX_STRETCH_LENGTH {
+            return self.queue_long_run(graph, run);
+        }
+        let content_start = self.content.get_length();
+        self.content
+            .append_text(run.body.get_text(), &self.tree.storage)?;
         self.delta_count += u64::from(run.count);
-        self.queue.push_run(graph, run);
+        self.queue
+            .push_run(graph, run, content_start..self.content.get_length());
+        Ok(())
+    }
+
+    #[cold]
+    fn queue_long_run(&mut self, graph: &Graph, run: &SpliceRun) -> Result<()> {
+        let starts = (0..run.count).step_by(MAX_STRETCH_LENGTH as usize);
+        let get_count = |start: u32| (run.count - start).min(MAX_STRETCH_LENGTH);
+        let mut parts = starts
+            .clone()
+            .zip(run.body.split_splices(starts.map(get_count)));
+        parts.try_for_each(|(start, body)| {
+            self.queue_run(
+                graph,
+                &SpliceRun {
+                    id: run.id.advance_by(start),
+                    count: get_count(start),
+                    body,
+                },
+            )
+        })
     }
 
     #[inline]
@@ -86,7 +114,7 @@ impl Weave {
 
     /// Returns the number of characters, deleted ones included.
     pub fn get_character_count(&self) -> u32 {
-        self.content.get_length() + self.queue.character_count
+        self.content.get_length()
     }
 
     /// Lists the deltas that had no effect because they were out of range. Of consecutive ones, only
@@ -110,18 +138,12 @@ impl Weave {
     pub fn get_memory_bytes(&self) -> usize {
         self.tree.get_memory_bytes()
             + self.content.get_memory_bytes()
-            + self.queue.byte_count
+            + self.queue.get_memory_bytes()
             + self
                 .layer
                 .as_ref()
                 .map_or(0, |layer| layer.get_memory_bytes())
             + self.source_bytes
-    }
-
-    /// Returns the part of [`Self::get_memory_bytes`] that the queued runs take.
-    #[inline]
-    pub fn get_queued_bytes(&self) -> usize {
-        self.queue.byte_count
     }
 
     /// Returns about what [`Self::get_memory_bytes`] would be with all pieces in memory.

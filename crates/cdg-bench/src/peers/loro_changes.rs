@@ -45,14 +45,16 @@ impl<'a> Translator<'a> {
                 }
             })
             .ok()?;
-        weave.queue_run(
-            &self.graph,
-            SpliceRun {
-                id,
-                count,
-                body: run.body.clone(),
-            },
-        );
+        weave
+            .queue_run(
+                &self.graph,
+                &SpliceRun {
+                    id,
+                    count,
+                    body: run.body.clone(),
+                },
+            )
+            .ok()?;
         Some(ids)
     }
 

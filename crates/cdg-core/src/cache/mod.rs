@@ -35,7 +35,7 @@ impl Options {
 
     /// Returns the size of the runs of one file that are merged together.
     fn get_step_bytes(self) -> usize {
-        self.memory_budget_bytes / 8
+        self.memory_budget_bytes / 5
     }
 }
 

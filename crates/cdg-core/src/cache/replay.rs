@@ -22,8 +22,8 @@ const RUN_COST: u64 = 64;
 const STEP_COST: u64 = 100_000;
 /// Less is merged quickly enough when it is read.
 const MIN_STEP_COST: u64 = 2000;
-/// Shorter runs of a single file share the buffers of their chunk, because a copy costs more.
-const MAX_SHARED_RUN_BYTES: usize = 64;
+/// The size of a queued run without its edits and its text.
+const RUN_OVERHEAD_BYTES: usize = 128;
 
 /// The deltas of a record that a weave lacks, which are a suffix.
 struct MissingRun {
@@ -127,30 +127,22 @@ impl<S: Source> Document<S> {
         }
         runs.sort_by_key(|run| run.run);
         let options = self.options;
-        let measure = |weaves: &[Box<CachedWeave>]| {
-            weaves
-                .iter()
-                .map(|cached| cached.get_memory_bytes())
-                .sum::<usize>()
-        };
+        let weave_bytes: usize = weaves.iter().map(|cached| cached.get_memory_bytes()).sum();
+        let used_bytes = weave_bytes + self.weaves.get_byte_count();
         let mut free_bytes = options
             .get_replay_budget()
-            .saturating_sub(measure(weaves) + self.weaves.get_byte_count());
-        free_bytes = free_bytes.max(options.get_step_bytes());
-        let mut previous_run = None;
+            .saturating_sub(used_bytes)
+            .max(options.get_step_bytes());
         for MissingRun {
-            run: number,
             weave_index,
             mut id,
             end_sequence,
+            ..
         } in runs
         {
-            // Adjacent runs of one file leave few other bytes in the chunk that they keep in memory.
-            let is_dense = previous_run.replace((number.get_next(), weave_index))
-                == Some((number, weave_index));
             while id.sequence < end_sequence {
                 let cached = &mut weaves[weave_index as usize];
-                let mut run = self.loader.load_splices(&self.index, id, end_sequence)?;
+                let run = self.loader.load_splices(&self.index, id, end_sequence)?;
                 let (character_count, byte_count) = (
                     cached.weave.get_character_count(),
                     run.body.get_byte_count(),
@@ -160,19 +152,18 @@ impl<S: Source> Document<S> {
                     character_count,
                     std::iter::once(&run.body),
                 )?;
-                if !is_dense || byte_count > MAX_SHARED_RUN_BYTES {
-                    run.body.detach();
-                }
                 id.sequence += run.count;
                 cached.replay_cost +=
                     u64::from(run.count) + (byte_count / BYTES_PER_REPLAY_UNIT) as u64;
-                let previous_bytes = cached.weave.get_queued_bytes();
-                cached.weave.queue_run(&self.index.graph, run);
-                let queued_bytes = cached.weave.get_queued_bytes();
-                free_bytes = free_bytes.saturating_sub(queued_bytes.saturating_sub(previous_bytes));
-                if queued_bytes > options.get_step_bytes() {
+                cached
+                    .weave
+                    .queue_run(&self.index.graph, &run)
+                    .inspect_err(|_| self.reject_snapshot(cached.file))?;
+                cached.unspilled_bytes += RUN_OVERHEAD_BYTES + byte_count;
+                free_bytes = free_bytes.saturating_sub(RUN_OVERHEAD_BYTES + byte_count);
+                if cached.unspilled_bytes > options.get_step_bytes() {
+                    free_bytes += cached.unspilled_bytes;
                     self.spill_weave(cached)?;
-                    free_bytes += queued_bytes;
                 }
                 if free_bytes == 0 {
                     free_bytes = self.spill_largest_weaves(weaves)?;
@@ -182,19 +173,19 @@ impl<S: Source> Document<S> {
         Ok(())
     }
 
-    /// Spills the weaves with the most queued runs until that frees one step. Returns the bytes freed.
+    /// Spills the weaves that have grown the most until that frees one step. Returns the bytes freed.
     fn spill_largest_weaves(&mut self, weaves: &mut [Box<CachedWeave>]) -> Result<usize> {
         let mut weaves = Vec::from_iter(
             weaves
                 .iter_mut()
-                .filter(|cached| cached.weave.get_queued_bytes() > 0),
+                .filter(|cached| cached.unspilled_bytes > 0),
         );
-        weaves.sort_by_cached_key(|cached| cached.weave.get_queued_bytes());
+        weaves.sort_by_key(|cached| cached.unspilled_bytes);
         let mut freed_bytes = 0;
         while freed_bytes <= self.options.get_step_bytes()
             && let Some(cached) = weaves.pop()
         {
-            freed_bytes += cached.weave.get_queued_bytes();
+            freed_bytes += cached.unspilled_bytes;
             self.spill_weave(cached)?;
         }
         Ok(freed_bytes)
@@ -220,10 +211,11 @@ impl<S: Source> Document<S> {
             }
         }
         let max_bytes = self.options.get_replay_budget() - self.options.get_chunk_budget();
-        if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1))
-            || self.weaves.get_byte_count() > max_bytes
-        {
+        if self.weaves.get_byte_count() > max_bytes {
             return Ok(false);
+        }
+        if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
+            return Ok(self.resolve_next_file());
         }
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
@@ -238,14 +230,26 @@ impl<S: Source> Document<S> {
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs)?;
         for mut cached in weaves {
-            if cached.weave.prepare_merge(&self.index.graph).is_err() {
-                self.reject_snapshot(cached.file);
-                continue;
-            }
-            let byte_count = cached.get_memory_bytes();
-            self.weaves.insert(cached.file, cached, byte_count);
+            self.resolvable_files
+                .extend(cached.weave.prepare_merge().then_some(cached.file));
+            self.insert_weave(cached);
         }
         Ok(true)
+    }
+
+    /// Each round of resolution has a cost of its own, so it uses only the time in which no runs wait.
+    /// Returns whether a file was due.
+    fn resolve_next_file(&mut self) -> bool {
+        let Some(file) = self.resolvable_files.pop_first() else {
+            return false;
+        };
+        if let Some(mut cached) = self.weaves.remove(file) {
+            match cached.weave.resolve_queued_runs(&self.index.graph) {
+                Ok(()) => self.insert_weave(cached),
+                Err(_) => self.reject_snapshot(file),
+            }
+        }
+        true
     }
 
     /// Takes the weave of `file`, which the delta `splice` edits.

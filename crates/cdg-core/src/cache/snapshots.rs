@@ -135,6 +135,7 @@ impl<S: Source> Document<S> {
     /// in memory if the source cannot store that.
     pub(super) fn spill_weave(&mut self, cached: &mut CachedWeave) -> Result<(), DamagedSnapshot> {
         let (file, base) = (cached.file, cached.base);
+        cached.unspilled_bytes = 0;
         let result = cached.weave.encode_snapshot(&self.index.graph);
         let mut blocks = result.inspect_err(|_| self.reject_snapshot(file))?;
         blocks.push_block(compute_fingerprint(&self.index, file, base));

@@ -34,6 +34,8 @@ pub(crate) struct CachedWeave {
     pub last_clock: Clock,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
     pub replay_cost: u64,
+    /// The decoded size of the runs that were added since the weave was loaded or spilled.
+    pub unspilled_bytes: usize,
 }
 
 impl CachedWeave {
@@ -197,6 +199,7 @@ impl<S: Source> Document<S> {
             deferral_count: 0,
             last_clock: Clock::default(),
             replay_cost: 0,
+            unspilled_bytes: 0,
         }))
     }
 
@@ -219,6 +222,11 @@ impl<S: Source> Document<S> {
         })
     }
 
+    pub(super) fn insert_weave(&mut self, cached: Box<CachedWeave>) {
+        let byte_count = cached.get_memory_bytes();
+        self.weaves.insert(cached.file, cached, byte_count);
+    }
+
     /// Caches `weaves`, and evicts the files that exceed the budget. Files that wait for their merge or
     /// their snapshot may use the larger budget of a replay.
     pub(super) fn cache_weaves(&mut self, weaves: impl IntoIterator<Item = Box<CachedWeave>>) {
@@ -229,8 +237,7 @@ impl<S: Source> Document<S> {
             {
                 continue;
             }
-            let byte_count = cached.get_memory_bytes();
-            self.weaves.insert(cached.file, cached, byte_count);
+            self.insert_weave(cached);
         }
         let mut evicted = self.weaves.evict_to(|cached| {
             match cached.weave.has_unmerged_runs() || cached.needs_snapshot(options) {

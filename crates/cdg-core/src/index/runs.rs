@@ -21,10 +21,6 @@ use super::paged_vec::PagedVec;
 pub(crate) struct RunNumber(u32);
 
 impl RunNumber {
-    pub fn get_next(self) -> Self {
-        Self(self.0 + 1)
-    }
-
     pub fn get_distance(self, other: Self) -> u32 {
         self.0.abs_diff(other.0)
     }

@@ -17,6 +17,12 @@ pub(super) struct AnchoredRange {
 }
 
 impl AnchoredRange {
+    pub fn get_parent_clock(&self, graph: &Graph) -> Clock {
+        graph
+            .get_parent_clock(self.delta)
+            .expect("the delta was ingested")
+    }
+
     /// Returns each of `ranges` in the version `clock`. A range past the end of its text gives `0..0`.
     pub fn map_ranges(
         ranges: &[Self],
@@ -25,9 +31,7 @@ impl AnchoredRange {
         clock: Clock,
     ) -> Result<Vec<Range<u32>>> {
         let list_anchors = |range: &Self| {
-            let parents = graph
-                .get_parent_clock(range.delta)
-                .expect("the delta was ingested");
+            let parents = range.get_parent_clock(graph);
             let last = range.offset.saturating_add(range.length).saturating_sub(1);
             [(parents, range.offset.min(last)), (parents, last)]
         };

@@ -49,7 +49,7 @@ fn list_comment_ranges<'a>(
     state: &FileState,
     clock: Clock,
 ) -> impl Iterator<Item = AnchoredRange> + use<'a> {
-    let comments = index.comments[&state.entry.file].iter();
+    let comments = index.comments.get(&state.entry.file).into_iter().flatten();
     comments
         .map(|comment| AnchoredRange {
             delta: index.runs[comment.run].get_id(),
@@ -96,22 +96,23 @@ impl FileReader<'_> {
                 && kept_count * MAX_LENGTH_PER_KEPT_CHARACTER < comment.length.into()))
     }
 
-    fn locate_comments(&mut self, is_file_hidden: bool) -> Result<CommentLocations> {
+    /// Lists the comments of the file, each with the range between its anchors.
+    pub(super) fn map_comment_anchors(&mut self) -> Result<Vec<(AnchoredRange, Range<u32>)>> {
         let (graph, clock) = (&self.index.graph, self.clock);
         let mut comments = Vec::from_iter(list_comment_ranges(self.index, self.state, clock));
-        let get_parents = |comment: &AnchoredRange| {
-            graph
-                .get_parent_clock(comment.delta)
-                .expect("the comment was ingested")
-        };
         // Each comment selects its own version.
-        graph.sort_for_replay(&mut comments, get_parents);
+        graph.sort_for_replay(&mut comments, |comment| comment.get_parent_clock(graph));
         let ranges = AnchoredRange::map_ranges(&comments, self.get_weave(), graph, clock)?;
+        Ok(comments.into_iter().zip(ranges).collect())
+    }
+
+    fn locate_comments(&mut self, is_file_hidden: bool) -> Result<CommentLocations> {
+        let (graph, comments) = (&self.index.graph, self.map_comment_anchors()?);
         let text = self.read_text()?;
         let (lines, mut locations, mut deleted) =
             (Lines::new(&text), CommentLocations::default(), Vec::new());
-        for (comment, range) in comments.iter().zip(ranges) {
-            if is_file_hidden || self.is_text_deleted(comment, range.clone(), &lines)? {
+        for (comment, range) in comments {
+            if is_file_hidden || self.is_text_deleted(&comment, range.clone(), &lines)? {
                 deleted.push((comment, if is_file_hidden { 0 } else { range.start }));
             } else {
                 locations.insert(
@@ -124,7 +125,7 @@ impl FileReader<'_> {
             }
         }
         for (comment, offset) in deleted {
-            let parents = get_parents(comment);
+            let parents = comment.get_parent_clock(graph);
             let old_range = comment.offset..comment.offset.saturating_add(comment.length);
             let old_text = self.get_weave().read_range(graph, parents, old_range)?;
             locations.insert(

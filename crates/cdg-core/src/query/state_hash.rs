@@ -6,7 +6,7 @@
 //! 'F' path mode blob-or-nothing            each file, by path
 //! 'T' BLAKE3(text provenance)              each text file, by path
 //! 'M' sum                                  the listed messages; 0 in the file hash
-//! 'C' id path offset length author text    each comment, in order
+//! 'C' id path offset length author text    each comment on a text file, between its anchors
 //! ```
 //!
 //! `sum` adds the first 128 bits of each message's `BLAKE3(depth id role parent-or-id author text)`,
@@ -24,9 +24,10 @@ use cdg_graph::{ActorId, Clock, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::cache::ChunkPart;
 use crate::index::Index;
 use crate::tree::FileState;
-use crate::{Document, FileReader, Message, OriginSpan, Result, Source, Unit};
+use crate::{Document, FileReader, Message, OriginSpan, Result, Source};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -298,22 +299,46 @@ impl<S: Source> Document<S> {
                 .write_integer(entry.mode as u8);
             hasher.write_bytes(entry.blob.as_ref().map_or(&[][..], |blob| &blob.0));
         }
-        for digest in self.map_text_files(states, clock, hash_text_file)? {
+        let files = self.map_text_files(states, clock, |reader| {
+            Ok((
+                hash_text_file(reader)?,
+                reader.state.entry.path.clone(),
+                reader.map_comment_anchors()?,
+            ))
+        })?;
+        let mut comments = Vec::new();
+        for (digest, path, ranges) in files {
             hasher.write_integer(b'T').write_bytes(digest);
+            for (comment, range) in ranges {
+                comments.push((
+                    self.index.get_order_key(comment.delta),
+                    path.clone(),
+                    range,
+                    None,
+                ));
+            }
         }
-        let comments = self.list_comments(version, None, Unit::Scalar)?;
+        // In this order, each chunk is decoded once.
+        comments
+            .sort_by_cached_key(|((_, id), ..)| (self.index.graph.get_actor_number(id.actor), *id));
+        for ((_, id), _, _, content) in &mut comments {
+            let run = self.loader.load_run(&self.index, *id, ChunkPart::Files)?;
+            *content = Some([run.header.author, run.body.get_text().into()]);
+        }
+        comments.sort_unstable_by_key(|(key, ..)| *key);
         Ok(message_sums.map(|sum| {
             let mut hasher = hasher.clone();
             hasher.write_integer(b'M').write_bytes(sum.to_le_bytes());
-            for comment in &comments {
+            for ((_, id), path, range, content) in &comments {
                 hasher
                     .write_integer(b'C')
-                    .write_id(comment.comment)
-                    .write_bytes(&*comment.path)
-                    .write_integer(comment.offset)
-                    .write_integer(comment.length)
-                    .write_bytes(&*comment.author)
-                    .write_bytes(&comment.text);
+                    .write_id(*id)
+                    .write_bytes(&**path)
+                    .write_integer(range.start)
+                    .write_integer(range.end - range.start);
+                for field in content.iter().flatten() {
+                    hasher.write_bytes(&**field);
+                }
             }
             StateHash(hasher.finish())
         }))

@@ -42,7 +42,8 @@ impl<'a> BlockWriter<'a> {
             stretches,
             pending: Vec::new(),
             summary: SummaryWriter::new(stretches.counts.len()),
-            columns: Default::default(),
+            // Columns of exactly one page each would compete for the same sets of the CPU cache.
+            columns: std::array::from_fn(|_| Vec::with_capacity(MAX_BLOCK_PIECE_COUNT + 1)),
             lists: ListTables::default(),
             output: Vec::new(),
             blocks: Vec::new(),

@@ -46,7 +46,7 @@ impl Ancestry {
     fn new(graph: &Graph, segments: &[Segment], order: &[u32]) -> Self {
         let mut actors = FxHashMap::<_, SmallVec<[(u32, u32); 2]>>::default();
         let mut actor_set = ActorSet::default();
-        for (id, index) in segments.iter().map(Segment::get_id).zip(0..) {
+        for (id, index) in segments.iter().map(|segment| segment.id).zip(0..) {
             graph.add_to_set(&mut actor_set, id.actor);
             actors
                 .entry(id.actor)

@@ -18,7 +18,7 @@ const PLACEHOLDER: u32 = u32::MAX;
 /// A part of the placeholder, or a [`PatchPiece`] of any length.
 #[derive(Clone, Copy)]
 struct Node {
-    /// The tree offset in the file, or the index in the segment's text.
+    /// The tree offset in the file, or the index in the content.
     start: u32,
     length: u32,
     right_depth: u32,
@@ -221,7 +221,7 @@ impl Composer {
         }
     }
 
-    /// Inserts the range `content` of the segment's text after the character at the tree offset `offset`.
+    /// Inserts the range `content` after the character at the tree offset `offset`.
     #[inline(always)]
     pub(super) fn insert_text(
         &mut self,

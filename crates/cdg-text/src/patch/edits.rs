@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 
-use cdg_delta::{Edit, EditKind};
+use cdg_delta::{Edit, EditKind, Edits};
+use cdg_graph::DeltaId;
 
 use super::{Composer, Patch};
-use crate::SpliceRun;
+use crate::queue::QueuedRun;
 
 /// Returns the deltas of `edit` that are in range for a text of `text_length` characters, and
 /// their indexes in `edit`, which is not in range as a whole.
@@ -30,11 +31,17 @@ fn clip_edit(edit: Edit, text_length: u32) -> (Edit, Range<u32>) {
 }
 
 impl Composer {
-    /// Sets `patch` to the effect of `runs`, which are one segment, on a file of `file_length` characters.
-    pub fn compose(&mut self, runs: &[SpliceRun], file_length: u32, patch: &mut Patch) {
+    /// Sets `patch` to the effect of `runs`, the segment from `first_id` on, on a file of
+    /// `file_length` characters.
+    pub fn compose<'a>(
+        &mut self,
+        first_id: DeltaId,
+        runs: impl Iterator<Item = (&'a QueuedRun, Edits<'a>)>,
+        file_length: u32,
+        patch: &mut Patch,
+    ) {
         self.reset(file_length);
         patch.invalid_deltas.clear();
-        let first_id = runs[0].id;
         let mut report_invalid = |indexes: Range<u32>| {
             if !indexes.is_empty() {
                 patch.invalid_deltas.push((
@@ -44,12 +51,12 @@ impl Composer {
             }
         };
         // The fewest characters that have followed an edit.
-        let (mut min_margin, mut content) = (file_length, 0..0);
-        for run in runs {
-            let mut index = run.id.sequence - first_id.sequence;
-            let end_index = index + run.count;
-            content = content.end..content.end + run.count_characters();
-            for mut edit in run.body.list_edits() {
+        let mut min_margin = file_length;
+        for (run, edits) in runs {
+            let (mut index, mut content) =
+                (run.sequences.start - first_id.sequence, run.content.clone());
+            let end_index = run.sequences.end - first_id.sequence;
+            for mut edit in edits {
                 let (delta_count, content_start) = (edit.get_delta_count(), content.start);
                 if delta_count > end_index - index
                     || edit.insert_count > content.end - content.start

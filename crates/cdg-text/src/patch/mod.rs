@@ -28,7 +28,7 @@ pub struct Change {
     deletion_step: i8,
 }
 
-/// A piece in half the space. Its text and deltas count from the start of its segment, and its
+/// A piece in half the space. Its deltas count from the start of its segment, and its
 /// depths from the root of its subtree.
 #[derive(Clone, Copy)]
 pub struct PatchPiece {
@@ -53,12 +53,11 @@ pub struct Patch {
     pub min_file_length: u32,
 }
 
-/// Where the deltas and the text of a patch are in a weave.
+/// Where the deltas of a patch are in a weave.
 #[derive(Clone, Copy)]
 pub struct PatchOrigin {
     pub stretch: u32,
     pub first_index: u16,
-    pub content_start: u32,
 }
 
 impl Change {
@@ -82,11 +81,7 @@ impl PatchPiece {
             index: origin.first_index + self.insertion_index,
             step: (self.packed_length & 1) as i8,
         };
-        let mut piece = Piece::new(
-            insertion,
-            origin.content_start + self.content_start,
-            self.packed_length >> 3,
-        );
+        let mut piece = Piece::new(insertion, self.content_start, self.packed_length >> 3);
         let step = (self.packed_length >> 1 & 3) as i8 - 1;
         let is_deleted = step != NOT_DELETED;
         piece.set_first_deletion(Stamp {

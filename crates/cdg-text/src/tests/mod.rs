@@ -125,9 +125,9 @@ impl History {
     /// Adds `runs` to `weave`, and sometimes composes them in advance.
     fn queue_runs(&mut self, weave: &mut Weave, runs: Range<usize>) {
         for run in &self.runs[runs] {
-            weave.queue_run(&self.graph, run.clone());
-            if self.rng.random_bool(0.1) {
-                weave.prepare_merge(&self.graph).unwrap();
+            weave.queue_run(&self.graph, run).unwrap();
+            if self.rng.random_bool(0.1) && weave.prepare_merge() {
+                weave.resolve_queued_runs(&self.graph).unwrap();
             }
         }
     }

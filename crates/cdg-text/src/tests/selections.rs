@@ -24,7 +24,7 @@ fn each_of_many_deletions_of_one_character_hides_it() {
         .map(|actor| add_replacement(&mut graph, actor, ""))
         .collect();
     runs.iter()
-        .for_each(|run| weave.queue_run(&graph, run.clone()));
+        .for_each(|run| weave.queue_run(&graph, run).unwrap());
     for run in runs {
         let clock = graph.get_delta_clock(run.id).unwrap();
         assert_eq!(weave.read_text(&graph, clock).unwrap(), "b");

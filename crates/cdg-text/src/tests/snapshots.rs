@@ -39,7 +39,7 @@ fn merges_into_stored_blocks_match_the_model() {
             }
             delta_count += run.count as usize;
             let last_id = run.id.advance_by(run.count - 1);
-            weave.queue_run(&history.graph, run);
+            weave.queue_run(&history.graph, &run).unwrap();
             history.check_visible_text(&mut weave, &[last_id]);
             let tips = history.choose_tips(delta_count, usize::MAX);
             history.check_visible_text(&mut weave, &tips);
@@ -125,7 +125,7 @@ fn use_snapshot(history: &mut History, blocks: Vec<Bytes>) -> Result<()> {
     let (graph, mut weave) = (&history.graph, decode_blocks(blocks)?);
     for run in &history.runs[15..] {
         if weave.get_end_sequence(run.id.actor) <= run.id.sequence {
-            weave.queue_run(graph, run.clone());
+            weave.queue_run(graph, run)?;
         }
         let clock = graph.get_delta_clock(run.id).unwrap();
         match history.rng.random_range(0..12) {
