@@ -51,12 +51,13 @@ pub enum WatchEvent<'a> {
 type Reporter<'a> = &'a mut dyn FnMut(WatchEvent<'_>);
 
 /// Watches the repository of `layout` until the process ends or its last directory is removed.
+/// `servers` is as in [`ServerConfig::find`], and a new login takes effect at once.
 /// With `idle_timeout`, it also returns after that long with nothing to do, or at once if another
 /// watcher is running or the repository is disabled. Every step is crash-safe,
 /// so it needs no signal handler.
 pub fn watch_repository(
     layout: &Layout,
-    server: Option<&ServerConfig>,
+    servers: Option<&str>,
     idle_timeout: Option<Duration>,
     report: Reporter<'_>,
 ) -> Result<()> {
@@ -77,7 +78,7 @@ pub fn watch_repository(
     };
     let mut watcher = RepositoryWatcher {
         layout,
-        server,
+        server: ServerConfig::find(servers)?,
         directories: Vec::new(),
         connections: HashMap::new(),
         next_thread_check_time: Instant::now(),
@@ -99,6 +100,7 @@ pub fn watch_repository(
                 break;
             }
             layouts.sort_by_key(|other| other.get_root() != layout.get_root());
+            watcher.update_server(servers);
             watcher.update_directories(&layouts, report);
             next_check_time = Instant::now() + DIRECTORY_CHECK_INTERVAL;
         }
@@ -131,7 +133,7 @@ impl FailureFilter {
 struct RepositoryWatcher<'a> {
     /// The directory in which the watcher started.
     layout: &'a Layout,
-    server: Option<&'a ServerConfig>,
+    server: Option<ServerConfig>,
     directories: Vec<DirectoryWatcher>,
     /// By thread key.
     connections: HashMap<String, Connection>,
@@ -140,6 +142,18 @@ struct RepositoryWatcher<'a> {
 }
 
 impl RepositoryWatcher<'_> {
+    fn update_server(&mut self, servers: Option<&str>) {
+        if let Ok(Some(new)) = ServerConfig::find(servers)
+            && self
+                .server
+                .as_ref()
+                .is_none_or(|old| (&old.servers, &old.token) != (&new.servers, &new.token))
+        {
+            (self.server, self.next_thread_check_time) = (Some(new), Instant::now());
+            self.connections.clear();
+        }
+    }
+
     fn update_directories(&mut self, layouts: &[Layout], report: Reporter<'_>) {
         let old_count = self.directories.len();
         self.directories
@@ -153,16 +167,16 @@ impl RepositoryWatcher<'_> {
                 .iter()
                 .all(|directory| directory.get_layout() != layout)
             {
-                let result = DirectoryWatcher::start(layout.clone(), self.server, report);
+                let result = DirectoryWatcher::start(layout.clone(), self.server.as_ref(), report);
                 self.directories
                     .extend(self.failure.check_result(result, report));
-                self.connect_thread(layout.get_local_thread());
             }
+            self.connect_thread(layout.get_local_thread());
         }
     }
 
     fn connect_thread(&mut self, thread: &LocalThread) {
-        if let Some(server) = self.server {
+        if let Some(server) = &self.server {
             self.connections
                 .entry(thread.get_key().to_owned())
                 .or_insert_with(|| Connection::new(thread, server));

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
-use cdg_core::Unit;
+
 use cdg_graph::Frontier;
 use cdg_worktree::{
     BlockedFile, BranchStatus, Error, LocalThread, Warning, find_enabled_project,
@@ -45,7 +45,7 @@ struct Status {
     unsynced_threads: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
-    conflicted_paths: Vec<Arc<str>>,
+    conflicted_paths: Vec<String>,
     pending_paths: Vec<String>,
     /// Untracked files that predate the thread.
     unrecorded_paths: Vec<String>,
@@ -77,14 +77,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     };
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
-    let conflicts = worktree
-        .get_document()
-        .list_conflicts(&version, None, None, Unit::Scalar)?;
-    let mut conflicted_paths: Vec<_> = conflicts
-        .into_iter()
-        .map(|conflict| conflict.path)
-        .collect();
-    conflicted_paths.dedup();
+    let conflicted_paths = worktree.list_conflicted_paths()?;
     let document = worktree.get_document();
     let mut unmerged_branches = Vec::new();
     for branch in document.list_branches() {

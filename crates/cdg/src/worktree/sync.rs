@@ -160,6 +160,8 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         report.bytes_received += second.bytes_received;
         checkout.append_report(worktree.update_files()?);
     }
+    // A watcher may have written a conflict before this command.
+    checkout.conflicted_paths = worktree.list_conflicted_paths()?;
     let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
     let (thread, branch) = (
         worktree.get_layout().get_local_thread().clone(),

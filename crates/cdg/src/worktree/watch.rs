@@ -22,10 +22,11 @@ pub struct WatchArguments {
 }
 
 pub fn run_watch(arguments: WatchArguments) -> Result<()> {
-    let server = ServerConfig::find(arguments.server.server.as_deref())?;
+    let servers = arguments.server.server.as_deref();
+    let has_server = ServerConfig::find(servers)?.is_some();
     let layout = super::discover_layout()?;
     let mut report_event = |event: WatchEvent<'_>| {
-        let (directory, mut value, mut line) = describe_event(event, server.is_some());
+        let (directory, mut value, mut line) = describe_event(event, has_server);
         if let Some(root) = directory.map(Layout::get_root) {
             value["directory"] = json!(root.to_string_lossy());
             if root != layout.get_root() {
@@ -41,7 +42,7 @@ pub fn run_watch(arguments: WatchArguments) -> Result<()> {
     let idle_timeout = arguments.idle_timeout.map(Duration::from_secs);
     Ok(watch_repository(
         &layout,
-        server.as_ref(),
+        servers,
         idle_timeout,
         &mut report_event,
     )?)

@@ -79,6 +79,16 @@ fn conversations_are_recorded_and_uploaded_after_only_login_and_enable() {
 }
 
 #[test]
+fn a_running_watcher_uses_a_new_login() {
+    let (_cluster, online) = crate::syncing::start_host();
+    let mut offline = online.clone();
+    offline.endpoint = None;
+    let _watcher = offline.start_watcher();
+    online.run_cdg("login");
+    offline.wait_until_acknowledged();
+}
+
+#[test]
 fn the_first_conversation_after_init_and_its_nested_worktree_use_that_thread() {
     let checkout = Checkout::create_thread();
     checkout.run_cdg("enable");

@@ -70,4 +70,5 @@ fn sync_and_watch_report_a_conflict_that_they_write() {
         first.start_watcher().wait_for_event("conflicted")["paths"][0],
         "tax.py"
     );
+    assert!(first.run_cdg("sync").contains("CONFLICT in tax.py"));
 }
