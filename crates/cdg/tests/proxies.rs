@@ -185,13 +185,10 @@ fn check_connect_proxy() {
         "Port {{port}}\nListen 127.0.0.1\nBind {PROXY_SOURCE_IP}\nBasicAuth alice password\n"
     );
     let proxy = ProxyProcess::start(&cluster, &["tinyproxy", "-d", "-c"], &config);
-    // A client never proxies a loopback address. A connection to the unspecified one goes to its
-    // own source address, so only the proxy's reaches the listener.
-    let server = format!("0.0.0.0:{}", CLOSED_PORT.get_base());
-    forward_connections(
-        TcpListener::bind((PROXY_SOURCE_IP, CLOSED_PORT.get_base())).unwrap(),
-        cluster.get_node(0).address,
-    );
+    // A client never proxies 127.0.0.1.
+    let listener = TcpListener::bind("127.0.0.3:0").unwrap();
+    let server = listener.local_addr().unwrap().to_string();
+    forward_connections(listener, cluster.get_node(0).address);
     let url = format!("http://alice:password@{}", proxy.get_address());
     check_all_operations(
         &isolate_client(&cluster, server)
@@ -201,9 +198,15 @@ fn check_connect_proxy() {
     );
 }
 
+/// Passes on to `target` only the connections that come from the proxy.
 fn forward_connections(listener: TcpListener, target: String) {
     std::thread::spawn(move || {
-        for client in listener.incoming().flatten() {
+        let is_from_proxy = |client: &TcpStream| {
+            client
+                .peer_addr()
+                .is_ok_and(|address| address.ip() == PROXY_SOURCE_IP)
+        };
+        for client in listener.incoming().flatten().filter(is_from_proxy) {
             let (client, server) = (
                 Arc::new(client),
                 Arc::new(TcpStream::connect(&target).unwrap()),

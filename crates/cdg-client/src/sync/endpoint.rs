@@ -14,6 +14,8 @@ use super::layers::{Layer, LayerStack, Preamble, TlsLayer, WebSocketLayer};
 use super::tls::{TlsConfigs, Verification};
 use super::{ServerConfig, SyncError};
 
+const UNPROXIED_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Route {
     Direct,
@@ -72,7 +74,7 @@ impl Endpoint {
             name: reachable_name.to_owned(),
             server_name,
             proxy: find_proxy(config, reachable_name)
-                .filter(|_| is_encrypted && !is_loopback(&reachable_host)),
+                .filter(|_| is_encrypted && !UNPROXIED_HOSTS.contains(&&*reachable_host.to_str())),
             ingress,
             node_tls: node_tls.transpose()?,
         })

@@ -11,6 +11,7 @@ use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::negotiation::{GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME};
 use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -44,9 +45,17 @@ pub(crate) struct Connection {
     pub(super) is_admitted: bool,
     pub(super) context: Arc<ClientContext>,
     pub(super) outbox: Arc<Outbox>,
-    pub(super) _slot: OwnedSemaphorePermit,
-    /// For a stream of a link: the limit that its first valid token lifts, by closing it.
-    pub(super) unverified_slots: Option<Arc<Semaphore>>,
+    pub(super) slot: Option<OwnedSemaphorePermit>,
+    /// The link of which this connection is a stream.
+    pub(super) link: Option<Arc<LinkAdmission>>,
+}
+
+/// Anyone can open a link. Until one of its streams has a valid token, it counts as a client, runs few
+/// streams at once, and is closed after the handshake timeout.
+pub(super) struct LinkAdmission {
+    slot: Mutex<Option<OwnedSemaphorePermit>>,
+    /// Closed by the first valid token.
+    unverified_streams: Semaphore,
 }
 
 struct Negotiated {
@@ -81,7 +90,7 @@ impl Connection {
     /// Serves `transport`, whose next byte is `first_byte`. `is_encrypted` is whether it arrived
     /// inside TLS.
     pub async fn serve_transport(
-        self,
+        mut self,
         transport: impl Transport + 'static,
         first_byte: u8,
         is_encrypted: bool,
@@ -137,20 +146,17 @@ impl Connection {
         })
     }
 
-    /// Anyone can open a link. Until one of its streams has a valid token, it gets few connection slots
-    /// and little time.
-    async fn serve_link(&self, link: Stream, is_encrypted: bool) -> io::Result<()> {
-        let unverified_slots = Arc::new(Semaphore::new(MAX_UNVERIFIED_STREAM_COUNT));
+    async fn serve_link(&mut self, link: Stream, is_encrypted: bool) -> io::Result<()> {
+        let admission = Arc::new(LinkAdmission {
+            slot: self.slot.take().into(),
+            unverified_streams: Semaphore::new(MAX_UNVERIFIED_STREAM_COUNT),
+        });
         let start_connection = |stream, payloads| {
-            let (context, address, slots) = (
-                self.context.clone(),
-                self.remote_address,
-                unverified_slots.clone(),
-            );
+            let (context, address, admission) =
+                (self.context.clone(), self.remote_address, admission.clone());
             tokio::spawn(async move {
-                let _slot = slots.clone().acquire_owned().await;
-                let mut connection = context.admit_connection(address)?;
-                connection.unverified_slots = Some(slots);
+                let _permit = admission.unverified_streams.acquire().await;
+                let connection = context.admit_connection(address, Some(admission.clone()))?;
                 connection
                     .serve_stream(stream, is_encrypted, Some(payloads))
                     .await
@@ -159,7 +165,7 @@ impl Connection {
         };
         let mut streams = std::pin::pin!(accept_streams(link, start_connection));
         let result = match timeout(HANDSHAKE_TIMEOUT, &mut streams).await {
-            Err(_) if unverified_slots.is_closed() => streams.await,
+            Err(_) if admission.unverified_streams.is_closed() => streams.await,
             result => result?,
         };
         result.map_err(io::Error::other)
@@ -212,8 +218,15 @@ impl Connection {
                 }))
             }
         };
-        if let Some(slots) = &self.unverified_slots {
-            slots.close();
+        if let Some(link) = self
+            .link
+            .as_ref()
+            .filter(|link| !link.unverified_streams.is_closed())
+        {
+            link.unverified_streams.close();
+            if let Ok(slot) = context.slots.links.clone().try_acquire_owned() {
+                *link.slot.lock() = Some(slot);
+            }
         }
         // Nodes have this role too, so a full node does not stop the others from verifying tokens.
         if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {

@@ -23,7 +23,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
-use self::connection::Connection;
+use self::connection::{Connection, LinkAdmission};
 use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
@@ -37,6 +37,11 @@ use crate::transport::accept_socket;
 /// This many connections beyond `max_connections` are authenticated, so that operators get through
 /// and others get a refusal. Further ones are only closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
+/// Links from other nodes do not count under `max_connections`.
+const MAX_LINK_COUNT: usize = 256;
+/// Nor do their streams, because those clients count where they have connected. They have a limit of
+/// their own, which is `max_connections` and this many for forwarded requests.
+const EXTRA_STREAM_COUNT: usize = 4096;
 const EXCESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What answers the clients.
@@ -65,6 +70,8 @@ pub(crate) struct ClientContext {
 struct ConnectionSlots {
     admitted: Arc<Semaphore>,
     excess: Arc<Semaphore>,
+    links: Arc<Semaphore>,
+    streams: Arc<Semaphore>,
     next_id: AtomicU64,
     next_warning_time: Mutex<Instant>,
 }
@@ -74,6 +81,9 @@ impl ConnectionSlots {
         Self {
             admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
+            links: Semaphore::new(MAX_LINK_COUNT).into(),
+            streams: Semaphore::new(limits.max_connections.get() as usize + EXTRA_STREAM_COUNT)
+                .into(),
             next_id: 1.into(),
             next_warning_time: Instant::now().into(),
         }
@@ -103,8 +113,17 @@ impl ClientContext {
     }
 
     /// Returns `None` if the connection must be closed without a reply.
-    fn admit_connection(self: &Arc<Self>, remote_address: SocketAddr) -> Option<Connection> {
-        let slot = self.slots.admitted.clone().try_acquire_owned();
+    fn admit_connection(
+        self: &Arc<Self>,
+        remote_address: SocketAddr,
+        link: Option<Arc<LinkAdmission>>,
+    ) -> Option<Connection> {
+        let slots = if link.is_some() {
+            &self.slots.streams
+        } else {
+            &self.slots.admitted
+        };
+        let slot = slots.clone().try_acquire_owned();
         let is_admitted = slot.is_ok();
         if !is_admitted {
             self.record_excess_connection();
@@ -119,8 +138,8 @@ impl ClientContext {
             is_admitted,
             context: self.clone(),
             outbox: Arc::default(),
-            _slot: slot,
-            unverified_slots: None,
+            slot: Some(slot),
+            link,
         })
     }
 
@@ -145,7 +164,7 @@ impl ClientContext {
 pub(crate) async fn serve_clients(listener: TcpListener, context: Arc<ClientContext>) {
     loop {
         let (socket, remote_address) = accept_socket(&listener).await;
-        if let Some(connection) = context.admit_connection(remote_address) {
+        if let Some(connection) = context.admit_connection(remote_address, None) {
             tokio::spawn(connection.serve_socket(socket));
         }
     }

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::{ClientFrame, ServerFrame};
@@ -98,7 +98,13 @@ impl Client {
             let batch = reader
                 .read_frames(&self.context.budgets, &self.outbox, is_relaying)
                 .await?;
-            let is_within_rate = rate_limiter.try_consume(batch.frames.len(), Instant::now());
+            let mut is_within_rate = rate_limiter.try_consume(batch.frames.len(), Instant::now());
+            // Pipelined requests only wait, because a refusal would drop their responses.
+            if let (false, [ClientFrame::Request { .. }]) = (is_within_rate, &batch.frames[..]) {
+                Box::pin(tokio::time::sleep(Duration::from_secs(1) / max_rate.get())).await;
+                rate_limiter.try_consume(1, Instant::now());
+                is_within_rate = true;
+            }
             // The batch that exceeds the rate is still delivered, so every attempt makes progress.
             if !is_relaying && !batch.frames.last().is_some_and(needs_routing) {
                 self.deliver_batch(batch);

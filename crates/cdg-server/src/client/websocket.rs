@@ -28,7 +28,7 @@ pub(crate) async fn upgrade_connection(
     Extension(remote_address): Extension<SocketAddr>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
-    let Some(connection) = context.admit_connection(remote_address) else {
+    let Some(connection) = context.admit_connection(remote_address, None) else {
         let refusal = context.create_full_refusal();
         return (StatusCode::SERVICE_UNAVAILABLE, format!("{refusal}\n")).into_response();
     };
