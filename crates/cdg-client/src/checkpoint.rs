@@ -1,7 +1,7 @@
 //! Keeps the document's index in a snapshot file, so that opening ingests only recent runs.
 //!
 //! A checkpoint is valid if the store holds its deltas. It may not, as after the log was restored from
-//! a backup.
+//! a backup. Decoding checks no invariant of the index, so a keyed digest rejects an altered one.
 
 use cdg_core::Options;
 
@@ -26,7 +26,10 @@ impl Checkpointer {
         if !options.reads_snapshots {
             return None;
         }
-        let [index] = store.read_snapshot(SNAPSHOT_NAME)?.try_into().ok()?;
+        let [digest, index] = store.read_snapshot(SNAPSHOT_NAME)?.try_into().ok()?;
+        if digest[..] != store.compute_cache_digest(&index) {
+            return None;
+        }
         let document = Document::from_checkpoint(store.clone(), options, &index)?;
         let is_stored = store.contains_deltas(&document.get_graph().get_frontier());
         self.last_byte_count = index.len();
@@ -48,7 +51,10 @@ impl Checkpointer {
         };
         store.write_snapshot(
             SNAPSHOT_NAME,
-            &[index.into()],
+            &[
+                store.compute_cache_digest(&index).to_vec().into(),
+                index.into(),
+            ],
             document.get_redaction_count(),
         )
     }

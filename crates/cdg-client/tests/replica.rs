@@ -203,3 +203,44 @@ fn a_blob_that_the_cluster_erased_reads_as_redacted_without_a_redaction_delta() 
     }
     assert!(replica.compute_state_hash(&head).unwrap().1.is_none());
 }
+
+#[test]
+fn an_altered_index_with_valid_checksums_is_ignored() {
+    let (directory, mut replica) = create_replica();
+    for offset in 0..700 {
+        insert_text(&mut replica, offset, "k");
+    }
+    replica.save_snapshots().unwrap();
+    let head = replica.get_head().unwrap();
+    let store = replica.get_store();
+    let blocks = store.read_snapshot("index").unwrap();
+    for offset in (0..blocks[1].len()).step_by(blocks[1].len().div_ceil(300)) {
+        let mut index = blocks[1].to_vec();
+        index[offset] ^= 1;
+        store
+            .write_snapshot("index", &[blocks[0].clone(), index.into()], 0)
+            .unwrap();
+        let mut reopened = open_replica(&directory);
+        assert_eq!(reopened.get_head().unwrap(), head);
+        assert_eq!(read_text(&mut reopened), "k".repeat(700));
+    }
+}
+
+#[test]
+fn a_merge_that_loses_a_race_reports_its_conflict_with_the_winner() {
+    let (directory, mut replica) = create_replica();
+    let mut winner = open_replica(&directory);
+    for branch in ["a", "b"] {
+        winner.fork_branch(None, branch, None, None).unwrap();
+        winner.use_branch(branch, |winner| insert_text(winner, 0, &branch.repeat(3)));
+    }
+    let conflicts = replica.write(|transaction| {
+        winner
+            .write(|transaction| transaction.merge_branch("a"))
+            .unwrap();
+        transaction.merge_branch("b")?;
+        transaction.list_merge_conflicts(None, Unit::Scalar)
+    });
+    assert_eq!(conflicts.unwrap().len(), 1);
+    assert_eq!(replica.get_head().unwrap().len(), 1);
+}

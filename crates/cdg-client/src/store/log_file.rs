@@ -207,7 +207,7 @@ impl LogFile {
     /// A record whose previous commit was lost is ignored. Its commits return if a copy of both follows.
     fn read_record(&mut self, record: &Record) -> Result<()> {
         let mut id = record.previous;
-        if self.commits.is_empty() {
+        if record.start_offset == FILE_HEADER_BYTES as u64 {
             (self.base_number, self.base_end_offset) = (id.number + 1, record.end_offset);
         } else if self.find_commit_id(id.number) != Some(id) {
             return Ok(());

@@ -83,6 +83,7 @@ struct SharedState {
     tuning: Tuning,
     directory: PathBuf,
     thread: String,
+    cache_key: u64,
     log: Log,
     files: DataFiles,
     blob_store: Option<Store>,
@@ -198,6 +199,7 @@ impl Store {
             listeners: Listeners::default(),
             temporary_directory: OnceLock::new(),
             thread: identity.thread,
+            cache_key: identity.cache_key,
             disk,
             tuning,
             directory,
@@ -234,6 +236,12 @@ impl Store {
         self.shared.log.is_read_only()
     }
 
+    /// Returns a hash of `bytes` that cannot be computed without the log.
+    pub(crate) fn compute_cache_digest(&self, bytes: &[u8]) -> [u8; 32] {
+        let key = blake3::derive_key("cdg cache digest", &self.shared.cache_key.to_le_bytes());
+        blake3::keyed_hash(&key, bytes).into()
+    }
+
     fn lock_state(&self) -> Result<MappedMutexGuard<'_, State>> {
         self.shared.log.lock_state()
     }
@@ -259,6 +267,7 @@ fn create_first_log_file(
     let identity = Identity {
         thread: thread.to_owned(),
         blob_directory,
+        cache_key: disk.generate_id(),
     };
     create_log_file(disk, directory, 1, (1, &[Edit::SetIdentity(identity)]))
 }

@@ -51,6 +51,7 @@ impl CommitId {
 pub(super) struct Record {
     pub previous: CommitId,
     pub commits: Vec<Bytes>,
+    pub start_offset: u64,
     pub end_offset: u64,
 }
 
@@ -127,6 +128,7 @@ fn decode_record(bytes: &Bytes, offset: u64) -> Result<Record, DecodeError> {
     Ok(Record {
         previous,
         commits,
+        start_offset: offset,
         end_offset: offset + (RECORD_HEADER_BYTES + body.len() + 1) as u64,
     })
 }

@@ -28,6 +28,8 @@ pub(super) struct Identity {
     pub thread: String,
     /// The shared blob store, relative to the store's directory.
     pub blob_directory: Option<PathBuf>,
+    /// A random value that ties caches to the log.
+    pub cache_key: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

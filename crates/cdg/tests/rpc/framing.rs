@@ -124,3 +124,15 @@ fn pipelined_requests_run_in_order() {
         );
     }
 }
+
+#[test]
+fn files_beyond_the_memory_limit_of_a_result_are_read_whole() {
+    let (_directory, mut replica) = create_replica(None);
+    let mut expected = json!({});
+    for index in 0..8 {
+        let (path, text) = (index.to_string(), format!("\"{index}\"\n").repeat(500_000));
+        replica.request("create_file", json!({"path": path, "text": text}));
+        expected[path] = text.into();
+    }
+    assert!(replica.request("read_files", json!({}))["files"] == expected);
+}

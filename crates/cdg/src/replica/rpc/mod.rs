@@ -13,6 +13,7 @@ mod output;
 mod reads;
 mod request;
 mod session;
+mod spool;
 mod subscription;
 mod syncing;
 mod writes;

@@ -1,12 +1,13 @@
 //! Buffers responses and notifications until the writes before them are durable.
 
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::error::Result;
+use super::spool::{Member, Spool};
 
 /// Limits on how much output, and for how long, pipelined requests may hold back.
 const MAX_BUFFERED_BYTES: usize = 1024 * 1024;
@@ -16,6 +17,9 @@ const MAX_BUFFERED_TIME: Duration = Duration::from_millis(10);
 #[derive(Default, Serialize, Deserialize)]
 pub struct JsonObject {
     members: Vec<u8>,
+    /// The value of the last member.
+    #[serde(skip)]
+    spooled: Option<(Spool, Vec<Member>)>,
 }
 
 impl JsonObject {
@@ -25,24 +29,38 @@ impl JsonObject {
         write_json(&mut members, value);
         members.pop();
         members.remove(0);
-        Self { members }
+        Self {
+            members,
+            spooled: None,
+        }
     }
 
     pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
+        self.start_member(name);
+        write_json(&mut self.members, value);
+        self
+    }
+
+    /// Adds the last member: an object of the `members` in `spool`.
+    pub fn finish_with_spooled(mut self, name: &str, spool: Spool, members: Vec<Member>) -> Self {
+        self.start_member(name);
+        self.spooled = Some((spool, members));
+        self
+    }
+
+    fn start_member(&mut self, name: &str) {
         if !self.members.is_empty() {
             self.members.push(b',');
         }
         write_json(&mut self.members, name);
         self.members.push(b':');
-        write_json(&mut self.members, value);
-        self
     }
 }
 
 #[derive(Default)]
 pub struct Output {
-    /// What precedes `buffer`. A large result is moved here instead of being copied.
-    segments: Vec<Vec<u8>>,
+    /// What precedes `buffer`: large results, each after the bytes before it.
+    segments: Vec<(Vec<u8>, JsonObject)>,
     buffer: Vec<u8>,
     first_push_time: Option<Instant>,
 }
@@ -75,8 +93,14 @@ impl Output {
     }
 
     pub fn print(&mut self) -> io::Result<()> {
-        for segment in self.segments.drain(..) {
-            io::stdout().write_all(&segment)?;
+        for (prefix, object) in self.segments.drain(..) {
+            let mut output = BufWriter::with_capacity(64 << 10, io::stdout().lock());
+            output.write_all(&prefix)?;
+            output.write_all(&object.members)?;
+            if let Some((spool, members)) = object.spooled {
+                spool.write_object(&members, &mut output)?;
+            }
+            output.flush()?;
         }
         // The buffer ends with a newline, so the line-buffered stdout retains none of it.
         io::stdout().write_all(&self.buffer)?;
@@ -94,11 +118,11 @@ impl Output {
 
     fn finish_line(&mut self, name: &str, object: JsonObject) {
         self.push_parts([b",\"", name.as_bytes(), b"\":{"]);
-        if object.members.len() < MAX_BUFFERED_BYTES {
+        if object.members.len() < MAX_BUFFERED_BYTES && object.spooled.is_none() {
             self.buffer.extend(object.members);
         } else {
             self.segments
-                .extend([std::mem::take(&mut self.buffer), object.members]);
+                .push((std::mem::take(&mut self.buffer), object));
         }
         self.buffer.extend(b"}}\n");
     }

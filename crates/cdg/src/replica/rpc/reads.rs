@@ -7,6 +7,7 @@ use cdg_graph::Frontier;
 use super::error::Result;
 use super::output::JsonObject;
 use super::request::Parameters;
+use super::spool::Spool;
 
 /// Returns the refreshed document with the `version` parameter, which defaults to the head.
 pub fn open_version<'a>(
@@ -94,13 +95,14 @@ pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
 
 pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let (document, version) = open_version(replica, parameters)?;
+    let spool = Spool::new(document.get_source().get_directory());
     let files = document.map_files(&version, |reader| {
-        Ok((reader.get_entry().path.clone(), reader.read_text()?))
+        let text = reader.read_text()?;
+        Ok(spool.add_member(&reader.get_entry().path, text))
     })?;
-    let files: std::collections::BTreeMap<_, _> = files.into_iter().collect();
     Ok(JsonObject::default()
-        .with("files", files)
-        .with("version", version))
+        .with("version", version)
+        .finish_with_spooled("files", spool, files))
 }
 
 pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {

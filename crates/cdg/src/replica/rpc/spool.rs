@@ -1,0 +1,74 @@
+//! Holds the members of a large JSON object until it is printed, in an unlinked file if need be.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::Serialize;
+
+use super::output::write_json;
+
+const MAX_MEMORY_BYTES: u64 = 16 << 20;
+
+pub struct Spool {
+    directory: PathBuf,
+    file: OnceLock<Option<File>>,
+    byte_count: AtomicU64,
+}
+
+pub enum Member {
+    InMemory(Vec<u8>),
+    InFile { offset: u64, length: usize },
+}
+
+impl Spool {
+    pub fn new(directory: &Path) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            file: OnceLock::new(),
+            byte_count: AtomicU64::new(0),
+        }
+    }
+
+    /// On a full or read-only disk, the member stays in memory.
+    pub fn add_member(&self, name: &str, value: impl Serialize) -> Member {
+        let mut bytes = Vec::new();
+        write_json(&mut bytes, name);
+        bytes.push(b':');
+        write_json(&mut bytes, value);
+        let length = bytes.len();
+        let previous_bytes = self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+        if let Some(offset) = previous_bytes.checked_sub(MAX_MEMORY_BYTES)
+            && let Some(file) =
+                (self.file).get_or_init(|| tempfile::tempfile_in(&self.directory).ok())
+            && file.write_all_at(&bytes, offset).is_ok()
+        {
+            return Member::InFile { offset, length };
+        }
+        Member::InMemory(bytes)
+    }
+
+    pub fn write_object(&self, members: &[Member], output: &mut impl Write) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        output.write_all(b"{")?;
+        for (index, member) in members.iter().enumerate() {
+            if index > 0 {
+                output.write_all(b",")?;
+            }
+            output.write_all(match *member {
+                Member::InMemory(ref bytes) => bytes,
+                Member::InFile { offset, length } => {
+                    let file = self.file.get().and_then(Option::as_ref);
+                    buffer.resize(length, 0);
+                    (file.expect("the member is in the file"))
+                        .read_exact_at(&mut buffer, offset)?;
+                    &buffer
+                }
+            })?;
+        }
+        output.write_all(b"}")
+    }
+}
