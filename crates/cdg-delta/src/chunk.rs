@@ -3,8 +3,9 @@
 //! ```text
 //! chunk      = files [transcript]
 //! files      = version varint(run count) structure compressed(code) descriptor crc32
-//! structure  = compressed(header*) compressed(sizes) compressed(tags) compressed(operands)
-//! sizes      = (tag bytes, operand bytes, code bytes)*
+//! structure  = compressed(header*) [groups] compressed(sizes) compressed(tags) compressed(operands)
+//! groups     = compressed(codes) compressed(counts), if there are several runs
+//! sizes      = (tag bytes, operand bytes, code bytes)*, for each header
 //! descriptor = varint(decompressed transcript bytes) [digest]
 //! transcript = transcript block, then the CRC-32 of the files part's checksum and that block
 //! ```
@@ -14,18 +15,18 @@
 //! parts is ready to work, so the two parts can travel and be stored apart. A transcript under
 //! [`MIN_SEPARATE_TRANSCRIPT_BYTES`] has no digest, and always stays with its files part.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::binary::{Reader, append_checksum, verify_checksum, write_compressed, write_varint};
 use crate::body::Columns;
-use crate::header_codec::{HeaderDecoder, HeaderEncoder};
+use crate::header_codec::HeaderEncoder;
 use crate::limits::{
     MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, MAX_HEADER_SECTION_BYTES, TARGET_CHUNK_BYTES,
     TARGET_TRANSCRIPT_BYTES, check_limit,
 };
+use crate::message_group::{GroupDecoder, GroupEncoder};
 use crate::transcript::{TranscriptColumns, TranscriptDigest};
 use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange};
 
@@ -136,6 +137,9 @@ impl Chunk {
         let run_count = reader.read_u32()?;
         let headers_start = get_offset(&reader);
         let mut file_bytes = reader.skip_compressed()?;
+        if run_count > 1 {
+            file_bytes += reader.skip_compressed()? + reader.skip_compressed()?;
+        }
         let sizes_start = get_offset(&reader);
         for _ in 0..4 {
             file_bytes += reader.skip_compressed()?;
@@ -246,29 +250,60 @@ impl Chunk {
         }
     }
 
-    fn decode_header_column(&self) -> Result<Cow<'_, [u8]>, DecodeError> {
-        Reader::new(&self.bytes[self.headers_start as usize..])
-            .read_compressed(MAX_HEADER_SECTION_BYTES)
-    }
-
-    /// Decodes the headers from the files part, as one series for each run. They have the time 0
-    /// and no external ID.
+    /// Decodes the headers from the files part, as one row for each run or message group. They have
+    /// the time 0 and no external ID.
     pub fn decode_series(&self) -> Result<SeriesTable, DecodeError> {
-        let column = self.decode_header_column()?;
-        let mut reader = Reader::new(&column);
-        let table = SeriesTable::decode(&mut reader, self.get_run_count())?;
-        reader.expect_end().map(|()| table)
+        let mut reader =
+            Reader::new(&self.bytes[self.headers_start as usize..self.sizes_start as usize]);
+        let headers = reader.read_compressed(MAX_HEADER_SECTION_BYTES)?;
+        let mut read_column = |max_bytes| match reader.is_empty() {
+            true => Ok(Default::default()),
+            false => reader.read_compressed(max_bytes),
+        };
+        let (codes, counts) = (
+            read_column(MAX_CHUNK_RUN_COUNT)?,
+            read_column(5 * MAX_CHUNK_RUN_COUNT)?,
+        );
+        SeriesTable::decode(
+            &headers,
+            GroupDecoder::new(&codes, &counts),
+            self.get_run_count(),
+        )
     }
 
     /// Decodes the headers from the files part. They have the time 0 and no external ID.
     pub fn decode_structure(&self) -> Result<Vec<RunHeader>, DecodeError> {
-        let column = self.decode_header_column()?;
-        let (mut reader, mut decoder) = (Reader::new(&column), HeaderDecoder::default());
-        let mut headers = Vec::with_capacity(self.get_run_count().min(column.len()));
-        for _ in 0..self.run_count {
-            headers.push(decoder.read_header(&mut reader)?);
+        let table = self.decode_series()?;
+        let mut headers = Vec::with_capacity(self.get_run_count());
+        table
+            .iter()
+            .for_each(|row| row.visit_headers(|header| headers.push(header)));
+        Ok(headers)
+    }
+
+    /// Pairs each header with its range of `columns`.
+    fn decode_partial_runs(
+        &self,
+        columns: Option<&Arc<Columns>>,
+        boundaries: &Boundaries,
+    ) -> Result<Vec<Run>, DecodeError> {
+        let table = self.decode_series()?;
+        if table.iter().len() + 1 != boundaries.len() {
+            return Err(DecodeError::Invalid(
+                "chunk has unequal numbers of headers and bodies",
+            ));
         }
-        reader.expect_end().map(|()| headers)
+        let mut runs = Vec::with_capacity(self.get_run_count());
+        for (row, bounds) in table.iter().zip(boundaries.windows(2)) {
+            let columns = columns.filter(|_| bounds[0] != bounds[1]);
+            row.visit_headers(|header| {
+                runs.push(Run {
+                    header,
+                    body: build_body(columns.cloned(), bounds[0], bounds[1]),
+                })
+            });
+        }
+        Ok(runs)
     }
 
     /// Decodes complete headers. It needs the transcript, but does not decompress its text.
@@ -295,7 +330,7 @@ impl Chunk {
         let mut ends = [0u32; 3];
         let mut boundaries = Vec::with_capacity(sizes.get_remaining().len() / 3 + 1);
         boundaries.push(ends);
-        for _ in 0..self.run_count {
+        while !sizes.is_empty() {
             for end in &mut ends {
                 *end = end.saturating_add(sizes.read_u32()?);
             }
@@ -304,9 +339,7 @@ impl Chunk {
             }
             boundaries.push(ends);
         }
-        if !sizes.is_empty()
-            || ends.map(|end| end as usize) != [tags.len(), operands.len(), text.len()]
-        {
+        if ends.map(|end| end as usize) != [tags.len(), operands.len(), text.len()] {
             return Err(SIZE_MISMATCH);
         }
         Ok((
@@ -333,16 +366,13 @@ impl Chunk {
     /// no message text, so they must never be stored or sent in place of the chunk.
     pub fn decode_file_runs(&self) -> Result<Vec<Run>, DecodeError> {
         let bodies = self.decode_file_bodies()?;
-        let bodies = (0..).map_while(|index| bodies.get_body(index));
-        let runs = self.decode_structure()?.into_iter().zip(bodies);
-        runs.map(|(header, body)| {
-            let run = Run { header, body };
-            match run.header.operation.has_message_text() && run.body.get_byte_count() == 0 {
-                true => Ok(run),
-                false => run.validate_body().map(|()| run),
-            }
-        })
-        .collect()
+        let runs = self.decode_partial_runs(Some(&bodies.columns), &bodies.boundaries)?;
+        let lacks_text =
+            |run: &Run| run.header.operation.has_message_text() && run.body.get_byte_count() == 0;
+        runs.iter()
+            .filter(|run| !lacks_text(run))
+            .try_for_each(Run::validate_body)
+            .map(|()| runs)
     }
 
     /// Decodes every run and checks it as [`Run::validate`] does.
@@ -351,10 +381,8 @@ impl Chunk {
         let (file_columns, boundaries) = self.decode_file_columns()?;
         let transcript = TranscriptColumns::decode(block, &file_columns.text)?;
         self.verify_digest(&transcript)?;
-        let bodies = boundaries
-            .windows(2)
-            .map(|pair| build_body(None, pair[0], pair[1]));
-        let runs = transcript.complete_runs(self.decode_structure()?, file_columns, bodies)?;
+        let mut runs = self.decode_partial_runs(None, &boundaries)?;
+        transcript.complete_runs(&mut runs, file_columns)?;
         runs.iter().try_for_each(Run::validate_body).map(|()| runs)
     }
 
@@ -408,8 +436,10 @@ fn encode_files_part(runs: &[Run], descriptor: &[u8]) -> (Vec<u8>, String) {
     let mut header_encoder = HeaderEncoder::default();
     let (mut headers, mut sizes) = (Vec::with_capacity(128), Vec::with_capacity(3 * runs.len()));
     let mut columns = Columns::default();
-    for Run { header, body } in runs {
-        header_encoder.write_header(&mut headers, header);
+    let (mut groups, mut remaining_runs) = (GroupEncoder::default(), runs);
+    while let Some(Run { header, body }) = remaining_runs.first() {
+        let run_count = header_encoder.write_row(&mut headers, &mut groups, remaining_runs);
+        remaining_runs = &remaining_runs[run_count..];
         if header.operation.has_message_text() {
             sizes.extend([0; 3]);
             continue;
@@ -426,6 +456,10 @@ fn encode_files_part(runs: &[Run], descriptor: &[u8]) -> (Vec<u8>, String) {
     output.push(FORMAT_VERSION);
     write_varint(&mut output, runs.len() as u64);
     write_compressed(&mut output, &headers, level);
+    if runs.len() > 1 {
+        write_compressed(&mut output, &groups.codes, 1);
+        write_compressed(&mut output, &groups.counts, 1);
+    }
     for column in [&sizes, &columns.tags, &columns.operands] {
         write_compressed(&mut output, column, COMPRESSION_LEVEL);
     }
@@ -464,16 +498,12 @@ impl std::fmt::Debug for Chunk {
 }
 
 impl FileBodies {
-    pub fn get_run_count(&self) -> usize {
-        self.boundaries.len() - 1
-    }
-
-    /// Returns the body of a run. That of a message is empty.
+    /// Returns the body of a row of [`Chunk::decode_series`]. That of a message is empty.
     #[inline]
-    pub fn get_body(&self, run_index: usize) -> Option<RunBody> {
+    pub fn get_body(&self, row_index: usize) -> Option<RunBody> {
         let (start, end) = (
-            self.boundaries.get(run_index)?,
-            self.boundaries.get(run_index + 1)?,
+            self.boundaries.get(row_index)?,
+            self.boundaries.get(row_index + 1)?,
         );
         Some(build_body(Some(self.columns.clone()), *start, *end))
     }

@@ -22,10 +22,11 @@ use crate::limits::{
     MAX_CANDIDATE_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT,
     check_limit,
 };
+use crate::message_group::{GroupDecoder, GroupEncoder, GroupEnd};
 use crate::run::validate_delta_count;
 use crate::{
     Attribution, BlobId, BlobRange, CharacterId, ConflictRecord, DecodeError, FileId, GitRecord,
-    Operation, Origin, RunHeader, SeriesKind, SeriesTable, TextRange,
+    Operation, Origin, Run, RunHeader, SeriesKind, SeriesTable, TextRange,
 };
 
 /// Without it, the ID follows the last delta of the previous run.
@@ -37,6 +38,8 @@ const HAS_CAUSE: u8 = 8;
 const HAS_OPERATION: u8 = 16;
 /// The two bits from here hold the certainty.
 const CERTAINTY_SHIFT: u8 = 5;
+/// In place of a certainty: the cause is exact, and the message starts a group.
+const STARTS_GROUP: u8 = 3 << CERTAINTY_SHIFT;
 const HAS_ATTRIBUTION: u8 = 128;
 
 /// Both sides clear their context before a run when it has more actors, which bounds the memory
@@ -104,6 +107,14 @@ impl Context {
         self.previous = Some((actor_number, header.get_last_id().advance_by(1)));
         self.time_ms = header.time_ms;
     }
+
+    /// Continues after the group that the previous run started.
+    fn finish_group(&mut self, end: &GroupEnd) {
+        let (actor_number, next_id) = self.previous.as_mut().expect("a run started the group");
+        *next_id = end.last_id.advance_by(1);
+        let actor = &mut self.actors[*actor_number];
+        (actor.last_id, actor.defaults.cause) = (end.last_id, Some(end.last_message));
+    }
 }
 
 fn get_default_parents(id: DeltaId) -> Frontier {
@@ -120,6 +131,22 @@ pub(crate) struct HeaderEncoder {
 }
 
 impl HeaderEncoder {
+    /// Writes the first of `runs`, or the message group that it starts. Returns the number of runs.
+    pub fn write_row(
+        &mut self,
+        output: &mut Vec<u8>,
+        groups: &mut GroupEncoder,
+        runs: &[Run],
+    ) -> usize {
+        let flags_index = output.len();
+        self.write_header(output, &runs[0].header);
+        groups.write_group(runs).map_or(1, |end| {
+            output[flags_index] |= STARTS_GROUP;
+            self.context.finish_group(&end);
+            end.run_count
+        })
+    }
+
     pub fn write_header(&mut self, output: &mut Vec<u8>, header: &RunHeader) {
         if self.context.actors.len() > MAX_CONTEXT_ACTOR_COUNT {
             *self = Self::default();
@@ -335,16 +362,39 @@ pub(crate) struct HeaderDecoder {
 }
 
 impl HeaderDecoder {
-    /// Appends one run to `table`. No header is built for one that repeats its actor's last splices,
-    /// or for the messages and chunks after an actor's first message.
+    /// Appends one run or message group to `table`, and returns the number of runs.
     #[inline(always)]
     pub fn read_row(
         &mut self,
         reader: &mut Reader<'_>,
+        groups: &mut GroupDecoder<'_>,
+        table: &mut SeriesTable,
+    ) -> Result<usize, DecodeError> {
+        let parents_start = table.parents.len();
+        let mut start = self.read_start(reader, |parent| table.parents.push(parent))?;
+        let starts_group = start.flags & (STARTS_GROUP | HAS_ATTRIBUTION) == STARTS_GROUP;
+        if starts_group {
+            start.flags &= !STARTS_GROUP;
+        }
+        self.read_run(reader, start, parents_start, table)?;
+        if !starts_group {
+            return Ok(1);
+        }
+        let end = table.read_group(groups)?;
+        self.context.finish_group(&end);
+        Ok(end.run_count)
+    }
+
+    /// Appends one run to `table`. No header is built for one that repeats its actor's last splices,
+    /// or for the messages and chunks after an actor's first message.
+    #[inline(always)]
+    fn read_run(
+        &mut self,
+        reader: &mut Reader<'_>,
+        start: HeaderStart,
+        parents_start: usize,
         table: &mut SeriesTable,
     ) -> Result<(), DecodeError> {
-        let parents_start = table.parents.len();
-        let start = self.read_start(reader, |parent| table.parents.push(parent))?;
         let HeaderStart {
             flags,
             actor_number,

@@ -9,7 +9,8 @@ use cdg_graph::{ActorId, DeltaId};
 use crate::binary::Reader;
 use crate::header_codec::HeaderDecoder;
 use crate::limits::{MAX_CHUNK_RUN_COUNT, check_limit};
-use crate::{DecodeError, Operation, Role, RunHeader};
+use crate::message_group::{GroupDecoder, GroupEnd};
+use crate::{DecodeError, GroupedMessage, Operation, Role, RunHeader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SeriesKind {
@@ -20,7 +21,7 @@ pub enum SeriesKind {
     Other,
 }
 
-/// One run of a series.
+/// One run of a series, or one message group, which has the fields of its first message.
 #[derive(Clone, Copy, Debug)]
 pub struct RunSeries<'a> {
     /// The first delta and its parents.
@@ -34,6 +35,8 @@ pub struct RunSeries<'a> {
     pub template: &'a RunHeader,
     /// Below [`SeriesTable::get_template_count`].
     pub template_index: usize,
+    /// Every message of a group. It is empty for a single run.
+    pub messages: &'a [GroupedMessage],
 }
 
 impl<'a> RunSeries<'a> {
@@ -47,7 +50,73 @@ impl<'a> RunSeries<'a> {
         self.id.advance_by(self.get_delta_count() - 1)
     }
 
-    /// Returns the run's header, with the template's `time_ms`.
+    /// Returns the header of a grouped message, then that of its chunks if it has any.
+    fn list_message_headers(self, message: &GroupedMessage) -> impl Iterator<Item = RunHeader> {
+        let &GroupedMessage {
+            sequence,
+            chunk_count,
+            role,
+            cause,
+        } = message;
+        let message = DeltaId::new(self.id.actor, sequence);
+        let build_header = move |id: DeltaId, cause, operation| RunHeader {
+            id,
+            parents: match id == self.id {
+                true => self.parents.iter().copied().collect(),
+                false => DeltaId::new(id.actor, id.sequence - 1).into(),
+            },
+            branch: self.template.branch.clone(),
+            author: self.template.author.clone(),
+            cause,
+            attribution: None,
+            operation,
+            ..*self.template
+        };
+        (0..=chunk_count.min(1)).map(move |index| match index {
+            0 => build_header(
+                message,
+                cause,
+                Operation::Message {
+                    role,
+                    external_id: None,
+                },
+            ),
+            _ => build_header(
+                message.advance_by(1),
+                message,
+                Operation::ExtendMessage {
+                    message,
+                    count: chunk_count,
+                },
+            ),
+        })
+    }
+
+    /// Calls `visit` with the header of each run.
+    pub fn visit_headers(self, mut visit: impl FnMut(RunHeader)) {
+        if self.messages.is_empty() {
+            visit(self.get_header().into_owned());
+        }
+        for message in self.messages {
+            self.list_message_headers(message).for_each(&mut visit);
+        }
+    }
+
+    /// Returns the header of the run that holds `delta`, which must be one of the deltas.
+    pub fn find_header(self, delta: DeltaId) -> RunHeader {
+        let end = self
+            .messages
+            .partition_point(|message| message.sequence <= delta.sequence);
+        let mut headers = self.messages[..end]
+            .last()
+            .into_iter()
+            .flat_map(|message| self.list_message_headers(message));
+        headers
+            .find(|header| header.contains(delta))
+            .unwrap_or_else(|| self.get_header().into_owned())
+    }
+
+    /// Returns the first run's header, with the template's `time_ms`.
     #[inline]
     pub fn get_header(self) -> Cow<'a, RunHeader> {
         if self.id == self.template.id {
@@ -86,28 +155,63 @@ struct Row {
     /// The range in [`SeriesTable::parents`], unless the row is the first of its template.
     parents_start: u32,
     parents_end: u32,
+    /// The range in [`SeriesTable::messages`].
+    messages_start: u32,
+    messages_end: u32,
 }
 
-/// A list of runs.
+/// A list of runs and message groups.
 #[derive(Clone, Debug, Default)]
 pub struct SeriesTable {
     templates: Vec<RunHeader>,
     rows: Vec<Row>,
+    messages: Vec<GroupedMessage>,
     pub(crate) parents: Vec<DeltaId>,
 }
 
 impl SeriesTable {
-    /// Decodes `row_count` headers.
-    pub(crate) fn decode(reader: &mut Reader<'_>, row_count: usize) -> Result<Self, DecodeError> {
-        check_limit("run count", row_count, MAX_CHUNK_RUN_COUNT)?;
+    /// Decodes the `run_count` runs of a chunk's header column and message groups.
+    pub(crate) fn decode(
+        headers: &[u8],
+        mut groups: GroupDecoder<'_>,
+        run_count: usize,
+    ) -> Result<Self, DecodeError> {
+        check_limit("run count", run_count, MAX_CHUNK_RUN_COUNT)?;
         let (mut table, mut decoder) = (Self::default(), HeaderDecoder::default());
-        let capacity = row_count.min(reader.get_remaining().len());
+        let message_count = groups.get_message_count();
+        let capacity = (run_count.saturating_sub(2 * message_count)).min(headers.len());
         table.rows.reserve_exact(capacity);
         table.parents.reserve_exact(2 * capacity);
-        for _ in 0..row_count {
-            decoder.read_row(reader, &mut table)?;
+        table.messages.reserve_exact(message_count);
+        let (mut reader, mut decoded_count) = (Reader::new(headers), 0);
+        while decoded_count < run_count {
+            decoded_count += decoder.read_row(&mut reader, &mut groups, &mut table)?;
         }
-        Ok(table)
+        check_limit("decoded run count", decoded_count, run_count)?;
+        reader.expect_end().and(groups.expect_end()).map(|()| table)
+    }
+
+    /// Extends the last row to the message group that it starts.
+    pub(crate) fn read_group(
+        &mut self,
+        groups: &mut GroupDecoder<'_>,
+    ) -> Result<GroupEnd, DecodeError> {
+        let row = self.rows.last_mut().expect("a row was decoded");
+        let SeriesKind::Message(role) = row.kind else {
+            return Err(DecodeError::Invalid(
+                "a message group does not start with a message",
+            ));
+        };
+        let id = DeltaId::new(
+            self.templates[row.template_index as usize].id.actor,
+            row.sequence,
+        );
+        let cause = DeltaId::new(row.cause_actor, row.cause_sequence);
+        row.messages_start = self.messages.len() as u32;
+        let end = groups.read_group((id, role, cause), &mut self.messages)?;
+        row.messages_end = self.messages.len() as u32;
+        row.run_length = end.last_id.sequence + 1 - row.sequence;
+        Ok(end)
     }
 
     /// Starts a series with the run `header`.
@@ -141,12 +245,13 @@ impl SeriesTable {
             template_index: template_index as u32,
             sequence,
             run_length,
-
             kind,
             cause_actor: cause.actor,
             cause_sequence: cause.sequence,
             parents_start: parents_start as u32,
             parents_end: self.parents.len() as u32,
+            messages_start: 0,
+            messages_end: 0,
         });
     }
 
@@ -154,6 +259,7 @@ impl SeriesTable {
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.templates[..])
             + size_of_val(&self.rows[..])
+            + size_of_val(&self.messages[..])
             + size_of_val(&self.parents[..])
     }
 
@@ -182,11 +288,11 @@ impl SeriesTable {
                 &self.parents[row.parents_start as usize..row.parents_end as usize]
             },
             run_length: row.run_length,
-
             kind: row.kind,
             cause: DeltaId::new(row.cause_actor, row.cause_sequence),
             template,
             template_index: row.template_index as usize,
+            messages: &self.messages[row.messages_start as usize..row.messages_end as usize],
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::binary::{
 use crate::body::{Columns, read_text, write_length_code};
 use crate::limits::MAX_CHUNK_BYTES;
 use crate::times::{decode_times, read_time, write_time};
-use crate::{DecodeError, Operation, Run, RunBody, RunHeader};
+use crate::{DecodeError, Operation, Run, RunHeader};
 
 const MAX_PREFIX_BYTES: usize = 1 << 20;
 
@@ -161,18 +161,17 @@ impl TranscriptColumns {
         times.expect_end().and(external_ids.expect_end())
     }
 
-    /// Returns the runs of `headers`, with the splices and comments of `file_bodies`, which share
-    /// `file_columns`.
+    /// Adds times, external IDs and message text to `runs`, whose bodies are ranges of `file_columns`.
     pub fn complete_runs(
         self,
-        mut headers: Vec<RunHeader>,
+        runs: &mut [Run],
         mut file_columns: Columns,
-        file_bodies: impl Iterator<Item = RunBody>,
-    ) -> Result<Vec<Run>, DecodeError> {
+    ) -> Result<(), DecodeError> {
         const LENGTH_MISMATCH: DecodeError =
             DecodeError::Invalid("line lengths do not match the transcript text");
-        let mut time_ranges = Vec::with_capacity(headers.len());
-        self.complete_headers(&mut headers, |range| time_ranges.push(range))?;
+        let mut time_ranges = Vec::with_capacity(runs.len());
+        let headers = runs.iter_mut().map(|run| &mut run.header);
+        self.complete_headers(headers, |range| time_ranges.push(range))?;
         file_columns.times = self.times.clone();
         let file_columns = Arc::new(file_columns);
         let columns = Arc::new(Columns {
@@ -184,8 +183,7 @@ impl TranscriptColumns {
         let (mut lengths, mut remaining_text) = (Reader::new(&columns.operands), &columns.text[..]);
         let get_offset =
             |lengths: &Reader<'_>| (columns.operands.len() - lengths.get_remaining().len()) as u32;
-        let mut runs = Vec::with_capacity(headers.len());
-        for ((header, mut body), times) in headers.into_iter().zip(file_bodies).zip(time_ranges) {
+        for (Run { header, body }, times) in runs.iter_mut().zip(time_ranges) {
             if header.operation.has_message_text() {
                 if body.get_byte_count() > 0 {
                     return Err(DecodeError::Invalid(
@@ -204,11 +202,10 @@ impl TranscriptColumns {
                 body.columns = Some(file_columns.clone());
             }
             body.times = times;
-            runs.push(Run { header, body });
         }
         if !lengths.is_empty() || !remaining_text.is_empty() {
             return Err(LENGTH_MISMATCH);
         }
-        Ok(runs)
+        Ok(())
     }
 }

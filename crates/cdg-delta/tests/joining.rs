@@ -208,3 +208,49 @@ fn a_blob_range_counts_scalars_or_bytes() {
     assert_eq!(redact(false, b"\xe9=\xa0b;"), Some(b"\xe9=**;".into()));
     assert_eq!(redact(true, "é=**;".as_bytes()), None);
 }
+
+#[test]
+fn message_groups_decode_to_their_runs() {
+    for seed in 0..300 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut saves = generate_saves(seed, 200);
+        let mut messages = vec![create_id(0)];
+        for Run { header, .. } in &mut saves {
+            if !header.operation.has_message_text() {
+                continue;
+            }
+            if rng.random_bool(0.4) {
+                messages.push(header.id);
+                let role = rng.random_range(0..4u8).try_into().unwrap();
+                header.operation = Operation::Message {
+                    role,
+                    external_id: None,
+                };
+                header.cause = *messages.iter().rev().take(4).choose(&mut rng).unwrap();
+            } else if rng.random_bool(0.95) {
+                header.cause = messages[messages.len() - 1];
+                header.operation = Operation::ExtendMessage {
+                    message: header.cause,
+                    count: 1,
+                };
+            }
+        }
+        let runs = join_runs(saves);
+        let chunk = Chunk::encode(&runs);
+        assert_eq!(chunk.decode_runs().as_ref(), Ok(&runs), "seed {seed}");
+        let table = chunk.decode_series().unwrap();
+        assert!(table.iter().len() < runs.len(), "seed {seed}");
+        for Run { header, .. } in runs {
+            let id = header.get_last_id();
+            let row = table.iter().find(|row| id <= row.get_last_id()).unwrap();
+            assert_eq!(
+                row.find_header(id),
+                RunHeader {
+                    time_ms: 0,
+                    ..header
+                },
+                "seed {seed}"
+            );
+        }
+    }
+}

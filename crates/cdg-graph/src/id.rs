@@ -22,12 +22,14 @@ pub struct DeltaId {
 pub struct ParseIdError(String);
 
 impl DeltaId {
+    #[inline]
     pub const fn new(actor: ActorId, sequence: u32) -> Self {
         Self { actor, sequence }
     }
 
     /// Returns the ID that is `count` deltas later in the same actor's sequence.
     #[must_use]
+    #[inline]
     pub const fn advance_by(self, count: u32) -> Self {
         Self::new(self.actor, self.sequence + count)
     }

@@ -149,15 +149,14 @@ impl DecodedChunk {
         (id, count, body)
     }
 
-    /// Returns a run that [`ChunkCache::find_run`] found.
-    pub fn get_run(&self, run_index: usize) -> Run {
+    /// Returns the run that [`ChunkCache::find_run`] found for `delta`.
+    pub fn get_run(&self, run_index: usize, delta: DeltaId) -> Run {
         match &self.content {
             Content::Files(table, _) => Run {
                 header: table
                     .get(run_index)
                     .expect("the run was found")
-                    .get_header()
-                    .into_owned(),
+                    .find_header(delta),
                 body: self.get_body(run_index).2,
             },
             Content::Runs(runs) => runs[run_index].clone(),

@@ -101,7 +101,7 @@ impl<S: Source> Loader<S> {
         part: ChunkPart,
     ) -> Result<Run> {
         let (chunk, run_index) = self.chunks.find_run(&mut self.source, delta, part)?;
-        let Run { header, body } = chunk.get_run(run_index);
+        let Run { header, body } = chunk.get_run(run_index, delta);
         let sequences =
             sequences.start.max(header.id.sequence)..sequences.end.min(header.get_end_sequence());
         if part == ChunkPart::Headers

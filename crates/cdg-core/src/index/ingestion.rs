@@ -45,8 +45,15 @@ impl Index {
             if has_known_deltas && self.graph.contains(id) {
                 let new_sequences =
                     self.graph.get_actor_length(id.actor)..id.sequence + series.get_delta_count();
-                if !new_sequences.is_empty() {
+                if new_sequences.is_empty() {
+                    continue;
+                }
+                if series.messages.is_empty() {
                     self.add_run(&series.get_header().slice(new_sequences));
+                } else {
+                    let mut headers = Vec::new();
+                    series.visit_headers(|header| headers.push(header));
+                    self.add_series(&SeriesTable::from_iter(headers))?;
                 }
             } else if let SeriesKind::Message(_) = series.kind {
                 self.add_messages(series, &mut rows, &mut sequences);
@@ -87,9 +94,16 @@ impl Index {
         rows: &mut Peekable<impl Iterator<Item = RunSeries<'a>>>,
         sequences: &mut Vec<u32>,
     ) {
-        let (mut message, mut end) = (first.id, first.id.advance_by(1));
         sequences.clear();
-        sequences.push(message.sequence);
+        // Returns the last message so far.
+        let mut add_row = |row: RunSeries<'_>| {
+            match (row.kind, row.messages) {
+                (SeriesKind::Message(_), []) => sequences.push(row.id.sequence),
+                (_, group) => sequences.extend(group.iter().map(|message| message.sequence)),
+            }
+            DeltaId::new(row.id.actor, sequences[sequences.len() - 1])
+        };
+        let (mut message, mut end) = (add_row(first), first.get_last_id().advance_by(1));
         while let Some(next) = rows.next_if(|next| {
             let is_transcript = match next.kind {
                 SeriesKind::Message(_) => true,
@@ -100,10 +114,7 @@ impl Index {
                 && (next.id, next.template_index) == (end, first.template_index)
                 && is_sequential(next.id, next.parents)
         }) {
-            if next.kind != SeriesKind::MessageChunks {
-                message = next.id;
-                sequences.push(message.sequence);
-            }
+            message = add_row(next);
             end.sequence += next.get_delta_count();
         }
         let deltas = (first.id, end.sequence - first.id.sequence);
