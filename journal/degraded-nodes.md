@@ -16,7 +16,17 @@ dead, a planned restart of another stopped their shards until an operator acted.
 A paused node measures its own round trips as fast, because it sends and receives while it runs. So each ping also carries the sender's measurement. Persistence is
 counted in milliseconds, not ticks, because such a node sees one tick for each pause.
 
-AVAILABILITY
+One 20 s run for each fault, in network namespaces on a heavily loaded machine, for a process that syncs every 50 ms:
+
+| Fault on the host | Sync before | Median now | Slowest now |
+| --- | --- | --- | --- |
+| Syncs take 0.3 s | 0.55 s | 0.01 s | 0.6 s |
+| Syncs take 1.5 s | 2.95 s | 0.01 s | 1.6 s |
+| Pauses of 1.2 s | 1.2 s | under 0.01 s | 1.8 s |
+| A link of 300 kbit/s | Stalled | under 0.01 s | 1.8 s |
+| It is dead, and another node restarts | Down | under 0.01 s | 0.2 s |
+
+An earlier run with the slow link had a median of 0.58 s; its cause was not isolated. A handover does not help a client whose connection goes through the slow node.
 
 ## Demotion
 
