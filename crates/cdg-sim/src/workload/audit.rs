@@ -102,19 +102,21 @@ impl Workload {
         let mut copies = BTreeMap::new();
         // Reading can uncover a flipped bit, and then the node needs time to repair itself.
         let is_readable = cluster.wait_until(LIVENESS_TIMEOUT, |cluster| {
-            copies.clear();
+            let previous_copies = std::mem::take(&mut copies);
             cluster.run_for(SETTLING_TIME);
             let Some(status) = cluster.get_healthy_status() else {
                 return false;
             };
-            status.shards.iter().all(|shard| {
+            let is_complete = status.shards.iter().all(|shard| {
                 shard.voters.iter().all(|&node| {
                     let entries = cluster.read_shard(node, shard.shard);
                     entries
                         .map(|entries| copies.insert((shard.shard, node), entries))
                         .is_some()
                 })
-            })
+            });
+            // A background write of the host reaches its followers one heartbeat later.
+            is_complete && copies == previous_copies
         });
         ensure!(
             Liveness,
