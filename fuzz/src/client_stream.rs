@@ -3,7 +3,6 @@
 use bytes::BytesMut;
 use cdg_delta::RunHeader;
 use cdg_graph::ActorId;
-use cdg_protocol::Cursor;
 use cdg_protocol::wire::{
     BlobKind, BlobOperation, BlobReceipt, ClientEncoder, ClientFrame, OpenRequest, Request,
     RunDigest, ServerDecoder, StateHashReport, Upload,

@@ -23,6 +23,8 @@ pub struct FleetReplica<'a> {
     /// Each replica edits its own file, so its offsets are valid without merging.
     file: FileId,
     file_length: u32,
+    /// Scheduled times differ, because they are all that separates the uploads in a joined run.
+    min_scheduled_us: u64,
 }
 
 impl<'a> FleetReplica<'a> {
@@ -47,6 +49,7 @@ impl<'a> FleetReplica<'a> {
             log,
             file,
             file_length: 0,
+            min_scheduled_us: 0,
         };
         replica.save_runs(&runs)?;
         Ok(replica)
@@ -67,6 +70,8 @@ impl<'a> FleetReplica<'a> {
             UPLOAD_DELTA_COUNT,
         );
         let mut runs = self.log.take_runs();
+        let scheduled_us = scheduled_us.max(self.min_scheduled_us);
+        self.min_scheduled_us = scheduled_us + 1;
         set_scheduled_time(&mut runs, scheduled_us);
         self.save_runs(&runs)
     }
