@@ -42,7 +42,7 @@ impl RunSummary {
         Self::from_headers(chunk.decode_headers()?)
     }
 
-    fn from_headers(
+    pub(crate) fn from_headers(
         headers: impl IntoIterator<Item = impl Borrow<RunHeader>>,
     ) -> Result<Self, DecodeError> {
         let mut summary = Self::default();

@@ -22,6 +22,8 @@ use crate::{DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
 const READ_BYTES: usize = 4 << 20;
 /// Stored chunks below this decoded size are encoded again, because they compress poorly.
 const MIN_UNCHANGED_CHUNK_BYTES: usize = 32 << 10;
+/// So are those in which this many runs continue the run before them.
+const MIN_JOINABLE_RUN_COUNT: usize = 64;
 /// The decoded size at which a digest takes no further run.
 const DIGEST_BYTES: usize = 2 << 20;
 
@@ -166,15 +168,25 @@ impl UploadQueue {
         chunk: &Chunk,
         get_start: impl Fn(ActorId) -> u32,
     ) -> Result<Option<RunSummary>, DecodeError> {
-        if chunk.has_transcript() && chunk.get_decoded_bytes() < MIN_UNCHANGED_CHUNK_BYTES {
+        if !chunk.has_transcript() {
+            return RunSummary::from_chunk(chunk).map(Some);
+        }
+        if chunk.get_decoded_bytes() < MIN_UNCHANGED_CHUNK_BYTES {
             return Ok(None);
         }
-        let summary = RunSummary::from_chunk(chunk)?;
+        let headers = chunk.decode_structure()?;
+        let joinable = headers
+            .windows(2)
+            .filter(|pair| pair[0].is_continued_by(&pair[1]));
+        if joinable.count() >= MIN_JOINABLE_RUN_COUNT {
+            return Ok(None);
+        }
+        let summary = RunSummary::from_headers(headers)?;
         let is_new = |range: &DeltaRange| {
             range.start >= get_start(range.actor).max(get_length(&self.host_lengths, range.actor))
         };
         let is_unchanged = summary.redactions.is_empty() && summary.ranges.iter().all(is_new);
-        Ok((is_unchanged || !chunk.has_transcript()).then_some(summary))
+        Ok(is_unchanged.then_some(summary))
     }
 
     fn queue_runs(

@@ -96,3 +96,14 @@ fn join_is_bounded_by_the_decoded_size() {
             .all(|chunk| chunk.get_decoded_bytes() <= TARGET_CHUNK_BYTES)
     );
 }
+
+#[test]
+fn large_stored_chunk_of_single_saves_is_joined_before_its_upload() {
+    let (mut world, runs) = (World::new(), write_keystrokes(20_000));
+    let author = world.add_replica();
+    let store = &mut world.replicas[author].store;
+    store.save_chunk(Chunk::encode(&runs)).unwrap();
+    world.sync_replica(author).unwrap();
+    let chunks = world.list_host_chunks();
+    assert!(chunks.iter().map(Chunk::get_run_count).sum::<usize>() <= 8);
+}
