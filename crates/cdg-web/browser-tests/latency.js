@@ -1,60 +1,74 @@
-// Times clicks on random characters of a store's first file, until the frame that shows the message:
+// Times clicks on random characters of a store's first file, and checks each answer:
 // node latency.js STORE
 
 import assert from "node:assert/strict";
-import { launchBrowser, startReplica, startViewer } from "./harness.js";
+import { resolve } from "node:path";
+import { CODE, CODE_SCROLLER, launchBrowser, parseLink, Tab } from "./browser.js";
+import { Workspace } from "./processes.js";
 
 const CLICK_COUNT = 100;
 
-/** Runs in the page. Resolves to the time from the next click until its message is painted. */
-async function measureNextClick() {
-  const waitForFrame = () => new Promise(requestAnimationFrame);
-  /** @type {Event} */
-  const click = await new Promise((resolve) =>
-    window.addEventListener("click", resolve, { once: true }),
-  );
-  const isMessageShown = () => {
-    const message = new URLSearchParams(window.location.hash.slice(1)).get("message");
-    return document.querySelector(`[data-message="${message}"][aria-current]`);
+/** Runs in the page. Measures from the next click until its message is painted in each panel. */
+function startMeasurement() {
+  /** @type {Promise<Event>} */
+  const click = new Promise((resolve) => addEventListener("click", resolve, { once: true }));
+  const measureUntil = async (/** @type {string} */ selector) => {
+    const { timeStamp } = await click;
+    do await new Promise(requestAnimationFrame);
+    while (!document.querySelector(selector));
+    await new Promise((resolve) => setTimeout(resolve));
+    return Math.round(performance.now() - timeStamp);
   };
-  while (!isMessageShown()) await waitForFrame();
-  await new Promise((resolve) => setTimeout(resolve));
-  return performance.now() - click.timeStamp;
+  return {
+    times: Promise.all(["#writer .chain", '.message[aria-current="true"]'].map(measureUntil)),
+  };
 }
 
-const store = process.argv[2];
-const [viewer, browser] = await Promise.all([startViewer(store), launchBrowser()]);
-const parseLink = (/** @type {string} */ url) =>
-  Object.fromEntries(new URLSearchParams(new URL(url).hash.slice(1)));
-const replica = startReplica(store, parseLink(viewer.url).thread, "test");
-try {
-  const page = await browser.newPage();
-  const openStart = performance.now();
-  await page.goto(viewer.url);
-  await page.locator(".row").first().waitFor();
-  const openMs = Math.round(performance.now() - openStart);
-  const samples = [];
-  while (samples.length < CLICK_COUNT) {
-    await page.locator("#code").evaluate(async (code) => {
-      code.scrollTo(0, Math.random() * code.scrollHeight);
-      await new Promise(requestAnimationFrame);
-    });
-    const measurement = page.evaluate(measureNextClick);
-    await page.locator("#code").click({ position: { x: 100, y: 10 } });
-    samples.push(Math.round(await measurement));
-    const { path, offset, message } = parseLink(await page.evaluate(() => window.location.href));
-    const { spans } = await replica.call("blame_file", { path, offset: Number(offset), length: 1 });
-    assert.equal(message, spans[0].message);
-  }
+/** @param {number[]} samples */
+function summarizeSamples(samples) {
   const sorted = samples.toSorted((first, second) => first - second);
-  console.log(
-    JSON.stringify({
-      open_ms: openMs,
-      first_click_ms: samples[0],
-      p50_ms: sorted[CLICK_COUNT / 2],
-      max_ms: sorted.at(-1),
-    }),
+  return {
+    first_ms: samples[0],
+    p50_ms: sorted[CLICK_COUNT * 0.5],
+    p90_ms: sorted[CLICK_COUNT * 0.9],
+    max_ms: sorted.at(-1),
+  };
+}
+
+const [store, workspace, browser] = [
+  resolve(process.argv[2]),
+  new Workspace(),
+  await launchBrowser(),
+];
+try {
+  const url = await workspace.startViewer("--store", store);
+  const tab = new Tab(await browser.newPage());
+  const openStart = performance.now();
+  await tab.openUrl(url);
+  await tab.expectText(CODE, /\w/);
+  const openMs = Math.round(performance.now() - openStart);
+  /** @type {{times: number[], path: string, message: string, offset: number}[]} */
+  const clicks = [];
+  while (clicks.length < CLICK_COUNT) {
+    const height = await tab.page.$eval(CODE_SCROLLER, (element) => element.scrollHeight);
+    await tab.scrollElement(CODE_SCROLLER, Math.random() * height);
+    const response = tab.page.waitForResponse((response) =>
+      Boolean(response.request().postData()?.includes("trace_range")),
+    );
+    const measurement = await tab.page.evaluateHandle(startMeasurement);
+    await tab.page.mouse.click(300, 200);
+    const times = await measurement.evaluate(({ times }) => times);
+    const { path, message } = parseLink(await tab.getUrl());
+    clicks.push({ times, path, message, offset: (await (await response).json()).offset });
+  }
+  const call = workspace.startReplica({ store, thread: parseLink(url).thread });
+  for (const { path, offset, message } of clicks)
+    assert.equal(message, (await call("blame_file", { path, offset, length: 1 })).spans[0].message);
+  const [origin, conversation] = [0, 1].map((index) =>
+    summarizeSamples(clicks.map(({ times }) => times[index])),
   );
+  console.log(JSON.stringify({ open_ms: openMs, origin, conversation }));
 } finally {
-  await Promise.all([browser.close(), viewer.stop(), replica.stop()]);
+  await browser.close();
+  await workspace.cleanUp();
 }

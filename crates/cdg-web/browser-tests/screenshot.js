@@ -1,9 +1,7 @@
-// Writes a screenshot of a scripted example thread: node screenshot.js OUTPUT.png [TAB]
+// Writes a screenshot of a scripted example thread: node screenshot.js OUTPUT.png
 
-import { mkdtemp, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { clickText, launchBrowser, startReplica, startViewer } from "./harness.js";
+import { launchBrowser, SELECTED_MESSAGE, Tab } from "./browser.js";
+import { Workspace } from "./processes.js";
 
 const PATH = "src/payments/charge.rs";
 const ORIGINAL_CODE = `//! Charges a card through the payment gateway.
@@ -14,6 +12,7 @@ use crate::order::{Order, Receipt};
 /// Charges the order's total to its card.
 pub async fn charge(gateway: &Gateway, order: &Order) -> Result<Receipt, GatewayError> {
     let request = order.build_request();
+
     gateway.submit(&request).await
 }
 `;
@@ -30,17 +29,14 @@ const RETRY_LOOP = `let mut delay = INITIAL_DELAY;
 const RETRY_CONSTANTS =
   "const MAX_ATTEMPT_COUNT: u32 = 4;\nconst INITIAL_DELAY: Duration = Duration::from_millis(200);\n\n";
 
-const store = await mkdtemp(join(tmpdir(), "cdg-web-"));
+const workspace = new Workspace();
 
 /** @param {string} author */
 function startAuthor(author) {
-  const { call, stop } = startReplica(store, "shop/retry-payments", author);
+  const call = workspace.startReplica({ thread: "shop/retry-payments", author });
   return {
     call,
-    stop,
-    /** @type {(role: string, text: string, parent?: string) => Promise<string>} */
-    appendMessage: async (role, text, parent) =>
-      (await call("append_message", { role, text, parent })).message,
+    appendMessage: call.appendMessage,
     /** @type {(anchor: string, text: string, cause: string) => Promise<void>} */
     insertBefore: async (anchor, text, cause) => {
       const offset = (await call("read_file", { path: PATH })).text.indexOf(anchor);
@@ -80,7 +76,7 @@ await subagent.insertBefore(
   '// The gateway ignores a repeated key, so a retry cannot charge twice.\n    let key = format!("order-{}-v{}", order.id, order.revision);\n    ',
   keyEdit,
 );
-await subagent.insertBefore(";\n    gateway.submit", ".with_idempotency_key(key)", keyEdit);
+await subagent.insertBefore(";\n\n    gateway.submit", ".with_idempotency_key(key)", keyEdit);
 await subagent.call("create_file", {
   path: "tests/retry.rs",
   text: "#[test]\nfn retry_reuses_the_key() {}\n",
@@ -93,16 +89,16 @@ await agent.appendMessage(
   prompt,
 );
 
-const [viewer, browser] = await Promise.all([startViewer(store), launchBrowser()]);
+const browser = await launchBrowser();
 try {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 800 } });
-  await page.goto(`${viewer.url}&path=${PATH}`);
-  await clickText(page, "with_idempotency_key");
-  await page.locator(".mark-change").first().waitFor();
-  await page.locator(".tab", { hasText: process.argv[3] ?? "conversation" }).click();
-  await page.locator(".panel:visible > *").first().waitFor();
-  await page.screenshot({ path: process.argv[2] });
+  const tab = new Tab(await browser.newPage());
+  await tab.openUrl(`${await workspace.startViewer("--store", workspace.store)}&path=${PATH}`);
+  await tab.clickText("with_idempotency_key");
+  await tab.expectText("#code >>> .mark-change", /with_idempotency_key/);
+  await tab.expectText(SELECTED_MESSAGE, /Derive/);
+  await tab.expectText("#step", /Step/);
+  await tab.page.screenshot({ path: process.argv[2] });
 } finally {
-  await Promise.all([browser.close(), viewer.stop(), user.stop(), agent.stop(), subagent.stop()]);
-  await rm(store, { recursive: true });
+  await browser.close();
+  await workspace.cleanUp();
 }

@@ -1,4 +1,4 @@
-//! The embedded files of the page.
+//! The embedded files of the page. `npm run build` generates those in `assets/generated`.
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
@@ -6,32 +6,17 @@ use axum::response::Html;
 use axum::routing::get;
 
 macro_rules! embed_assets {
-    ($($content_type:literal: [$($name:literal),+ $(,)?]),+ $(,)?) => {
-        &[$($((concat!("/assets/", $name), $content_type, include_str!(concat!("../assets/", $name)))),+),+]
+    ($($name:literal: $content_type:literal),+ $(,)?) => {
+        &[$((concat!("/assets/", $name), $content_type, include_str!(concat!("../assets/", $name)))),+]
     };
 }
 
 /// The URL path, content type and content of each asset.
 const ASSETS: &[(&str, &str, &str)] = embed_assets! {
-    "image/svg+xml": ["icon.svg"],
-    "text/css; charset=utf-8": ["style.css"],
-    "text/javascript; charset=utf-8": [
-        "annotations.js",
-        "api.js",
-        "branch-graph.js",
-        "code-view.js",
-        "conversation.js",
-        "dom.js",
-        "file-list.js",
-        "file-pane.js",
-        "highlight.js",
-        "location.js",
-        "main.js",
-        "origin.js",
-        "text-layout.js",
-        "thread-list.js",
-        "timeline.js",
-    ],
+    "icon.svg": "image/svg+xml",
+    "style.css": "text/css; charset=utf-8",
+    "generated/licenses.txt": "text/plain; charset=utf-8",
+    "generated/page.js": "text/javascript; charset=utf-8",
 };
 
 pub(crate) fn create_asset_router() -> Router {

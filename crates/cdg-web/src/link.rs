@@ -1,4 +1,4 @@
-//! Links into the viewer. `assets/location.js` parses them.
+//! Links into the viewer. `page/location.ts` parses them.
 
 use cdg_graph::DeltaId;
 
@@ -6,7 +6,9 @@ use cdg_graph::DeltaId;
 #[derive(Clone, Copy, Default)]
 pub struct Link<'a> {
     pub thread: Option<&'a str>,
-    /// Empty for the live head of `main`.
+    /// Without it, the page finds the branch of `version` or of `message`.
+    pub branch: Option<&'a str>,
+    /// Empty for the live head of the branch.
     pub version: &'a [DeltaId],
     pub path: Option<&'a str>,
     /// The selected character, in Unicode scalar values.
@@ -20,6 +22,7 @@ impl Link<'_> {
         let tips: Vec<_> = self.version.iter().map(DeltaId::to_string).collect();
         let fields = [
             ("thread", self.thread.map(str::to_owned)),
+            ("branch", self.branch.map(str::to_owned)),
             ("version", (!tips.is_empty()).then(|| tips.join("."))),
             ("path", self.path.map(str::to_owned)),
             ("offset", self.offset.map(|offset| offset.to_string())),

@@ -20,17 +20,20 @@ use crate::assets::create_asset_router;
 use crate::query::Query;
 use crate::{JsonResponse, WebError};
 
-const MAX_LISTED_THREAD_COUNT: usize = 200;
+const THREAD_PAGE_SIZE: usize = 200;
 /// Each request occupies a blocking thread. Requests beyond this number are refused.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
 
 /// The threads that a viewer serves. Methods may block. `token` is the request's bearer token.
 pub trait ThreadSource: Send + Sync + 'static {
-    /// Lists up to `limit` threads that start with `prefix` and that `token` may read.
+    /// Checks `token`, and returns its user.
+    fn get_user(&self, token: Option<&str>) -> Result<String, WebError>;
+
+    /// Lists by name the first `limit` threads that match `filter` and that `token` may read.
     fn list_threads(
         &self,
         token: Option<&str>,
-        prefix: &str,
+        filter: &ThreadFilter,
         limit: usize,
     ) -> Result<Vec<String>, WebError>;
 
@@ -48,9 +51,19 @@ struct Viewer {
     request_slots: Arc<Semaphore>,
 }
 
-#[derive(Deserialize)]
-struct ThreadListRequest {
-    prefix: String,
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct ThreadFilter {
+    /// A part of the name, in any letter case.
+    text: String,
+    /// The last name of the previous page.
+    pub after: String,
+}
+
+impl ThreadFilter {
+    pub fn matches_name(&self, name: &str) -> bool {
+        *name > *self.after && name.to_lowercase().contains(&self.text.to_lowercase())
+    }
 }
 
 #[derive(Deserialize)]
@@ -68,6 +81,7 @@ pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
     };
     // Queries are POST requests because a version can have too many tips for a URL.
     Router::new()
+        .route("/api/user", post(get_user))
         .route("/api/threads", post(list_threads))
         .route("/api/query", post(run_query))
         .with_state(Arc::new(viewer))
@@ -89,18 +103,25 @@ async fn add_security_headers(response: Response) -> impl IntoResponse {
     )
 }
 
+async fn get_user(State(viewer): State<Arc<Viewer>>, headers: HeaderMap) -> JsonResponse {
+    run_blocking(viewer, headers, |viewer, token| {
+        Ok(JsonResponse::new(&viewer.source.get_user(token)?.into()))
+    })
+    .await
+}
+
 async fn list_threads(
     State(viewer): State<Arc<Viewer>>,
     headers: HeaderMap,
-    Json(request): Json<ThreadListRequest>,
+    Json(filter): Json<ThreadFilter>,
 ) -> JsonResponse {
     run_blocking(viewer, headers, move |viewer, token| {
-        let threads =
-            viewer
-                .source
-                .list_threads(token, &request.prefix, MAX_LISTED_THREAD_COUNT)?;
-        let is_truncated = threads.len() == MAX_LISTED_THREAD_COUNT;
-        let result = json!({ "is_truncated": is_truncated, "threads": threads });
+        let mut threads = viewer
+            .source
+            .list_threads(token, &filter, THREAD_PAGE_SIZE + 1)?;
+        let has_more = threads.len() > THREAD_PAGE_SIZE;
+        threads.truncate(THREAD_PAGE_SIZE);
+        let result = json!({ "items": threads, "has_more": has_more });
         Ok(JsonResponse::new(&result))
     })
     .await
@@ -109,9 +130,11 @@ async fn list_threads(
 async fn run_query(
     State(viewer): State<Arc<Viewer>>,
     headers: HeaderMap,
-    Json(request): Json<QueryRequest>,
+    Json(request): Json<serde_json::Value>,
 ) -> JsonResponse {
     run_blocking(viewer, headers, move |viewer, token| {
+        let request: QueryRequest = serde_json::from_value(request)
+            .map_err(|error| WebError::new(ErrorKind::InvalidArgument, error))?;
         viewer
             .source
             .run_query(token, &request.thread, request.query)

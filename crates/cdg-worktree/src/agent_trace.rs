@@ -11,7 +11,7 @@ use cdg_graph::DeltaId;
 use serde_json::{Value, json};
 
 use crate::error::Result;
-use crate::origins::TracedSpan;
+use crate::origins::{TracedSpan, is_from_git};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
 
@@ -81,7 +81,7 @@ fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRang
         let ranges = ranges.entry(link).or_default();
         for character in characters.by_ref().take(span.length as usize) {
             match ranges.last_mut() {
-                _ if character.is_whitespace() || span.is_from_git() => {
+                _ if character.is_whitespace() || is_from_git(&span.origin) => {
                     line += u64::from(character == '\n')
                 }
                 Some((_, end)) if *end + 1 >= line => *end = line,

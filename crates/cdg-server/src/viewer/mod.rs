@@ -5,9 +5,10 @@
 //! replica. So any node can show any thread, and a merge that panics, never ends or exhausts memory
 //! fails only the queries of its thread.
 
+mod live_replica;
 mod process;
 mod wire;
-mod worker;
+pub(crate) mod worker;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -19,7 +20,7 @@ use cdg_client::ErrorKind;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_protocol::client::SyncError;
 use cdg_protocol::{AccessRole, Identity, Refusal, ThreadName};
-use cdg_web::{JsonResponse, Query, ThreadSource, WebError};
+use cdg_web::{JsonResponse, Query, ThreadFilter, ThreadSource, WebError};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -138,10 +139,14 @@ impl ClusterThreads {
 }
 
 impl ThreadSource for ClusterThreads {
+    fn get_user(&self, token: Option<&str>) -> Result<String, WebError> {
+        Ok(self.authenticate(token)?.user.to_string())
+    }
+
     fn list_threads(
         &self,
         token: Option<&str>,
-        prefix: &str,
+        filter: &ThreadFilter,
         limit: usize,
     ) -> Result<Vec<String>, WebError> {
         self.authenticate(token)?;
@@ -151,7 +156,11 @@ impl ThreadSource for ClusterThreads {
             ..self.client_config.clone()
         };
         let threads = RequestClient::new(config, REQUEST_TIMEOUT)
-            .and_then(|mut client| client.list_threads(prefix, limit))
+            .and_then(|mut client| {
+                client.filter_threads("", &filter.after, limit, |thread| {
+                    filter.matches_name(thread.name.as_str())
+                })
+            })
             .map_err(convert_sync_error)?;
         Ok(threads
             .iter()

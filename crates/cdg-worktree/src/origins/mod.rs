@@ -10,20 +10,21 @@ mod search;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_client::{Document, ErrorKind};
+use cdg_client::{Document, ErrorKind, trace_stored_origins};
 use cdg_core::Unit;
-use cdg_delta::{CharacterId, FileId, Operation, Origin, RunHeader};
+use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
 use rusqlite::ErrorCode;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
+pub use cdg_client::TracedSpan;
 pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
 pub(crate) use matching::Lines;
 pub(crate) use search::{LineStatus, Search};
 
 use crate::capture::Capture;
 use crate::error::{Error, IoContext, Result};
+use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
 use crate::record::IMPORT_AUTHOR;
 use crate::worktree::Worktree;
@@ -31,36 +32,18 @@ use crate::worktree::Worktree;
 /// Bounds the recursion through imports that have not been traced before.
 const MAX_IMPORT_DEPTH: usize = 128;
 
-/// Consecutive characters of one delta. The offset and the length count Unicode scalar values.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TracedSpan {
-    pub offset: u64,
-    pub length: u64,
-    /// Where the characters were first written. It always names its thread.
-    pub origin: Origin,
+pub(crate) fn is_from_git(origin: &Origin) -> bool {
+    *origin.author == *IMPORT_AUTHOR
 }
 
-impl TracedSpan {
-    pub fn get_thread(&self) -> &Arc<str> {
-        self.origin
-            .thread
-            .as_ref()
-            .expect("a traced origin names its thread")
+fn try_extend_span(span: &mut TracedSpan, next: &TracedSpan) -> bool {
+    let mut expected = span.origin.clone();
+    expected.character.offset += span.length as u32;
+    let is_consecutive = next.offset == span.offset + span.length && next.origin == expected;
+    if is_consecutive {
+        span.length += next.length;
     }
-
-    pub(crate) fn is_from_git(&self) -> bool {
-        *self.origin.author == *IMPORT_AUTHOR
-    }
-
-    fn try_extend(&mut self, next: &Self) -> bool {
-        let mut expected = self.origin.clone();
-        expected.character.offset += self.length as u32;
-        let is_consecutive = next.offset == self.offset + self.length && next.origin == expected;
-        if is_consecutive {
-            self.length += next.length;
-        }
-        is_consecutive
-    }
+    is_consecutive
 }
 
 /// Lists the parts of the ascending `spans` in `range`, as if that started at `new_start`.
@@ -169,6 +152,25 @@ impl Worktree {
     }
 }
 
+impl Layout {
+    /// As [`Worktree::trace_text`], in the `document` of any of the repository's threads.
+    pub fn trace_text(
+        &self,
+        document: &mut Document,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let thread = document.get_source().get_thread().into();
+        let capture = Capture::open_empty(self.clone())?;
+        OriginSources::use_finder(&mut None, &capture, document, |finder| {
+            finder.thread.clone_from(&thread);
+            finder.trace_text(&thread, version, path, offset, length)
+        })
+    }
+}
+
 impl OriginFinder<'_> {
     fn open_document(&mut self, thread: &str) -> Result<Option<&mut Document>> {
         if *self.thread == *thread {
@@ -207,50 +209,12 @@ impl OriginFinder<'_> {
         let Some(document) = self.open_document(thread)? else {
             return Ok(Vec::new());
         };
-        let blame = document.blame_file(version, path, offset, length, Unit::Scalar)?;
-        let messages = FxHashMap::from_iter(blame.iter().map(|span| (span.delta, span.message)));
-        let file = document
-            .find_file(version, path)?
-            .expect("blame has found the file")
-            .file;
-        let (mut spans, mut import) = (Vec::new(), None);
-        let mut last_header: Option<RunHeader> = None;
-        for span in document.list_characters(version, path, offset, length)? {
-            let delta = span.character.delta;
-            let header = match last_header
-                .take()
-                .filter(|header| (header.id..=header.get_last_id()).contains(&delta))
-            {
-                Some(header) => header,
-                None => document.get_run_structure(delta)?,
-            };
-            let stored = header
-                .attribution
-                .as_ref()
-                .and_then(|attribution| attribution.origin.clone());
-            let mut origin = stored.unwrap_or_else(|| Origin {
-                thread: None,
-                file,
-                character: CharacterId { delta, offset: 0 },
-                message: messages[&delta],
-                author: header.author.clone(),
-                certainty: header.certainty,
-            });
-            origin.character.offset = origin
-                .character
-                .offset
-                .saturating_add(span.character.offset);
-            origin.thread.get_or_insert_with(|| thread.clone());
-            if matches!(header.operation, Operation::Import { .. }) {
-                import = Some(span.character);
-            }
-            spans.push(TracedSpan {
-                offset: span.offset,
-                length: span.length,
-                origin,
-            });
-            last_header = Some(header);
-        }
+        let characters = document.list_characters(version, path, offset, length)?;
+        let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
+        let spans = trace_stored_origins(document, file, &characters)?;
+        let imports = document.list_imports(version)?;
+        let import = (characters.iter().map(|span| span.character))
+            .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
         let Some(import) = import else {
             return Ok(spans);
         };
@@ -308,7 +272,7 @@ impl OriginFinder<'_> {
             });
             self.import_depth -= 1;
             let mut spans = result?;
-            spans.retain(|span| !span.is_from_git());
+            spans.retain(|span| !is_from_git(&span.origin));
             // Without the cached result, the next query only takes longer.
             index.write_import(&key, thread, &spans).ok();
             return Ok(spans);

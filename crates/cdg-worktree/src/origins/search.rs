@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::{FileVersion, LineEvent, VersionId};
 use super::matching::{LineRun, Lines, align_lines, find_moved_lines, measure_line};
-use super::{OriginFinder, TracedSpan, slice_spans};
+use super::{OriginFinder, TracedSpan, slice_spans, try_extend_span};
 use crate::diff::hash_line;
 use crate::error::Result;
 
@@ -379,7 +379,7 @@ impl Search<'_> {
                 }));
             }
         }
-        spans.dedup_by(|next, span| span.try_extend(next));
+        spans.dedup_by(|next, span| try_extend_span(span, next));
         spans
     }
 }

@@ -14,7 +14,7 @@ use crate::diff::{Replacement, hash_line};
 use crate::error::Result;
 use crate::origins::{
     FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, Search, TracedSpan,
-    VersionId, slice_spans,
+    VersionId, is_from_git, slice_spans,
 };
 
 /// Changes to files that are recorded together.
@@ -302,13 +302,13 @@ impl ChangeGroup<'_> {
         let should_replace = |kept: &TracedSpan, span: &TracedSpan, offset: usize| {
             let is_older = || {
                 is_local(kept)
-                    && !kept.is_from_git()
+                    && !is_from_git(&kept.origin)
                     && (!is_local(span)
                         || graph
                             .is_ancestor(span.origin.character.delta, kept.origin.character.delta))
             };
             kept.origin.message != span.origin.message
-                && !(kept.is_from_git() && span.is_from_git())
+                && !(is_from_git(&kept.origin) && is_from_git(&span.origin))
                 && (is_changed[new.ranges.partition_point(|line| line.end <= offset)] || is_older())
         };
         let mut hunks = apply_spans(

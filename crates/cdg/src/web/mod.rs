@@ -1,4 +1,6 @@
-//! `cdg web`: serves the viewer for one local store.
+//! `cdg web`: serves the viewer for a repository's threads, or for one store.
+
+mod source;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -8,9 +10,10 @@ use std::sync::Arc;
 use anyhow::Context;
 use axum::serve::ListenerExt;
 use cdg_client::Store;
-use cdg_core::ErrorKind;
-use cdg_web::{JsonResponse, Link, Query, ThreadSource, ThreadView, WebError};
-use parking_lot::Mutex;
+use cdg_web::Link;
+use cdg_worktree::{Layout, Worktree};
+
+use self::source::{LocalSource, LocalStores};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,64 +23,12 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct WebArguments {
-    /// The store to serve [default: that of the current working directory]
+    /// The store to serve [default: all threads of the current repository]
     #[arg(long, value_name = "DIRECTORY")]
     store: Option<PathBuf>,
     /// The loopback port to listen on; 0 selects a free one
     #[arg(long, default_value_t = get_default_address().port())]
     port: u16,
-}
-
-/// One store behind a token, which keeps out other local users and other sites' pages.
-struct LocalSource {
-    thread: String,
-    view: Mutex<ThreadView>,
-    /// Hashes compare in constant time.
-    token_hash: blake3::Hash,
-}
-
-impl LocalSource {
-    fn check_token(&self, token: Option<&str>) -> Result<(), WebError> {
-        match token {
-            Some(token) if blake3::hash(token.as_bytes()) == self.token_hash => Ok(()),
-            _ => Err(WebError::new(
-                ErrorKind::Unauthorized,
-                "token is missing or invalid: open the URL that `cdg web` printed",
-            )),
-        }
-    }
-}
-
-impl ThreadSource for LocalSource {
-    fn list_threads(
-        &self,
-        token: Option<&str>,
-        prefix: &str,
-        _limit: usize,
-    ) -> Result<Vec<String>, WebError> {
-        self.check_token(token)?;
-        let thread = &self.thread;
-        Ok(Vec::from_iter(
-            thread.starts_with(prefix).then(|| thread.to_owned()),
-        ))
-    }
-
-    fn run_query(
-        &self,
-        token: Option<&str>,
-        thread: &str,
-        query: Query,
-    ) -> Result<JsonResponse, WebError> {
-        self.check_token(token)?;
-        if thread != self.thread {
-            let message = format!(
-                "this viewer serves thread {:?}, not {thread:?}",
-                self.thread
-            );
-            return Err(WebError::new(ErrorKind::NotFound, message));
-        }
-        self.view.lock().run_query(query)
-    }
 }
 
 fn get_default_address() -> SocketAddr {
@@ -86,31 +37,50 @@ fn get_default_address() -> SocketAddr {
         .expect("the default address is valid")
 }
 
-/// Records pending changes of the current working directory, and returns its store directory.
-fn prepare_worktree_store() -> anyhow::Result<PathBuf> {
-    let layout = cdg_worktree::Layout::discover(&std::env::current_dir()?)?;
-    let directory = layout.get_store_directory();
-    cdg_worktree::Worktree::open(layout)?.record_changes()?;
-    Ok(directory)
+/// Returns the stores to serve, and the thread and branch to open. It records pending changes.
+fn prepare_stores(directory: Option<PathBuf>) -> anyhow::Result<(LocalStores, String, String)> {
+    if let Some(directory) = directory {
+        let thread = Store::open_existing(&directory)?.get_thread().to_owned();
+        let stores = LocalStores::Single {
+            thread: thread.clone(),
+            directory,
+        };
+        return Ok((stores, thread, cdg_core::MAIN_BRANCH.to_owned()));
+    }
+    let mut worktree = Worktree::open(Layout::discover(&std::env::current_dir()?)?)?;
+    worktree.record_changes()?;
+    let layout = worktree.get_layout();
+    let stores = LocalStores::Repository(layout.clone().into());
+    Ok((
+        stores,
+        layout.get_thread().to_owned(),
+        worktree.get_branch().to_owned(),
+    ))
 }
 
 pub fn run_command(Command::Web(arguments): Command) -> anyhow::Result<ExitCode> {
-    let directory = arguments.store.map_or_else(prepare_worktree_store, Ok)?;
+    let (stores, thread, branch) = prepare_stores(arguments.store)?;
     let address = SocketAddr::new(get_default_address().ip(), arguments.port);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(serve_store(Store::open_existing(&directory)?, address))?;
+    runtime.block_on(serve_stores(stores, &thread, &branch, address))?;
     Ok(ExitCode::SUCCESS)
 }
 
-async fn serve_store(store: Store, address: SocketAddr) -> anyhow::Result<()> {
+async fn serve_stores(
+    stores: LocalStores,
+    thread: &str,
+    branch: &str,
+    address: SocketAddr,
+) -> anyhow::Result<()> {
     let listener = tokio::net::TcpListener::bind(address)
         .await
         .with_context(|| format!("cannot listen on {address}; --port selects another port"))?;
     let token = hex::encode(rand::random::<[u8; 16]>());
     let link = Link {
-        thread: Some(store.get_thread()),
+        thread: Some(thread),
+        branch: Some(branch).filter(|&branch| branch != cdg_core::MAIN_BRANCH),
         token: Some(&token),
         ..Link::default()
     };
@@ -119,11 +89,7 @@ async fn serve_store(store: Store, address: SocketAddr) -> anyhow::Result<()> {
         link.format_url(&format!("http://{}", listener.local_addr()?))
     );
     eprintln!("Open this URL in a browser. Press Ctrl-C to stop.");
-    let source = LocalSource {
-        thread: store.get_thread().to_owned(),
-        view: ThreadView::open(store)?.into(),
-        token_hash: blake3::hash(token.as_bytes()),
-    };
+    let source = LocalSource::new(stores, &token);
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
     Ok(axum::serve(listener, cdg_web::create_router(Arc::new(source))).await?)
 }

@@ -1,11 +1,11 @@
 //! `cdg blame`: from a character, a line or a file to the messages that caused it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cdg_client::{Authorship, Document};
+use cdg_client::{Authorship, Document, find_newest_span};
 use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
@@ -75,7 +75,7 @@ struct LineBlame<'a> {
 /// A range of a file at one version.
 struct TracedText {
     thread: Arc<str>,
-    imports: HashSet<DeltaId>,
+    imports: Vec<DeltaId>,
     insertions: Vec<BlameSpan>,
     origins: Vec<TracedSpan>,
 }
@@ -167,19 +167,12 @@ impl TracedText {
         offset: u64,
         length: u64,
     ) -> Result<(u64, &BlameSpan, &TracedSpan)> {
-        let first_index = self
-            .origins
-            .partition_point(|span| span.offset + span.length <= offset);
-        let spans = self.origins[first_index..]
-            .iter()
-            .take_while(|span| span.offset < offset + length);
-        // Another thread's edit is newer than the rest of the import, and older than this thread's edits.
-        let newest = spans.max_by_key(|span| {
-            let delta = span.origin.character.delta;
-            let depth =
-                (*span.get_thread() == self.thread).then(|| document.get_graph().get_depth(delta));
-            (!self.imports.contains(&delta), depth, delta)
-        });
+        let newest = find_newest_span(
+            document,
+            &self.imports,
+            &self.origins,
+            offset..offset + length,
+        );
         let span =
             newest.with_context(|| format!("the file has no character at offset {offset}"))?;
         let offset = offset.max(span.offset);

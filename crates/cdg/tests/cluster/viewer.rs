@@ -19,7 +19,10 @@ fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) ->
         return response;
     }
     let status: serde_json::Value = serde_json::from_str(&response.body).unwrap();
-    send_query(json!({"thread": thread, "method": "list_messages", "version": status["head"]}))
+    send_query(json!({
+        "thread": thread, "method": "list_messages", "version": status["head"],
+        "before_count": 24, "after_count": 0,
+    }))
 }
 
 #[test]
@@ -35,7 +38,7 @@ fn every_node_shows_only_readable_threads() {
     for index in 0..3 {
         let address = cluster.get_node(index).http_address;
         assert_eq!(fetch_http(&address, "/").unwrap().status, 200);
-        let threads = post_json(&address, "/api/threads", &token, &json!({"prefix": ""}))
+        let threads = post_json(&address, "/api/threads", &token, &json!({}))
             .unwrap()
             .body;
         assert!(

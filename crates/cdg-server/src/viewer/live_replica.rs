@@ -1,0 +1,104 @@
+//! A worker's replica, which syncs files first and knows whether it is current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cdg_client::sync::{SyncDriver, SyncError, SyncTimeout, Until};
+use cdg_client::{ErrorKind, Store};
+use cdg_web::{Connection, JsonResponse, Query, ThreadView, WebError};
+use parking_lot::Mutex;
+
+use super::wire::{THREAD_DELETED_EXIT_CODE, WorkerSettings};
+use super::{REQUEST_TIMEOUT, convert_sync_error, parse_thread_name};
+
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Longer than a failover after a crash.
+const PROBE_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(3));
+
+/// An open connection does not show that the host has a quorum. So each poll of a page starts a
+/// sync in the background, and later polls report its result.
+#[derive(Default)]
+struct Probe {
+    is_running: bool,
+    error: Option<String>,
+}
+
+pub(super) struct LiveReplica {
+    store: Store,
+    driver: Arc<SyncDriver>,
+    view: ThreadView,
+    probe: Arc<Mutex<Probe>>,
+    /// Whether a sync has finished and found the thread.
+    is_ready: bool,
+}
+
+impl LiveReplica {
+    pub fn start(settings: &WorkerSettings) -> Result<Self, WebError> {
+        let config = settings.config.create_client_config();
+        let config = config.map_err(|error| WebError::new(ErrorKind::Unavailable, error))?;
+        let store = Store::open(&settings.store_directory, &settings.thread)?;
+        let view = ThreadView::open(store.clone(), None)?;
+        let driver = SyncDriver::start(config, parse_thread_name(&settings.thread)?, store.clone())
+            .map(Arc::new)
+            .map_err(convert_sync_error)?;
+        driver.set_live_until(Some(Until::Files));
+        let polled_driver = driver.clone();
+        std::thread::spawn(move || exit_on_deletion(&polled_driver));
+        Ok(Self {
+            store,
+            driver,
+            view,
+            probe: Arc::default(),
+            is_ready: false,
+        })
+    }
+
+    pub fn run_query(&mut self, query: &Query) -> Result<JsonResponse, WebError> {
+        if !self.is_ready || is_thread_deleted(&self.driver) {
+            let result = self.driver.sync_until(Until::Files, REQUEST_TIMEOUT);
+            result.map_err(convert_sync_error)?;
+            if self.store.get_counts()?.delta_count == 0 {
+                let message = format!("thread {:?} does not exist", self.store.get_thread());
+                return Err(WebError::new(ErrorKind::NotFound, message));
+            }
+            self.is_ready = true;
+        } else if matches!(query, Query::GetStatus { .. }) {
+            self.start_probe();
+        }
+        let sync_error = self.probe.lock().error.clone();
+        let connection = Connection {
+            driver: Some(&self.driver),
+            sync_error: sync_error.as_deref(),
+        };
+        self.view.run_query(query, connection)
+    }
+
+    pub fn run_maintenance(&mut self) -> Duration {
+        self.view.run_maintenance(Some(&self.driver))
+    }
+
+    fn start_probe(&self) {
+        if std::mem::replace(&mut self.probe.lock().is_running, true) {
+            return;
+        }
+        let probe = self.probe.clone();
+        self.driver
+            .start_sync_until(Until::Files, PROBE_TIMEOUT, move |result| {
+                *probe.lock() = Probe {
+                    is_running: false,
+                    error: result.err().map(|error| error.to_string()),
+                };
+            });
+    }
+}
+
+fn is_thread_deleted(driver: &SyncDriver) -> bool {
+    matches!(driver.get_status().last_error, Some(SyncError::NotFound(_)))
+}
+
+fn exit_on_deletion(driver: &SyncDriver) -> ! {
+    while !is_thread_deleted(driver) {
+        std::thread::sleep(DELETION_POLL_INTERVAL);
+    }
+    std::process::exit(THREAD_DELETED_EXIT_CODE)
+}

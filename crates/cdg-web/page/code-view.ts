@@ -1,0 +1,259 @@
+// A read-only CodeMirror view. Its interface counts Unicode scalar values.
+
+import { standardKeymap } from "@codemirror/commands";
+import { Compartment, EditorState, StateEffect, StateField, type Text } from "@codemirror/state";
+import { Decoration, type DecorationSet, EditorView, keymap, lineNumbers } from "@codemirror/view";
+import type { TextRange } from "./api";
+import type { FileContent } from "./file-content";
+import { findLanguage } from "./languages";
+
+/** Earlier layers are nested inside later ones. */
+const LAYERS = ["selection", "comment", "conflict", "change"] as const;
+export type Layer = (typeof LAYERS)[number];
+export type Mark = TextRange & { title?: string };
+type IndexRange = { from: number; to: number };
+type SelectionListener = (content: FileContent, range: TextRange, isKeyboard: boolean) => void;
+
+/** How far the search for the boundaries of a grapheme cluster looks, in UTF-16 code units. */
+const CLUSTER_CONTEXT_LENGTH = 256;
+const segmenter = new Intl.Segmenter();
+const language = new Compartment();
+const marksEffect = StateEffect.define<{ layer: Layer; marks: DecorationSet }>();
+const markFields = LAYERS.map((layer) =>
+  StateField.define<DecorationSet>({
+    create: () => Decoration.none,
+    update: (marks, { effects, changes }) =>
+      effects.find((effect) => effect.is(marksEffect) && effect.value.layer === layer)?.value
+        .marks ?? marks.map(changes),
+    provide: (field) => EditorView.decorations.from(field),
+  }),
+);
+const theme = EditorView.theme({
+  "&": { height: "100%" },
+  "&.cm-focused": { outline: "none" },
+  ".cm-scroller": {
+    fontFamily: "var(--monospace)",
+    fontVariantLigatures: "none",
+    lineHeight: "20px",
+  },
+  ".cm-content": { cursor: "pointer", caretColor: "var(--accent) !important" },
+  ".cm-gutters": {
+    border: "none",
+    background: "var(--background)",
+    color: "var(--muted)",
+    cursor: "pointer",
+  },
+  ".cm-lineNumbers .cm-gutterElement": { minWidth: "5ch", paddingRight: "1ch" },
+  ".cm-gutterElement:hover": { color: "var(--accent)" },
+  ".mark-change": { paddingBlock: "2px", background: "var(--change)" },
+  ".mark-comment": { borderBottom: "2px solid var(--amber)" },
+  ".mark-conflict": { textDecoration: "underline wavy var(--red)", textUnderlineOffset: "3px" },
+  ".mark-selection, .mark-selection *": {
+    borderRadius: "2px",
+    background: "var(--accent)",
+    color: "var(--background)",
+  },
+});
+
+/** Returns the grapheme cluster that holds the code unit at `index`. */
+function findCluster(text: Text, index: number): IndexRange {
+  const start = Math.max(0, index - CLUSTER_CONTEXT_LENGTH);
+  const cluster = segmenter
+    .segment(text.sliceString(start, index + CLUSTER_CONTEXT_LENGTH))
+    .containing(index - start);
+  const from = cluster ? start + cluster.index : index;
+  return { from, to: from + (cluster?.segment.length ?? 0) };
+}
+
+/** Widens a range, because a mark that ends inside a grapheme cluster would split its glyph. */
+function widenToClusters(text: Text, { from, to }: IndexRange): IndexRange {
+  const isAscii = (index: number) =>
+    /^\p{ASCII}*$/u.test(text.sliceString(Math.max(0, index - 1), index + 1));
+  return {
+    from: isAscii(from) ? from : findCluster(text, from).from,
+    to: isAscii(to) ? to : findCluster(text, to - 1).to,
+  };
+}
+
+export class CodeView {
+  readonly #view: EditorView;
+  /** The scroll position at which each text was left. */
+  readonly #scrollPositions = new WeakMap<Text, StateEffect<unknown>>();
+  #content?: FileContent;
+
+  constructor(
+    host: HTMLElement,
+    readonly onSelect: SelectionListener,
+  ) {
+    // In a shadow root, CodeMirror uses a constructed style sheet, which the content security policy allows.
+    const root = host.attachShadow({ mode: "open" });
+    this.#view = new EditorView({ root, parent: root, state: this.#createState() });
+  }
+
+  destroyView() {
+    this.#view.destroy();
+  }
+
+  #createState(content?: FileContent) {
+    return EditorState.create({
+      doc: content?.text,
+      extensions: [
+        EditorState.readOnly.of(true),
+        EditorState.lineSeparator.of("\n"),
+        EditorView.contentAttributes.of({ "aria-label": "Code", inputmode: "none" }),
+        EditorView.lineWrapping,
+        EditorView.domEventHandlers({ click: (event) => this.#handleClick(event) }),
+        EditorView.updateListener.of(({ transactions, state }) => {
+          const isKeyboard = transactions.some(
+            (transaction) =>
+              transaction.isUserEvent("select") &&
+              transaction.scrollIntoView &&
+              !transaction.isUserEvent("select.pointer"),
+          );
+          const { empty, head } = state.selection.main;
+          if (isKeyboard && empty) this.#selectRange(findCluster(state.doc, head), true);
+        }),
+        lineNumbers({
+          domEventHandlers: {
+            click: (_, line) => {
+              this.#selectLine(line.from);
+              return true;
+            },
+          },
+        }),
+        keymap.of(standardKeymap),
+        language.of(findLanguage(content?.path ?? "")),
+        markFields,
+        theme,
+      ],
+    });
+  }
+
+  #handleClick({ clientX: x, clientY: y }: MouseEvent) {
+    const view = this.#view;
+    if (!view.state.selection.main.empty) return;
+    // The nearest boundary is before or after the character under the pointer.
+    const boundary = view.posAtCoords({ x, y }, false);
+    const line = view.state.doc.lineAt(boundary);
+    const cluster = [boundary, boundary - 1]
+      .filter((index) => index >= line.from && index < line.to)
+      .map((index) => findCluster(view.state.doc, index))
+      .find(({ from, to }) => {
+        const [range, start, end] = [
+          new Range(),
+          view.domAtPos(from),
+          view.domAtPos(Math.min(to, line.to)),
+        ];
+        range.setStart(start.node, start.offset);
+        range.setEnd(end.node, end.offset);
+        return [...range.getClientRects()].some(({ left, right }) => left <= x && x < right);
+      });
+    if (cluster) this.#selectRange(cluster, false);
+    else this.#selectLine(boundary);
+  }
+
+  /** As in `cdg blame`, a line includes its line break, and excludes a byte-order mark. */
+  #selectLine(index: number) {
+    const text = this.#view.state.doc;
+    const { from, to } = text.lineAt(index);
+    this.#view.focus();
+    this.#selectRange(
+      {
+        from: from || Number(text.sliceString(0, 1) === "\ufeff"),
+        to: Math.min(to + 1, text.length),
+      },
+      false,
+    );
+  }
+
+  #selectRange({ from, to }: IndexRange, isKeyboard: boolean) {
+    if (!this.#content || from >= to) return;
+    const offset = this.#content.offsets.convertToOffset(from);
+    this.onSelect(
+      this.#content,
+      { offset, length: this.#content.offsets.convertToOffset(to) - offset },
+      isKeyboard,
+    );
+  }
+
+  showContent(content?: FileContent) {
+    const [view, previous, update] = [this.#view, this.#content, content?.update];
+    this.#content = content;
+    if (!content?.file || content.file !== previous?.file) {
+      if (previous) this.#scrollPositions.set(previous.text, view.scrollSnapshot());
+      view.setState(this.#createState(content));
+      const position =
+        (content && this.#scrollPositions.get(content.text)) ??
+        (update && this.#scrollPositions.get(update.base)?.map(update.changes));
+      view.dispatch({ effects: position ?? EditorView.scrollIntoView(0) });
+      return;
+    }
+    if (content.path !== previous.path)
+      view.dispatch({ effects: language.reconfigure(findLanguage(content.path)) });
+    if (content.text === previous.text) return;
+    if (update?.base === previous.text) view.dispatch({ changes: update.changes });
+    // A redaction replaces the text, and keeps its offsets.
+    else if (!content.text.eq(previous.text))
+      view.dispatch({
+        changes: { from: 0, to: previous.text.length, insert: content.text },
+        effects: view.scrollSnapshot(),
+      });
+  }
+
+  #convertMarks(marks: Mark[]) {
+    if (!this.#content) return [];
+    const { text, offsets } = this.#content;
+    return marks
+      .filter(({ length }) => length > 0)
+      .map(({ offset, length, title }) => ({
+        title,
+        ...widenToClusters(text, {
+          from: offsets.convertToIndex(offset),
+          to: offsets.convertToIndex(offset + length),
+        }),
+      }));
+  }
+
+  setMarks(layer: Layer, marks: Mark[]) {
+    if (marks.length === 0 && this.#view.state.field(markFields[LAYERS.indexOf(layer)]).size === 0)
+      return;
+    const decorations = this.#convertMarks(marks).map(({ from, to, title }) =>
+      Decoration.mark({ class: `mark-${layer}`, attributes: title ? { title } : undefined }).range(
+        from,
+        to,
+      ),
+    );
+    this.#view.dispatch({
+      effects: marksEffect.of({ layer, marks: Decoration.set(decorations, true) }),
+    });
+  }
+
+  /** Puts the cursor, from which the arrow keys continue, before `mark`. It keeps selected text. */
+  moveCursor(mark: Mark) {
+    if (this.#view.state.selection.main.empty)
+      this.#view.dispatch({ selection: { anchor: this.#convertMarks([mark])[0].from } });
+  }
+
+  /** Scrolls to the first of `marks`, unless one of them is visible. */
+  revealMarks(marks: Mark[]) {
+    const [view, ranges] = [this.#view, this.#convertMarks(marks)];
+    const { top, bottom } = view.scrollDOM.getBoundingClientRect();
+    const isVisible = ({ from, to }: IndexRange) => {
+      if (to <= view.viewport.from || from > view.viewport.to) return false;
+      const [start, end] = [Math.max(from, view.viewport.from), Math.min(to, view.viewport.to)].map(
+        (index) => view.coordsAtPos(index),
+      );
+      return start && end && start.top < bottom && end.bottom > top;
+    };
+    if (ranges.length > 0 && !ranges.some(isVisible)) this.#scrollToIndex(ranges[0].from);
+  }
+
+  revealLine(number: number) {
+    const text = this.#view.state.doc;
+    if (number >= 1) this.#scrollToIndex(text.line(Math.min(number, text.lines)).from);
+  }
+
+  #scrollToIndex(index: number) {
+    this.#view.dispatch({ effects: EditorView.scrollIntoView(index, { y: "center" }) });
+  }
+}

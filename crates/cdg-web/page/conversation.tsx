@@ -1,0 +1,167 @@
+// A window of the transcript, as a tree of prompts, calls and subagents. The window is anchored to
+// the message that the reader is at.
+
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import type { Message, MessagePage, Scope } from "./api";
+import { LoadState } from "./components";
+import { useLoader } from "./loader";
+import type { ViewLocation } from "./location";
+import { MessageCard } from "./message-card";
+import { runQuery } from "./requests";
+import { findAnchorCard, isReaderAtEnd, ScrollPanel } from "./scroll-panel";
+
+const PAGE_SIZE = 24;
+/** The most messages on each side of the anchor. */
+const MAX_SIDE_COUNT = 150;
+
+/** What a page was loaded for. `action` is the last button that the user pressed. */
+interface PageRequest {
+  scope: Scope;
+  pin: string;
+  canFollow: boolean;
+  selectedMessage?: string;
+  action?: { kind: "earlier" | "later" | "latest"; time: number };
+}
+type LoadedPage = MessagePage & { request: PageRequest };
+
+/** Orders the messages depth first. Siblings keep the order of the transcript. */
+function arrangeTree({ messages, ancestors }: MessagePage) {
+  const byId = new Map([...ancestors, ...messages].map((message) => [message.message, message]));
+  const children = new Map<Message | undefined, Message[]>([[undefined, []]]);
+  const visited = new Set<Message>();
+  const insertMessage = (message: Message) => {
+    if (visited.has(message)) return;
+    visited.add(message);
+    const parent = byId.get(message.parent ?? "");
+    if (parent) insertMessage(parent);
+    (children.get(parent) ?? children.get(undefined))?.push(message);
+    children.set(message, []);
+  };
+  messages.forEach(insertMessage);
+  const listRows = (
+    parent: Message | undefined,
+    depth: number,
+  ): { message: Message; depth: number; isAncestor: boolean }[] =>
+    (children.get(parent) ?? []).flatMap((message) => [
+      { message, depth, isAncestor: ancestors.includes(message) },
+      ...listRows(message, depth + 1),
+    ]);
+  return listRows(undefined, 0);
+}
+
+/** Returns the parameters of the window to load, or nothing if `previous` is still right. */
+function chooseWindow(request: PageRequest, panel: HTMLElement, previous?: LoadedPage) {
+  const { selectedMessage } = request;
+  const action = request.action === previous?.request.action ? undefined : request.action?.kind;
+  const isListed = [...(previous?.messages ?? []), ...(previous?.ancestors ?? [])].some(
+    ({ message }) => message === selectedMessage,
+  );
+  const isSelectionElsewhere =
+    selectedMessage && selectedMessage !== previous?.request.selectedMessage && !isListed;
+  if (
+    !previous?.messages.length ||
+    previous.request.pin !== request.pin ||
+    isSelectionElsewhere ||
+    action === "latest"
+  ) {
+    const anchor = action === "latest" ? undefined : selectedMessage;
+    return { anchor, before_count: anchor ? PAGE_SIZE / 2 : PAGE_SIZE, after_count: PAGE_SIZE / 2 };
+  }
+  if (!action && JSON.stringify(previous.request.scope) === JSON.stringify(request.scope))
+    return undefined;
+  if (!action && request.canFollow && !previous.has_later && isReaderAtEnd(panel))
+    return { before_count: 2 * PAGE_SIZE, after_count: 0 };
+  const ids = previous.messages.map(({ message }) => message);
+  const index = Math.max(0, ids.indexOf(findAnchorCard(panel)?.dataset.message ?? ""));
+  // A side that has reached its end leaves room for new messages.
+  const getCount = (count: number, isRequested: boolean, hasMore: boolean) =>
+    isRequested ? count + PAGE_SIZE : hasMore ? Math.min(count, MAX_SIDE_COUNT) : MAX_SIDE_COUNT;
+  return {
+    anchor: ids[index],
+    before_count: getCount(index, action === "earlier", previous.has_earlier),
+    after_count: getCount(ids.length - 1 - index, action === "later", previous.has_later),
+  };
+}
+
+export function Conversation(props: {
+  scope: Scope;
+  location: ViewLocation;
+  selectedMessage?: string;
+  isVisible: boolean;
+}) {
+  const { scope, location, selectedMessage } = props;
+  const element = useRef<HTMLDivElement>(null);
+  const [action, setAction] = useState<PageRequest["action"]>();
+  const canFollow = !selectedMessage && !location.message && action?.kind !== "later";
+  const request = {
+    scope,
+    canFollow,
+    pin: `${location.version} ${location.branch}`,
+    selectedMessage,
+    action,
+  };
+  const result = useLoader<LoadedPage>(true, request, async (signal, previous) => {
+    const parameters = chooseWindow(request, element.current as HTMLElement, previous);
+    const page =
+      previous && !parameters
+        ? previous
+        : await runQuery("list_messages", { ...scope, ...parameters }, signal);
+    return { ...page, request };
+  });
+  const page = result.value;
+  const rows = useMemo(() => (page ? arrangeTree(page) : []), [page?.messages]);
+
+  const isSelectionListed = rows.some((row) => row.message.message === selectedMessage);
+  useLayoutEffect(() => {
+    const panel = element.current as HTMLElement;
+    const card = panel.querySelector('[aria-current="true"]')?.getBoundingClientRect();
+    if (!card) return;
+    const { top, bottom, height } = panel.getBoundingClientRect();
+    // A card that the user clicked stays under the pointer.
+    const isVisible = location.character
+      ? card.top >= top && card.bottom <= bottom
+      : card.bottom > top && card.top < bottom;
+    if (!isVisible) panel.scrollTop += card.top - top - Math.max(8, (height - card.height) / 2);
+  }, [selectedMessage, location.character, isSelectionListed]);
+  useLayoutEffect(() => {
+    if (page?.request.action?.kind === "latest")
+      element.current?.scrollTo(0, element.current.scrollHeight);
+  }, [page?.request.action]);
+
+  const renderButton = (kind: "earlier" | "later" | "latest") => (
+    <button type="button" class="more" onClick={() => setAction({ kind, time: Date.now() })}>
+      Show {kind} messages
+    </button>
+  );
+  // Each update of the panel measures its layout, so updates without a change are skipped.
+  return useMemo(
+    () => (
+      <ScrollPanel
+        id="conversation"
+        element={element}
+        isVisible={props.isVisible}
+        canFollow={canFollow}
+      >
+        {page?.has_earlier && renderButton("earlier")}
+        {page &&
+          rows.map((row) => (
+            <MessageCard
+              key={row.message.message}
+              {...row}
+              scope={page.request.scope}
+              isSelected={row.message.message === selectedMessage}
+            />
+          ))}
+        {page?.has_later && (
+          <div class="buttons">
+            {renderButton("later")}
+            {renderButton("latest")}
+          </div>
+        )}
+        {page && rows.length === 0 && <p class="placeholder">No messages at this version</p>}
+        <LoadState result={result} />
+      </ScrollPanel>
+    ),
+    [result, selectedMessage, props.isVisible],
+  );
+}

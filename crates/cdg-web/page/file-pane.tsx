@@ -1,0 +1,149 @@
+// The open file, with marks for the selection, the selected message's text, comments and conflicts.
+
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Scope } from "./api";
+import { CodeView, type Layer, type Mark } from "./code-view";
+import { useDebounce } from "./components";
+import { type FileContent, useFileContent } from "./file-content";
+import { useLoader } from "./loader";
+import { replaceLocation, type ViewLocation } from "./location";
+import { runQuery } from "./requests";
+import type { CharacterSelection } from "./selection";
+
+const TITLE_SUFFIXES = { text: "", binary: " (binary file)", missing: " (absent at this version)" };
+/** Longer than the interval at which a held key repeats. */
+const KEYBOARD_DELAY_MS = 60;
+const KEYBOARD_GESTURE = "arrow keys";
+
+/**
+ * Shows the marks of `source` if it has the file and the version of `content`. Until then the
+ * previous marks stay, and follow their text.
+ */
+function useMarks<Source extends { scope: Scope; file?: string }>(
+  view: CodeView | undefined,
+  content: FileContent | undefined,
+  layer: Layer,
+  source: Source | undefined,
+  listMarks: (source: Source) => Mark[],
+  onShown?: (marks: Mark[]) => void,
+) {
+  useLayoutEffect(() => {
+    if (!source || content?.kind !== "text" || source.file !== content.file)
+      view?.setMarks(layer, []);
+    else if (source.scope.version.join() === content.scope.version.join()) {
+      const marks = listMarks(source);
+      view?.setMarks(layer, marks);
+      onShown?.(marks);
+    }
+  }, [view, content, source]);
+}
+
+export function FilePane({
+  scope,
+  location,
+  selection,
+}: {
+  scope: Scope;
+  location: ViewLocation;
+  selection: CharacterSelection;
+}) {
+  const { value: content, error } = useFileContent(scope, location);
+  const host = useRef<HTMLDivElement>(null);
+  const [view, setView] = useState<CodeView>();
+  const debounce = useDebounce(KEYBOARD_DELAY_MS);
+  useLayoutEffect(() => {
+    const view = new CodeView(host.current as HTMLElement, ({ scope, path }, range, isKeyboard) => {
+      const selectRange = (gesture?: string) =>
+        selection.selectRange({ ...range, scope, path, gesture });
+      debounce(isKeyboard ? () => selectRange(KEYBOARD_GESTURE) : undefined);
+      if (!isKeyboard) selectRange();
+    });
+    setView(view);
+    return () => view.destroyView();
+  }, []);
+  useLayoutEffect(() => view?.showContent(content), [view, content]);
+
+  const { hasCharacter, message } = selection;
+  // Each selection is scrolled to once, so that later edits leave the reader's position alone.
+  const selectionKey = [content?.file, location.character, message].join();
+  const isRevealed = useRef(false);
+  useLayoutEffect(() => {
+    isRevealed.current = false;
+  }, [selectionKey]);
+  const revealOnce = (marks: Mark[]) => {
+    if (isRevealed.current) return;
+    isRevealed.current = true;
+    view?.revealMarks(marks);
+    if (hasCharacter && marks.length > 0 && history.state !== KEYBOARD_GESTURE)
+      view?.moveCursor(marks[0]);
+  };
+  const isCurrent =
+    content?.path === location.path && content?.scope.version.join() === scope.version.join();
+  useLayoutEffect(() => {
+    if (!isCurrent || location.line === undefined) return;
+    isRevealed.current = true;
+    view?.revealLine(Number.parseInt(location.line, 10));
+    replaceLocation({ line: undefined });
+  }, [isCurrent, location.line]);
+
+  const source = {
+    scope: content?.scope ?? scope,
+    file: content?.kind === "text" ? content.file : undefined,
+  };
+  const parameters = { ...source.scope, path: content?.path };
+  const changes = useLoader(
+    source.file && message && [source.file, message, hasCharacter],
+    parameters,
+    async (signal) => ({
+      ...source,
+      ranges: await runQuery(
+        "list_changed_ranges",
+        { ...parameters, message, has_descendants: !hasCharacter },
+        signal,
+      ),
+    }),
+  );
+  const annotations = useLoader(source.file, parameters, async (signal) => ({
+    ...source,
+    ...(await runQuery("list_annotated_ranges", parameters, signal)),
+  }));
+  useMarks(
+    view,
+    content,
+    "selection",
+    selection.trace.value,
+    ({ offset }) => (offset === null ? [] : [{ offset, length: 1 }]),
+    revealOnce,
+  );
+  useMarks(
+    view,
+    content,
+    "change",
+    changes.value,
+    ({ ranges }) => ranges,
+    hasCharacter ? undefined : revealOnce,
+  );
+  useMarks(view, content, "comment", annotations.value, ({ comments }) =>
+    comments.map((comment) => ({ ...comment, title: `${comment.author}: ${comment.text}` })),
+  );
+  useMarks(view, content, "conflict", annotations.value, ({ conflicts }) =>
+    conflicts.map((conflict) => ({ ...conflict, title: "Concurrent edits conflict here" })),
+  );
+
+  return (
+    <>
+      <h2 id="file-path" class={error && "failure"}>
+        {error
+          ? `${location.path}: ${error.message}`
+          : content
+            ? content.path + TITLE_SUFFIXES[content.kind]
+            : (location.path ?? "No file")}
+      </h2>
+      <div
+        id="code"
+        ref={host}
+        class={error && content?.path !== location.path ? "concealed" : undefined}
+      />
+    </>
+  );
+}

@@ -1,0 +1,71 @@
+// Connects components to asynchronous results.
+
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import type { Results } from "./api";
+import { hasErrorKind, runQuery } from "./requests";
+
+const RETRY_DELAY_MS = 1000;
+
+export type Loaded<Value> = { value?: Value; error?: Error };
+type Load<Value> = (signal: AbortSignal, previous?: Value) => Promise<Value>;
+
+/** Runs one load at a time, so that an old result never replaces a newer one. */
+class Loader<Value> {
+  readonly controller = new AbortController();
+  result: Loaded<Value> = {};
+  #nextLoad?: Load<Value>;
+  #isRunning = false;
+
+  constructor(readonly onChange: (result: Loaded<Value>) => void) {}
+
+  async requestLoad(load: Load<Value>) {
+    this.#nextLoad = load;
+    if (this.#isRunning) return;
+    this.#isRunning = true;
+    const { signal } = this.controller;
+    while (this.#nextLoad && !signal.aborted) {
+      const currentLoad: Load<Value> = this.#nextLoad;
+      this.#nextLoad = undefined;
+      const previous = this.result.value;
+      this.result = await currentLoad(signal, previous).then(
+        (value) => ({ value }),
+        (error) => ({ error, value: hasErrorKind(error, "unavailable") ? previous : undefined }),
+      );
+      if (!signal.aborted) this.onChange(this.result);
+      if (hasErrorKind(this.result.error, "unavailable")) {
+        this.#nextLoad ??= currentLoad;
+        await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+      }
+    }
+    this.#isRunning = false;
+  }
+}
+
+/**
+ * Calls `load` when the JSON form of `subject` or `revision` changes, unless `subject` is falsy.
+ * A result is never returned for another subject. It stays while a new revision loads.
+ */
+export function useLoader<Value>(
+  subject: unknown,
+  revision: unknown,
+  load: Load<Value>,
+): Loaded<Value> {
+  const [, setResult] = useState<Loaded<Value>>();
+  const loader = useMemo(() => new Loader<Value>(setResult), [JSON.stringify(subject)]);
+  useLayoutEffect(() => () => loader.controller.abort(), [loader]);
+  useLayoutEffect(() => {
+    if (subject) loader.requestLoad(load);
+  }, [loader, JSON.stringify(revision)]);
+  return loader.result;
+}
+
+/** As `useLoader`, for a query whose parameters are the fields of `subject` and `revision`. */
+export function useQuery<Method extends keyof Results>(
+  method: Method,
+  subject: object | false | undefined,
+  revision: object,
+) {
+  return useLoader(subject, revision, (signal) =>
+    runQuery(method, { ...revision, ...subject }, signal),
+  );
+}

@@ -1,0 +1,75 @@
+// What the page shows. It is kept in the URL fragment, so every view has a link.
+
+import { useLayoutEffect, useState } from "preact/hooks";
+
+/** docs/viewer.md defines the fields. */
+type Field =
+  | "thread"
+  | "branch"
+  | "version"
+  | "path"
+  | "file"
+  | "character"
+  | "offset"
+  | "line"
+  | "message"
+  | "tab"
+  | "token";
+export type ViewLocation = Partial<Record<Field, string>>;
+
+export const NO_CHARACTER: ViewLocation = { character: undefined, offset: undefined };
+
+let navigationCount = 0;
+addEventListener("popstate", () => navigationCount++);
+
+/** Returns a number that changes when the user navigates, but not when the page corrects the URL. */
+export function getNavigationCount() {
+  return navigationCount;
+}
+
+export function getLocation(): ViewLocation {
+  return Object.fromEntries(new URLSearchParams(window.location.hash.slice(1)));
+}
+
+/** Returns the link to the current location with `changes`. No field carries over to another thread. */
+export function formatLink(changes: ViewLocation) {
+  const fields = Object.entries({ ...("thread" in changes ? {} : getLocation()), ...changes });
+  return `#${new URLSearchParams(fields.filter(([, value]) => value !== undefined))}`;
+}
+
+/** Adds an entry to the browser's history. Consecutive changes with one `gesture` share an entry. */
+export function pushLocation(changes: ViewLocation, gesture?: string) {
+  const link = formatLink(changes);
+  if (link === window.location.hash || (gesture && history.state === gesture))
+    history.replaceState(history.state, "", link);
+  else history.pushState(gesture, "", link);
+  dispatchEvent(new Event("popstate"));
+}
+
+/** Corrects the current entry of the browser's history. */
+export function replaceLocation(changes: ViewLocation) {
+  if (formatLink(changes) === formatLink({})) return;
+  history.replaceState(history.state, "", formatLink(changes));
+  dispatchEvent(new Event("hashchange"));
+}
+
+export function useLocation() {
+  const [, setEvent] = useState<Event>();
+  useLayoutEffect(() => {
+    const controller = new AbortController();
+    for (const type of ["hashchange", "popstate"])
+      addEventListener(type, setEvent, { signal: controller.signal });
+    return () => controller.abort();
+  }, []);
+  return getLocation();
+}
+
+/** Returns the changes that open a file. */
+export function locateFile(path: string, file?: string, line?: number | null): ViewLocation {
+  return { ...NO_CHARACTER, path, file, line: line?.toString() };
+}
+
+/** Returns the gesture of a history entry that selects `message`, and leaves the file to the page. */
+export function getMessageGesture(message: string) {
+  return `message ${message}`;
+}

@@ -1,0 +1,93 @@
+// Sends requests. A server runs one query of a thread at a time, so they wait here instead, where
+// a click can overtake the others and an obsolete query can be dropped.
+
+import type { Results } from "./api";
+
+export const TOKEN_KEY = "cdg-token";
+/** Longer than a node's timeout for one query. */
+const REQUEST_TIMEOUT_MS = 150_000;
+/** The most urgent come last, and unlisted methods are the least urgent. */
+const URGENT_METHODS: (keyof Results)[] = [
+  "list_files",
+  "get_message",
+  "list_messages",
+  "get_chain",
+  "get_cause",
+  "trace_character",
+  "read_file",
+  "trace_range",
+];
+
+const queue: { priority: number; run: () => Promise<void> }[] = [];
+let isQueryRunning = false;
+
+export class ApiError extends Error {
+  constructor(
+    readonly kind: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export function hasErrorKind(error: unknown, kind: string): error is ApiError {
+  return error instanceof ApiError && error.kind === kind;
+}
+
+export async function postJson<Result>(
+  endpoint: "user" | "threads" | "query",
+  body: object,
+  token = localStorage.getItem(TOKEN_KEY) ?? "",
+): Promise<Result> {
+  if (/[^ -~]/.test(token)) throw new ApiError("unauthorized", "the token is not printable ASCII");
+  const throwUnreachable = () => {
+    throw new ApiError("unavailable", "cannot reach the server");
+  };
+  const response = await fetch(`api/${endpoint}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${token}` },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch(throwUnreachable);
+  if (response.headers.get("Content-Type") !== "application/json") {
+    const kind = response.status >= 500 ? "unavailable" : "invalid_argument";
+    throw new ApiError(kind, `the server answered with HTTP status ${response.status}`);
+  }
+  const result = await response.json().catch(throwUnreachable);
+  if (response.ok) return result;
+  if (result.kind === "unauthorized" && endpoint !== "user")
+    dispatchEvent(new Event("unauthorized"));
+  throw new ApiError(result.kind, result.message);
+}
+
+function runNextQuery() {
+  const next = isQueryRunning ? undefined : queue.shift();
+  if (!next) return;
+  isQueryRunning = true;
+  next.run().finally(() => {
+    isQueryRunning = false;
+    // The timeout lets the queries that follow from this result join the queue first.
+    setTimeout(runNextQuery);
+  });
+}
+
+export function runQuery<Method extends keyof Results>(
+  method: Method,
+  parameters: object,
+  signal?: AbortSignal,
+): Promise<Results[Method]> {
+  const send = async () => {
+    signal?.throwIfAborted();
+    return postJson<Results[Method]>("query", { ...parameters, method });
+  };
+  // These open a thread, so they must not wait for the queries of the previous one.
+  if (method === "get_status" || method === "find_branch") return send();
+  return new Promise((resolve, reject) => {
+    queue.push({
+      priority: URGENT_METHODS.indexOf(method),
+      run: () => send().then(resolve, reject),
+    });
+    queue.sort((first, second) => second.priority - first.priority);
+    queueMicrotask(runNextQuery);
+  });
+}

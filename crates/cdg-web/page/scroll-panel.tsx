@@ -1,0 +1,60 @@
+// A list of cards that keeps the reader's card in place while others are added, changed or removed.
+
+import { Component, type ComponentChildren, type RefObject } from "preact";
+
+interface Props {
+  id: string;
+  element: RefObject<HTMLDivElement>;
+  isVisible: boolean;
+  /** Whether a reader who is at the end stays there. */
+  canFollow: boolean;
+  children: ComponentChildren;
+}
+
+type Snapshot = "end" | { card: Element; top: number } | undefined;
+
+/** Returns the card under the pointer, or else the first visible one. */
+export function findAnchorCard(panel: HTMLElement) {
+  const { top } = panel.getBoundingClientRect();
+  const cards = [...panel.querySelectorAll<HTMLElement>(".card:not(.ancestor)")];
+  return (
+    cards.find((card) => card.matches(":hover")) ??
+    cards.find((card) => card.getBoundingClientRect().bottom > top)
+  );
+}
+
+/** Returns whether the reader is at the end, and is not pointing at a card or selecting text. */
+export function isReaderAtEnd(panel: HTMLElement) {
+  const selection = getSelection();
+  const isInUse =
+    panel.querySelector(".card:hover") ||
+    (selection?.type === "Range" && panel.contains(selection.anchorNode));
+  return !isInUse && panel.scrollTop + panel.clientHeight >= panel.scrollHeight - 1;
+}
+
+export class ScrollPanel extends Component<Props> {
+  getSnapshotBeforeUpdate(): Snapshot {
+    const panel = this.props.element.current as HTMLElement;
+    const card = findAnchorCard(panel);
+    if (this.props.canFollow && isReaderAtEnd(panel)) return "end";
+    return card && { card, top: card.getBoundingClientRect().top };
+  }
+
+  componentDidUpdate(_props: Props, _state: unknown, snapshot: Snapshot) {
+    const panel = this.props.element.current as HTMLElement;
+    if (snapshot === "end") panel.scrollTop = panel.scrollHeight;
+    else if (snapshot?.card.isConnected) {
+      const shift = snapshot.card.getBoundingClientRect().top - snapshot.top;
+      if (Math.abs(shift) >= 1) panel.scrollTop += shift;
+    }
+  }
+
+  render({ id, element, isVisible, children }: Props) {
+    // A panel that is not displayed would lose its scroll position.
+    return (
+      <div id={id} ref={element} class={isVisible ? "panel" : "panel concealed"}>
+        {children}
+      </div>
+    );
+  }
+}

@@ -1,0 +1,75 @@
+// The selected character. An offset means something only in one version, so a click, or a link with
+// an offset, is converted to the character's ID at once, and only that is kept.
+
+import { useRef, useState } from "preact/hooks";
+import type { Scope, TextRange, Trace } from "./api";
+import { type Loaded, useLoader } from "./loader";
+import { getNavigationCount, pushLocation, replaceLocation, type ViewLocation } from "./location";
+import { ApiError, runQuery } from "./requests";
+
+/** A range in the text that was displayed. */
+type Target = TextRange & { scope: Scope; path?: string; gesture?: string };
+type ScopedTrace = Trace & { scope: Scope };
+
+export interface CharacterSelection {
+  hasCharacter: boolean;
+  trace: Loaded<ScopedTrace>;
+  message?: string;
+  selectRange: (target: Target) => void;
+}
+
+/** Returns the message in the open thread that wrote the character, or else moved it there. */
+function getMessage(trace?: Trace) {
+  return (trace?.origin.cause ?? trace?.moved_by)?.chain.messages[0].message;
+}
+
+export function useSelection(scope: Scope, location: ViewLocation): CharacterSelection {
+  const { path, file, character, offset } = location;
+  const [lastTarget, setTarget] = useState<Target & { navigationCount: number }>();
+  const target = lastTarget?.navigationCount === getNavigationCount() ? lastTarget : undefined;
+  const resolved = useRef<ScopedTrace>();
+
+  const resolveRange = async ({ scope, gesture, ...range }: Target, signal: AbortSignal) => {
+    const trace = await runQuery("trace_range", { ...scope, ...range }, signal);
+    signal.throwIfAborted();
+    resolved.current = { ...trace, scope };
+    const identity = { file: trace.file, character: trace.character, offset: undefined };
+    if (target) pushLocation({ ...identity, message: getMessage(trace), tab: undefined }, gesture);
+    else replaceLocation(identity);
+    return resolved.current;
+  };
+  const subject =
+    target ?? (offset === undefined ? character && { file, character } : { path, offset });
+  const trace = useLoader<ScopedTrace>(
+    subject,
+    !target && offset === undefined && scope,
+    async (signal) => {
+      if (target) return resolveRange(target, signal);
+      if (offset !== undefined) {
+        if (!/^\d{1,9}$/.test(offset))
+          throw new ApiError(
+            "invalid_argument",
+            `the link's offset ${offset} is not a position in a file`,
+          );
+        return resolveRange({ scope, path, offset: Number(offset), length: 1 }, signal);
+      }
+      const known = resolved.current;
+      if (
+        known &&
+        JSON.stringify([known.file, known.character, known.scope]) ===
+          JSON.stringify([file, character, scope])
+      )
+        return known;
+      return {
+        ...(await runQuery("trace_character", { ...scope, file, character }, signal)),
+        scope,
+      };
+    },
+  );
+  return {
+    hasCharacter: Boolean(subject),
+    trace,
+    message: target || trace.error ? undefined : (location.message ?? getMessage(trace.value)),
+    selectRange: (target) => setTarget({ ...target, navigationCount: getNavigationCount() }),
+  };
+}

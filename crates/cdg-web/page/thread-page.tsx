@@ -1,0 +1,114 @@
+// One thread: its files, the open file, the selection's details, the side panels and the timeline.
+
+import { useLayoutEffect } from "preact/hooks";
+import { Comments, Conflicts } from "./annotations";
+import type { Scope, Status } from "./api";
+import { BranchGraph } from "./branch-graph";
+import { Link, LoadState } from "./components";
+import { Conversation } from "./conversation";
+import { FileList } from "./file-list";
+import { FilePane } from "./file-pane";
+import { useQuery } from "./loader";
+import { replaceLocation, type ViewLocation } from "./location";
+import { MessageDetails } from "./message-details";
+import { Origin } from "./origin";
+import { useSelection } from "./selection";
+import { useStatus } from "./status";
+import { Timeline } from "./timeline";
+
+const TABS = ["conversation", "comments", "conflicts", "branches"];
+
+export function ThreadPage({ thread, location }: { thread: string; location: ViewLocation }) {
+  const { version, message, path } = location;
+  // In a link with a path and no branch, the message need not be on the branch that was viewed.
+  const link = { version: version?.split(".") ?? [], message: path ? undefined : message };
+  const isBranchImplied = location.branch === undefined && Boolean(version || link.message);
+  const implied = useQuery("find_branch", isBranchImplied && link, { thread });
+  const branch = isBranchImplied ? implied.value : (location.branch ?? "main");
+  useLayoutEffect(() => replaceLocation({ branch }), [branch, location.branch]);
+  const { status, problem } = useStatus(thread, branch);
+  return (
+    <>
+      {branch !== undefined && status ? (
+        <ThreadView
+          thread={thread}
+          location={{ ...location, branch }}
+          status={status}
+          isCurrent={!problem}
+        />
+      ) : (
+        !problem && <LoadState result={{ error: implied.error }} />
+      )}
+      {problem && (
+        <p id="error" class="banner" role="alert">
+          {problem}
+        </p>
+      )}
+    </>
+  );
+}
+
+function ThreadView(props: {
+  thread: string;
+  location: ViewLocation;
+  status: Status;
+  isCurrent: boolean;
+}) {
+  const { thread, location, status } = props;
+  const scope: Scope = {
+    thread,
+    version: location.version?.split(".") ?? status.head,
+    redactionCount: status.redaction_count,
+    hasTranscripts: status.pending_transcript_bytes === 0,
+  };
+  const selection = useSelection(scope, location);
+  const { message } = selection;
+  const tab = TABS.find((tab) => tab === location.tab) ?? TABS[0];
+  return (
+    <main id="thread">
+      <FileList scope={scope} location={location} />
+      <section id="file-pane">
+        <FilePane scope={scope} location={location} selection={selection} />
+        <div id="details">
+          {selection.hasCharacter ? (
+            <Origin scope={scope} result={selection.trace} />
+          ) : message ? (
+            <MessageDetails scope={scope} message={message} />
+          ) : (
+            <p class="placeholder">
+              Click a character or a line number to see the message that caused it, or a message to
+              see what it changed.
+            </p>
+          )}
+        </div>
+      </section>
+      <aside id="side-pane">
+        <nav id="tabs" aria-label="Panels">
+          {TABS.map((name) => (
+            <Link key={name} class="tab" to={{ tab: name }} aria-current={name === tab}>
+              {name}
+            </Link>
+          ))}
+        </nav>
+        <div id="panels">
+          <Conversation
+            scope={scope}
+            location={location}
+            selectedMessage={message}
+            isVisible={tab === "conversation"}
+          />
+          {tab === "comments" && <Comments scope={scope} />}
+          {tab === "conflicts" && <Conflicts scope={scope} />}
+          {tab === "branches" && <BranchGraph thread={thread} deltaCount={status.delta_count} />}
+        </div>
+        {!scope.hasTranscripts && (
+          <p id="transcript-progress" class="muted" role="status">
+            Transcripts: {Math.ceil(status.pending_transcript_bytes / 1000).toLocaleString()} kB
+            left to download
+          </p>
+        )}
+      </aside>
+      <Timeline scope={scope} location={location} status={status} isCurrent={props.isCurrent} />
+    </main>
+  );
+}

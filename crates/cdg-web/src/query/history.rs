@@ -1,0 +1,108 @@
+//! Branches, their heads and their history.
+
+use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use cdg_delta::Operation;
+use cdg_graph::{DeltaId, Frontier};
+use serde_json::json;
+
+use super::{QueryReader, Result};
+
+impl QueryReader<'_> {
+    pub(super) fn get_status(&mut self, branch: &str) -> Result {
+        let document = &mut *self.document;
+        Ok(json!({
+            "head": document.get_head(branch)?,
+            "branches": document.list_branches(),
+            "delta_count": document.get_graph().get_delta_count(),
+            "redaction_count": document.get_redaction_count(),
+            "pending_transcript_bytes": document.get_source().get_counts()?.pending_transcript_bytes,
+            "sync_error": self.sync_error,
+        }))
+    }
+
+    /// Returns the branch of `version`, or else of the first file change of `message`, or else of `message`.
+    pub(super) fn find_branch(&mut self, version: &[DeltaId], message: Option<DeltaId>) -> Result {
+        let (document, mut version) = (&mut *self.document, version.to_vec());
+        if let Some(message) = message.filter(|_| version.is_empty()) {
+            version = vec![message];
+            let frontier = document.get_graph().get_frontier();
+            for delta in document.list_history(&frontier, HistoryFilter::Cause(message))? {
+                let operation = document.get_run_structure(delta)?.operation;
+                if !matches!(
+                    operation,
+                    Operation::ExtendMessage { .. }
+                        | Operation::SetMessageParent { .. }
+                        | Operation::Fork
+                        | Operation::Merge { .. }
+                ) {
+                    version = vec![delta];
+                    break;
+                }
+            }
+        }
+        for &tip in &version {
+            let branch = document.get_run_structure(tip)?.branch;
+            // A redaction is a tip on `main` in the versions of any branch.
+            if *branch != *MAIN_BRANCH {
+                return Ok(json!(branch));
+            }
+        }
+        Ok(MAIN_BRANCH.into())
+    }
+
+    pub(super) fn describe_delta(&mut self, delta: DeltaId) -> Result {
+        let structure = self.document.get_run_structure(delta)?;
+        let header = self.document.get_run_header(delta);
+        Ok(json!({
+            "delta": delta,
+            "authorship": self.read_authorship(delta, structure.author)?,
+            "time": self.allow_missing_transcript(header)?.map(|header| header.time_ms),
+            "branch": structure.branch,
+        }))
+    }
+
+    pub(super) fn get_history_step(
+        &mut self,
+        head: &Frontier,
+        version: &[DeltaId],
+        index: Option<usize>,
+    ) -> Result {
+        if self.cache.history.0 != *head {
+            let ids = self.document.list_history(head, HistoryFilter::All)?;
+            self.cache.history = (head.clone(), ids);
+        }
+        let (graph, ids) = (self.document.get_graph(), &self.cache.history.1);
+        let get_order_key = |&id: &DeltaId| (graph.get_depth(id), id);
+        let last_key = version.iter().map(get_order_key).max();
+        let index = index.unwrap_or_else(|| {
+            ids.partition_point(|id| Some(get_order_key(id)) <= last_key)
+                .saturating_sub(1)
+        });
+        let (step_count, delta) = (ids.len(), ids.get(index).copied());
+        let step = delta.map(|delta| self.describe_delta(delta)).transpose()?;
+        Ok(json!({ "index": index, "step_count": step_count, "step": step }))
+    }
+
+    pub(super) fn list_markers(&mut self, limit: usize) -> Result {
+        let frontier = self.document.get_graph().get_frontier();
+        let ids = self
+            .document
+            .list_history(&frontier, HistoryFilter::ForksAndMerges)?;
+        let mut items = Vec::new();
+        for &id in ids.iter().rev().take(limit) {
+            let header = self.document.get_run_structure(id)?;
+            let (kind, source_branch) = match (header.operation, header.parents.last()) {
+                (Operation::Merge { source_branch }, _) => ("merge", Some(source_branch)),
+                (_, Some(&parent)) => (
+                    "fork",
+                    Some(self.document.get_run_structure(parent)?.branch),
+                ),
+                (_, None) => ("fork", None),
+            };
+            let mut marker = self.describe_delta(id)?;
+            (marker["kind"], marker["source_branch"]) = (kind.into(), json!(source_branch));
+            items.push(marker);
+        }
+        Ok(json!({ "items": items, "has_more": ids.len() > limit }))
+    }
+}

@@ -1,0 +1,222 @@
+//! The queries of the page. `page/api.ts` declares the same parameters and results as types.
+
+mod annotations;
+mod changes;
+mod files;
+mod history;
+mod keys;
+mod messages;
+mod origins;
+
+use cdg_client::{Authorship, Document};
+use cdg_graph::{DeltaId, Frontier};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use self::keys::{CharacterKey, FileKey};
+use crate::{ImportTracer, WebError};
+
+type Result<T = Value> = std::result::Result<T, WebError>;
+
+/// Offsets count Unicode scalar values. A list returns `limit` items, and whether it `has_more`.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "method", rename_all = "snake_case")]
+pub enum Query {
+    GetStatus {
+        branch: String,
+    },
+    /// The branch for a link that names none.
+    FindBranch {
+        version: Frontier,
+        message: Option<DeltaId>,
+    },
+    ListFiles {
+        version: Frontier,
+        filter: String,
+        limit: usize,
+    },
+    /// Reads `file`, or `path` if `version` lacks that file. If `file` is text in the version `base`
+    /// too, the result has the splices from there in place of the text.
+    ReadFile {
+        version: Frontier,
+        path: String,
+        file: Option<FileKey>,
+        base: Option<Frontier>,
+    },
+    /// The identity and the origin of the newest character in a range.
+    TraceRange {
+        version: Frontier,
+        path: String,
+        offset: u32,
+        length: u32,
+    },
+    TraceCharacter {
+        version: Frontier,
+        file: FileKey,
+        character: CharacterKey,
+    },
+    GetCause {
+        delta: DeltaId,
+    },
+    /// The messages around `anchor`, or else the last `before_count`.
+    ListMessages {
+        version: Frontier,
+        anchor: Option<DeltaId>,
+        before_count: u16,
+        after_count: u16,
+    },
+    GetMessage {
+        version: Frontier,
+        message: DeltaId,
+    },
+    GetChain {
+        version: Frontier,
+        message: DeltaId,
+    },
+    /// The diffs of `message` and of its descendants.
+    ListChanges {
+        version: Frontier,
+        message: DeltaId,
+        limit: usize,
+    },
+    /// The visible text of a file that `message` wrote or moved.
+    ListChangedRanges {
+        version: Frontier,
+        path: String,
+        message: DeltaId,
+        has_descendants: bool,
+    },
+    /// The ranges of a file's comments and conflicts.
+    ListAnnotatedRanges {
+        version: Frontier,
+        path: String,
+    },
+    ListComments {
+        version: Frontier,
+        limit: usize,
+    },
+    ListConflicts {
+        version: Frontier,
+        limit: usize,
+    },
+    /// One run in the history of `head`: the one at `index`, else the last one in `version`.
+    GetHistoryStep {
+        head: Frontier,
+        version: Frontier,
+        index: Option<usize>,
+    },
+    /// The forks and merges of all branches, newest first.
+    ListMarkers {
+        limit: usize,
+    },
+}
+
+/// The results that consecutive queries would compute again. No redaction changes them.
+#[derive(Default)]
+pub(crate) struct QueryCache {
+    /// A head, and its history.
+    history: (Frontier, Vec<DeltaId>),
+    edits: Option<changes::CachedEdits>,
+}
+
+/// One attempt to answer a query.
+pub(crate) struct QueryReader<'a> {
+    pub document: &'a mut Document,
+    pub cache: &'a mut QueryCache,
+    pub import_tracer: Option<&'a ImportTracer>,
+    pub sync_error: Option<&'a str>,
+    /// The deltas whose message text or time the result lacks.
+    pub missing_transcripts: Vec<DeltaId>,
+}
+
+impl QueryReader<'_> {
+    pub fn run_query(&mut self, query: &Query) -> Result {
+        match query {
+            Query::GetStatus { branch } => self.get_status(branch),
+            Query::FindBranch { version, message } => self.find_branch(version, *message),
+            Query::ListFiles {
+                version,
+                filter,
+                limit,
+            } => self.list_files(version, filter, *limit),
+            Query::ReadFile {
+                version,
+                path,
+                file,
+                base,
+            } => self.read_file(version, path, file.map(|key| key.0), base.as_deref()),
+            Query::TraceRange {
+                version,
+                path,
+                offset,
+                length,
+            } => self.trace_range(version, path, (*offset).into(), (*length).into()),
+            Query::TraceCharacter {
+                version,
+                file,
+                character,
+            } => self.trace_character(version, file.0, character.0),
+            Query::GetCause { delta } => self.describe_cause(&[], *delta),
+            Query::ListMessages {
+                version,
+                anchor,
+                before_count,
+                after_count,
+            } => self.list_messages(
+                version,
+                *anchor,
+                (*before_count).into(),
+                (*after_count).into(),
+            ),
+            Query::GetMessage { version, message } => {
+                self.describe_message(version, *message, usize::MAX)
+            }
+            Query::GetChain { version, message } => self.describe_chain(version, *message),
+            Query::ListChanges {
+                version,
+                message,
+                limit,
+            } => self.list_changes(version, *message, *limit),
+            Query::ListChangedRanges {
+                version,
+                path,
+                message,
+                has_descendants,
+            } => self.list_changed_ranges(version, path, *message, *has_descendants),
+            Query::ListAnnotatedRanges { version, path } => {
+                self.list_annotated_ranges(version, path)
+            }
+            Query::ListComments { version, limit } => self.list_comments(version, *limit),
+            Query::ListConflicts { version, limit } => self.list_conflicts(version, *limit),
+            Query::GetHistoryStep {
+                head,
+                version,
+                index,
+            } => self.get_history_step(head, version, *index),
+            Query::ListMarkers { limit } => self.list_markers(*limit),
+        }
+    }
+
+    /// Records a missing transcript in `missing_transcripts`, and returns `None` for it.
+    fn allow_missing_transcript<T>(&mut self, result: cdg_core::Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(cdg_core::Error::MissingTranscript(delta)) => {
+                self.missing_transcripts.push(delta);
+                Ok(None)
+            }
+            result => Ok(Some(result?)),
+        }
+    }
+
+    fn read_authorship(&self, delta: DeltaId, author: std::sync::Arc<str>) -> Result<Authorship> {
+        Ok(Authorship::read(self.document.get_source(), delta, author)?)
+    }
+}
+
+/// Returns at most `max_length` scalars of `text`, and an ellipsis if it has more.
+fn truncate_text(text: &str, max_length: usize) -> String {
+    match text.char_indices().nth(max_length) {
+        Some((end, _)) => format!("{}…", &text[..end]),
+        None => text.to_owned(),
+    }
+}

@@ -1,0 +1,149 @@
+//! From a character to the message that first wrote it, and to the one that moved it.
+
+use cdg_client::{Authorship, find_newest_span, trace_stored_origins};
+use cdg_core::{CharacterPosition, ErrorKind, Unit};
+use cdg_delta::{CharacterId, FileId, Origin};
+use cdg_graph::DeltaId;
+use serde_json::json;
+
+use super::messages::MAX_SUMMARY_LENGTH;
+use super::{CharacterKey, FileKey, QueryReader, Result};
+use crate::WebError;
+
+struct TracedCharacter {
+    file: FileId,
+    character: CharacterId,
+    offset: u64,
+    origin: Origin,
+}
+
+impl QueryReader<'_> {
+    pub(super) fn trace_range(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: u64,
+    ) -> Result {
+        let traced = self.find_newest_character(version, path, offset, length)?;
+        self.describe_trace(version, &traced, "visible", Some(traced.offset))
+    }
+
+    /// A character that `version` does not show is traced in the version of its own delta.
+    pub(super) fn trace_character(
+        &mut self,
+        version: &[DeltaId],
+        file: FileId,
+        character: CharacterId,
+    ) -> Result {
+        let state = match self.locate_character(version, file, character)? {
+            Some(position) if position.is_deleted => "deleted",
+            Some(position) => return self.trace_range(version, &position.path, position.offset, 1),
+            None => "unwritten",
+        };
+        let own_version = [character.delta];
+        let position = self.locate_character(&own_version, file, character)?;
+        let position = position
+            .filter(|position| !position.is_deleted)
+            .ok_or_else(|| {
+                let key = String::from(CharacterKey(character));
+                WebError::new(
+                    ErrorKind::NotFound,
+                    format!("file {file} has no character {key}"),
+                )
+            })?;
+        let traced =
+            self.find_newest_character(&own_version, &position.path, position.offset, 1)?;
+        self.describe_trace(version, &traced, state, None)
+    }
+
+    fn locate_character(
+        &mut self,
+        version: &[DeltaId],
+        file: FileId,
+        character: CharacterId,
+    ) -> Result<Option<CharacterPosition>> {
+        let mut positions =
+            self.document
+                .locate_characters(version, file, &[character], Unit::Scalar)?;
+        Ok(positions.pop().flatten())
+    }
+
+    fn find_newest_character(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: u64,
+    ) -> Result<TracedCharacter> {
+        let (document, range) = (&mut *self.document, offset..offset + length);
+        let characters = document.list_characters(version, path, offset, Some(length))?;
+        let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
+        let imports = document.list_imports(version)?.into_iter();
+        let imports = Vec::from_iter(imports.map(|(delta, _)| delta));
+        let has_imported_text = characters
+            .iter()
+            .any(|span| imports.contains(&span.character.delta));
+        let spans = match self.import_tracer.filter(|_| has_imported_text) {
+            Some(trace_text) => trace_text(document, version, path, offset, length)?,
+            None => trace_stored_origins(document, file, &characters)?,
+        };
+        let span = find_newest_span(document, &imports, &spans, range).ok_or_else(|| {
+            let message = format!("file {path:?} has no character at offset {offset}");
+            WebError::new(ErrorKind::OutOfRange, message)
+        })?;
+        let index = characters.partition_point(|other| other.offset + other.length <= span.offset);
+        let mut character = characters[index].character;
+        character.offset += (span.offset - characters[index].offset) as u32;
+        Ok(TracedCharacter {
+            file,
+            character,
+            offset: span.offset,
+            origin: span.origin.clone(),
+        })
+    }
+
+    /// The `cause` is null if it is in another thread, which needs its own authorization.
+    fn describe_trace(
+        &mut self,
+        version: &[DeltaId],
+        traced: &TracedCharacter,
+        state: &str,
+        offset: Option<u64>,
+    ) -> Result {
+        let TracedCharacter {
+            character, origin, ..
+        } = traced;
+        let is_local = origin.thread.as_deref() == Some(self.document.get_source().get_thread());
+        let cause = is_local.then(|| self.describe_cause(version, origin.character.delta));
+        let is_moved = origin.character.delta != character.delta;
+        let moved_by = is_moved.then(|| self.describe_cause(version, character.delta));
+        Ok(json!({
+            "file": FileKey(traced.file),
+            "character": CharacterKey(*character),
+            "state": state,
+            "offset": offset,
+            "origin": {
+                "thread": origin.thread,
+                "delta": origin.character.delta,
+                "authorship": Authorship::from(origin.author.clone()),
+                "certainty": origin.certainty,
+                "cause": cause.transpose()?,
+            },
+            "moved_by": moved_by.transpose()?,
+        }))
+    }
+
+    pub(super) fn describe_cause(&mut self, version: &[DeltaId], delta: DeltaId) -> Result {
+        let (message, certainty, attribution) = self.document.get_cause(delta)?;
+        let candidates = attribution.map(|attribution| attribution.candidates.clone());
+        let candidates = (candidates.iter().flatten())
+            .map(|&candidate| self.describe_message(version, candidate, MAX_SUMMARY_LENGTH));
+        let candidates = candidates.collect::<Result>()?;
+        let mut cause = self.describe_delta(delta)?;
+        cause["certainty"] = json!(certainty);
+        cause["candidates"] = candidates;
+        cause["chain"] = self.describe_chain(version, message)?;
+        Ok(cause)
+    }
+}
