@@ -67,3 +67,12 @@ closes this, because the download takes less time than any replay of it. Only sn
 
 That start still misses its 300 ms target; with `wait_for_snapshots: false` it takes 71 to 95 ms. The largest file has a fifth of the
 deltas, and is merged and encoded on one core.
+
+## One pass for all processes
+
+The schedule moved from `cdg rpc` to the library's `Maintenance`, so that the watcher has it too. A lease that
+expires replaced the lock on the store's directory, which a paused process could keep.
+
+Four processes then synced one empty store after a `mixed` storm of 20 million deltas. One downloaded and one
+merged, but the other two still spent 2.4 s of CPU each on ingesting the same structure. A replica that is a
+million deltas behind the index snapshot now loads that snapshot instead.

@@ -244,3 +244,22 @@ fn a_merge_that_loses_a_race_reports_its_conflict_with_the_winner() {
     assert_eq!(conflicts.unwrap().len(), 1);
     assert_eq!(replica.get_head().unwrap().len(), 1);
 }
+
+#[test]
+fn a_replica_that_adopts_a_newer_checkpoint_keeps_its_own_writes() {
+    let (directory, mut leader) = create_replica();
+    let mut follower = open_replica(&directory);
+    let splices: Vec<_> = (0..1_100_000).map(|offset| (offset, 0, "k")).collect();
+    let message = follower.write(|transaction| {
+        leader
+            .write(|transaction| transaction.edit_file(PATH, &splices, Unit::Scalar))
+            .unwrap();
+        for _ in 0..600 {
+            insert_text(&mut leader, 0, "k");
+        }
+        leader.save_snapshots().unwrap();
+        transaction.append_message(cdg_delta::Role::User, "own", None, None)
+    });
+    assert_eq!(read_text(&mut follower).len(), 1_100_600);
+    assert!(follower.get_head().unwrap().contains(&message.unwrap()));
+}

@@ -8,7 +8,7 @@ mod worker;
 use std::time::{Duration, Instant};
 
 use crate::sync::SyncDriver;
-use crate::{Counts, Error, Replica};
+use crate::{Counts, Error, LeaseKind, Replica};
 use worker::{Job, Worker};
 
 /// The time between two checks for work, and after which a process without requests is idle.
@@ -142,7 +142,8 @@ impl Maintenance {
             self.has_merges_to_prepare = false;
             self.start_snapshot_pass(replica, Job::RequestedSnapshots(deadline))?;
         } else if self.has_merges_to_prepare {
-            self.has_merges_to_prepare = replica.prepare_merges()?;
+            let is_merged_elsewhere = replica.get_store().is_lease_held(LeaseKind::Merge);
+            self.has_merges_to_prepare = !is_merged_elsewhere && replica.prepare_merges()?;
         } else if now >= self.next_check_time && !self.has_downloaded_within(CHECK_INTERVAL) {
             self.next_check_time = now + CHECK_INTERVAL;
             if self.worker.is_none() && !replica.get_store().is_read_only() {

@@ -97,6 +97,12 @@ impl Replica {
 
     /// Ingests the runs that others have stored. Returns whether there were any.
     pub fn refresh(&mut self) -> Result<bool, Error> {
+        if let Some(document) =
+            (self.checkpointer).load_newer_document(&self.document, self.options)
+        {
+            self.document = document;
+            return self.refresh().map(|_| true);
+        }
         let erasure_count = self.get_store().get_foreign_erasure_count()?;
         self.document.set_foreign_erasure_count(erasure_count);
         self.ingest_new_chunks(|_| {})

@@ -1,8 +1,7 @@
 //! Saves the caches that let the next process open any version quickly.
 
-use bytes::Bytes;
-
 use super::Replica;
+use crate::checkpoint::{read_count, write_delta_count};
 use crate::{Error, Lease, LeaseKind};
 
 /// The snapshot file that holds the store's delta count at the last pass over all files.
@@ -17,6 +16,7 @@ impl Replica {
         if self.get_store().is_read_only() {
             return Ok(());
         }
+        self.refresh()?;
         self.save_loaded_snapshots()?;
         if self.are_snapshots_stale()?
             && let Some(lease) = self.get_store().try_acquire_lease(LeaseKind::Merge)?
@@ -28,7 +28,6 @@ impl Replica {
 
     /// Saves the index and the files that are in memory, if they are due. It merges nothing.
     pub fn save_loaded_snapshots(&mut self) -> Result<(), Error> {
-        self.refresh()?;
         self.checkpointer.save_if_due(&self.document)?;
         Ok(self.document.save_snapshots().map(drop)?)
     }
@@ -42,8 +41,7 @@ impl Replica {
     /// Returns whether the store has gained many deltas since any process last merged all files.
     pub(crate) fn are_snapshots_stale(&self) -> Result<bool, Error> {
         let store = self.get_store();
-        let blocks = store.read_snapshot(SNAPSHOT_PROGRESS).unwrap_or_default();
-        let covered_count = blocks.concat().try_into().map_or(0, u64::from_le_bytes);
+        let covered_count = read_count(store, SNAPSHOT_PROGRESS);
         Ok(store.get_delta_count()?.abs_diff(covered_count) > MAX_UNCOVERED_DELTA_COUNT)
     }
 
@@ -58,12 +56,10 @@ impl Replica {
             return Ok(());
         }
         lease.renew_during(|| {
+            self.refresh()?;
             self.save_loaded_snapshots()?;
             if (self.document).update_snapshots(|| should_continue() && lease.renew())? {
-                let delta_count = self.document.get_graph().get_delta_count().to_le_bytes();
-                let blocks = [Bytes::copy_from_slice(&delta_count)];
-                let redaction_count = self.document.get_redaction_count();
-                (self.get_store()).write_snapshot(SNAPSHOT_PROGRESS, &blocks, redaction_count)?;
+                write_delta_count(&self.document, SNAPSHOT_PROGRESS)?;
             }
             Ok(())
         })

@@ -116,10 +116,12 @@ impl Store {
         }
     }
 
-    /// Waits until no write holds its lease. The commit that follows reports a failed disk.
+    pub(crate) fn is_lease_held(&self, kind: LeaseKind) -> bool {
+        Lease::is_held(&self.get_lease_path(kind)).unwrap_or(false)
+    }
+
     pub(crate) fn wait_for_write_lease(&self) {
-        let path = self.get_lease_path(LeaseKind::Write);
-        while Lease::is_held(&path).unwrap_or(false) {
+        while self.is_lease_held(LeaseKind::Write) {
             std::thread::sleep(LEASE_POLL_INTERVAL);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
 use cdg_client::{ErrorKind, TranscriptFetcher};
 use serde_json::value::RawValue;
 
@@ -63,7 +63,7 @@ impl Session {
         let has_uploaded = driver.get_status().uploaded_count > 0;
         let should_wait = move |report: &SyncReport| {
             // A process that rejoins has prepared the merges of its own download, and reads next.
-            let is_rejoining = has_uploaded || report.uploaded_count > 0;
+            let is_rejoining = until == Until::Files || has_uploaded || report.uploaded_count > 0;
             let has_downloaded = report.downloaded_count >= LARGE_DOWNLOAD_DELTA_COUNT;
             wait_for_snapshots.unwrap_or(!(is_rejoining && has_downloaded))
                 && (store.get_delta_count()).is_ok_and(|count| count >= large_delta_count)
