@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_node::{JobResult, Node, NodeId, ShardRequest, ShardResponse};
@@ -21,6 +21,7 @@ use crate::forwarding::RequestForwarder;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
 const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;
+const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY_MS: u32 = 200;
 
 pub(crate) type ShardReply = oneshot::Sender<Result<ShardResponse, Refusal>>;
@@ -59,6 +60,8 @@ pub(crate) enum Event {
 struct Queues {
     priority_events: Vec<Event>,
     client_events: VecDeque<Event>,
+    /// When the node thread last started a turn.
+    turn_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -89,6 +92,7 @@ impl Inbox {
         {
             self.event_added.wait_for(&mut queues, timeout);
         }
+        queues.turn_time = Some(Instant::now());
         events.append(&mut queues.priority_events);
         let mut byte_count = 0;
         while byte_count < MAX_CLIENT_BYTES_PER_TURN
@@ -103,6 +107,14 @@ impl Inbox {
             }
             events.push(event);
         }
+    }
+
+    /// Returns whether the node thread is running, though it may have a backlog.
+    pub fn is_node_running(&self) -> bool {
+        self.queues
+            .lock()
+            .turn_time
+            .is_some_and(|time| time.elapsed() < MAX_TURN_INTERVAL)
     }
 
     pub fn get_client_event_count(&self) -> usize {

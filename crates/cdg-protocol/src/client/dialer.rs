@@ -17,6 +17,9 @@ const CONNECT_DELAY_MS: u64 = 300;
 /// A new client knows nothing about its servers, so it starts one probe early: if TCP has not
 /// connected after this long, or if no answer follows within this and a few round trips.
 const FIRST_PROBE_DELAY_MS: u64 = 25;
+/// After a failure, all clients of a node reconnect at once. Each handshake that is waiting for its
+/// turn then delays the next probe by this long, because further ones would only lengthen the queues.
+const HANDSHAKE_WAIT_MS: u64 = 5000;
 /// The oldest probe is closed for a further one. It has then waited for several seconds, so an
 /// overloaded node has had time for its handshake.
 const MAX_PROBE_COUNT: usize = 4;
@@ -79,6 +82,8 @@ pub struct Dialer {
     replacement_ms: Option<u64>,
     /// Whether any connection has answered, or any probe has started.
     has_history: bool,
+    /// Whether the current connection goes to a node that another one has named after a failure.
+    is_reconnecting: bool,
 }
 
 impl Dialer {
@@ -100,6 +105,7 @@ impl Dialer {
             hint_ms: None,
             replacement_ms: None,
             has_history: false,
+            is_reconnecting: false,
         }
     }
 
@@ -113,8 +119,15 @@ impl Dialer {
             )
         };
         let best_index = (0..self.probes.len()).max_by_key(get_rank);
+        self.is_reconnecting = best_index.is_some()
+            || (self.next_address.is_some()
+                && (self.redirect_count > 0 || self.first_failure_ms.is_some()));
         match best_index.and_then(|index| self.probes.remove(index)) {
-            Some(probe) => Ok(probe),
+            Some(probe) => {
+                // A suspected socket has no timer of its own.
+                self.probe_ms = probe.is_suspected().then_some(transport.now_ms);
+                Ok(probe)
+            }
             None if self.servers.is_empty() => {
                 Err(SyncError::Invalid("no server address is configured".into()))
             }
@@ -217,10 +230,14 @@ impl Dialer {
             false if self.has_history => CONNECT_DELAY_MS,
             false => FIRST_PROBE_DELAY_MS,
         };
-        if let (None, Some(address)) = (self.probe_ms, successor) {
+        if let Some(address) =
+            successor.filter(|address| self.probe_ms.is_none() && **address != current.address)
+        {
             self.accept_hint(address.clone());
         }
-        if !self.has_answer() && *self.probe_ms.get_or_insert(now_ms + delay_ms) <= now_ms {
+        let probe_ms = self.probe_ms.unwrap_or(now_ms + delay_ms);
+        self.probe_ms = Some(probe_ms.max(self.get_handshake_deadline_ms(current)));
+        if !self.has_answer() && self.probe_ms <= Some(now_ms) {
             let address = self.take_address(Some(&current.address));
             let start_ms = *self.first_failure_ms.get_or_insert(now_ms);
             // A hinted address may be unreachable from the client's network.
@@ -236,6 +253,22 @@ impl Dialer {
             self.probe_ms = Some(now_ms + delay_ms);
             self.start_probe(transport, address);
         }
+    }
+
+    fn get_handshake_deadline_ms(&self, current: &Socket) -> u64 {
+        // The kernel of a silent node may still accept connections.
+        let probes = self
+            .probes
+            .iter()
+            .filter(|probe| probe.address != current.address || self.servers.len() == 1);
+        let sockets = probes.chain(self.is_reconnecting.then_some(current));
+        let start_times = sockets
+            .filter(|socket| !socket.has_answered)
+            .filter_map(|socket| socket.connected_ms);
+        let (count, last_ms) = start_times.fold((0, 0), |(count, last_ms), time_ms| {
+            (count + 1, time_ms.max(last_ms))
+        });
+        last_ms + count * HANDSHAKE_WAIT_MS
     }
 
     fn probe_during_handshake(&mut self, transport: &mut Transport, current: &Socket) {
@@ -391,7 +424,8 @@ impl Dialer {
         failure: Failure,
     ) -> Option<SyncError> {
         let (retry_ms, error) = self.record_failure(transport, socket, failure);
-        if !matches!(error, Some(SyncError::Unavailable(_)))
+        // A probe that is in its handshake is ahead of any new connection.
+        if !matches!(error, None | Some(SyncError::Unavailable(_)))
             || !self.probes.iter().any(|probe| probe.is_connected)
         {
             self.close_probes(transport);
@@ -526,6 +560,19 @@ mod tests {
             errors,
             [Some(SyncError::Unavailable("expired".into())), Some(error)]
         );
+    }
+
+    #[test]
+    fn adopted_silent_probe_is_probed_in_turn() {
+        let (mut dialer, mut transport) = create_dialer();
+        let current = dialer.open_socket(&mut transport).unwrap();
+        for now_ms in [0, 100, 200, 300, 5000] {
+            transport.now_ms = now_ms;
+            dialer.advance_probes(&mut transport, &current, None, Relocation::Never);
+        }
+        dialer.probes.truncate(1);
+        assert!(dialer.open_socket(&mut transport).unwrap().is_suspected());
+        assert_eq!(dialer.get_probe_deadline_ms(5000), Some(5000));
     }
 
     #[test]

@@ -42,6 +42,7 @@ const MAX_LINK_COUNT: usize = 256;
 /// Nor do their streams, because those clients count where they have connected. They have a limit of
 /// their own, which is `max_connections` and this many for forwarded requests.
 const EXTRA_STREAM_COUNT: usize = 4096;
+const HANDSHAKES_PER_WORKER: usize = 8;
 const EXCESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What answers the clients.
@@ -108,7 +109,7 @@ impl ClientContext {
             routes,
             budgets: ReceiveBudgets::new(&limits, worker_count),
             slots: ConnectionSlots::new(&limits),
-            handshake_slots: Semaphore::new(worker_count),
+            handshake_slots: Semaphore::new(HANDSHAKES_PER_WORKER * worker_count),
         })
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::{ClientFrame, ServerFrame};
-use cdg_protocol::{Identity, Refusal, ThreadName, get_thread_shard};
+use cdg_protocol::{Identity, Refusal, ThreadName};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
@@ -51,15 +51,10 @@ struct SessionState {
 }
 
 impl Client {
-    /// A site node has no node thread, and only answers the keepalives of a connection without a session.
+    /// A site node has no node thread.
     pub fn push_event(&self, event: Event) {
-        match (&self.context.backend, event) {
-            (Backend::Member { inbox, .. }, event) => inbox.push_event(event),
-            (Backend::Site(_), Event::Frames { .. }) => {
-                self.outbox.push_frame(ServerFrame::Pong);
-                self.outbox.wake_writer();
-            }
-            (Backend::Site(_), _) => {}
+        if let Backend::Member { inbox, .. } = &self.context.backend {
+            inbox.push_event(event);
         }
     }
 
@@ -119,7 +114,17 @@ impl Client {
     }
 
     fn deliver_batch(&self, batch: FrameBatch) {
-        if !batch.frames.is_empty() {
+        // A ping skips the node thread's backlog, so that clients do not take an overloaded node for a failed one.
+        let is_keepalive = match &self.context.backend {
+            Backend::Member { inbox, .. } => {
+                batch.frames == [ClientFrame::Ping] && inbox.is_node_running()
+            }
+            Backend::Site(_) => !batch.frames.is_empty(),
+        };
+        if is_keepalive {
+            self.outbox.push_frame(ServerFrame::Pong);
+            self.outbox.wake_writer();
+        } else if !batch.frames.is_empty() {
             self.push_event(Event::Frames {
                 connection: self.id,
                 frames: batch.frames,
@@ -187,7 +192,7 @@ impl Client {
         let Backend::Member { inbox, .. } = &self.context.backend else {
             return false;
         };
-        let shard = get_thread_shard(thread, self.context.routes.get_shard_count());
+        let shard = self.context.routes.get_shard(thread);
         inbox.call_node(move |node| node.is_readable(shard)).await == Ok(true)
     }
 

@@ -1,9 +1,10 @@
 //! The leader of each shard, as the node thread publishes it to the connection tasks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_node::{MAX_ADVANCE_INTERVAL, Node, NodeId};
+use cdg_node::{MAX_ADVANCE_INTERVAL, Node, NodeId, ShardId};
 use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
 use tokio::sync::watch;
 
@@ -17,55 +18,73 @@ pub(crate) enum Route {
     Remote(Arc<str>),
 }
 
-/// Indexed by shard. `None` while the leader is unknown or silent.
-type RouteTable = Vec<Option<Route>>;
-
+/// Each shard has its own channel, so that an election wakes only the sessions of that shard.
 #[derive(Clone)]
-pub(crate) struct Routes(watch::Sender<RouteTable>);
-
-fn find_route<'a>(table: &'a RouteTable, thread: &ThreadName) -> Option<&'a Route> {
-    table[get_thread_shard(thread, table.len() as u32) as usize].as_ref()
+pub(crate) struct Routes {
+    /// `None` while the leader is unknown or silent.
+    shards: Arc<[watch::Sender<Option<Route>>]>,
+    /// The addresses of the other nodes that lead a shard.
+    leaders: watch::Sender<BTreeSet<Arc<str>>>,
 }
 
 impl Routes {
     pub fn new(shard_count: u32) -> Self {
-        Self(watch::Sender::new(vec![None; shard_count as usize]))
+        Self {
+            shards: (0..shard_count).map(|_| watch::Sender::default()).collect(),
+            leaders: watch::Sender::default(),
+        }
     }
 
-    pub fn get_shard_count(&self) -> u32 {
-        self.0.borrow().len() as u32
+    pub fn get_shard(&self, thread: &ThreadName) -> ShardId {
+        get_thread_shard(thread, self.shards.len() as u32)
     }
 
-    async fn wait_until(&self, condition: impl FnMut(&RouteTable) -> bool) {
-        drop(self.0.subscribe().wait_for(condition).await);
+    async fn wait_for_route(&self, thread: &ThreadName, excluded: Option<Route>) -> Option<Route> {
+        let mut updates = self.shards[self.get_shard(thread) as usize].subscribe();
+        let route = updates
+            .wait_for(|route| route.is_some() && *route != excluded)
+            .await;
+        route.ok()?.clone()
     }
 
     /// Returns the route to the host of `thread`, or `None` if no election ends in time.
     pub async fn wait_for_host(&self, thread: &ThreadName) -> Option<Route> {
-        let election = self.wait_until(|table| find_route(table, thread).is_some());
-        tokio::time::timeout(ELECTION_TIMEOUT, election)
+        tokio::time::timeout(ELECTION_TIMEOUT, self.wait_for_route(thread, None))
             .await
-            .ok()?;
-        find_route(&self.0.borrow(), thread).cloned()
+            .ok()?
     }
 
     /// Returns the refusal for a relayed session once `thread` has a host other than `address`.
     pub async fn wait_for_new_host(&self, thread: &ThreadName, address: &Arc<str>) -> Refusal {
-        let current = Route::Remote(address.clone());
-        self.wait_until(|table| find_route(table, thread).is_some_and(|route| *route != current))
-            .await;
-        Refusal::Retry {
-            delay_ms: 0,
-            reason: format!("thread {thread} has a new host"),
+        match self
+            .wait_for_route(thread, Some(Route::Remote(address.clone())))
+            .await
+        {
+            Some(Route::Remote(host)) => Refusal::Redirect {
+                address: host.to_string(),
+            },
+            _ => Refusal::Retry {
+                delay_ms: 0,
+                reason: format!("thread {thread} has a new host"),
+            },
         }
     }
 
     /// Completes when the node at `address` has led a shard and then leads none, as when it fails.
     pub async fn wait_for_departure(&self, address: &Arc<str>) {
-        let route = Some(Route::Remote(address.clone()));
-        self.wait_until(|table| table.contains(&route)).await;
-        self.wait_until(|table| !table.contains(&route)).await;
+        let mut updates = self.leaders.subscribe();
+        for is_leader in [true, false] {
+            drop(
+                updates
+                    .wait_for(|leaders| leaders.contains(address) == is_leader)
+                    .await,
+            );
+        }
     }
+}
+
+fn publish_value<T: PartialEq>(channel: &watch::Sender<T>, value: T) {
+    channel.send_if_modified(|current| std::mem::replace(current, value) != *current);
 }
 
 pub(crate) struct RoutePublisher {
@@ -81,7 +100,7 @@ impl RoutePublisher {
     const MAX_TABLE_AGE: Duration = Duration::from_secs(1);
 
     pub fn new(routes: Routes, node_id: NodeId) -> Self {
-        let leaders = vec![None; routes.0.borrow().len()];
+        let leaders = vec![None; routes.shards.len()];
         Self {
             routes,
             node_id,
@@ -105,12 +124,17 @@ impl RoutePublisher {
             return;
         }
         self.publication_time = now;
-        let table = Vec::from_iter(self.leaders.iter().map(|&leader| match leader? {
-            leader if leader == self.node_id => Some(Route::Local),
-            leader => Some(Route::Remote(node.get_address(leader)?.into())),
-        }));
-        if *self.routes.0.borrow() != table {
-            self.routes.0.send_replace(table);
+        let mut addresses = BTreeSet::new();
+        for (&leader, channel) in self.leaders.iter().zip(&*self.routes.shards) {
+            let route = leader.and_then(|leader| match leader == self.node_id {
+                true => Some(Route::Local),
+                false => Some(Route::Remote(node.get_address(leader)?.into())),
+            });
+            if let Some(Route::Remote(address)) = &route {
+                addresses.insert(address.clone());
+            }
+            publish_value(channel, route);
         }
+        publish_value(&self.routes.leaders, addresses);
     }
 }
