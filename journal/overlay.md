@@ -1,5 +1,7 @@
 # Reading forks without merging them
 
+The overlay was removed in 07851c2. [bulk-layers.md](bulk-layers.md) describes its replacement.
+
 **Problem.** On separate machines the storm's download was at the network's roofline, and 1.7 to 2.8 s of merging followed it
 ([storm-downloads.md](storm-downloads.md)). The bulk merge's profile was flat, so no local change would halve it.
 

@@ -161,7 +161,12 @@ impl<S: Source> Document<S> {
                     .inspect_err(|_| self.reject_snapshot(cached.file))?;
                 cached.unspilled_bytes += RUN_OVERHEAD_BYTES + byte_count;
                 free_bytes = free_bytes.saturating_sub(RUN_OVERHEAD_BYTES + byte_count);
-                if cached.unspilled_bytes > options.get_step_bytes() {
+                // Small steps would divide a bulk merge of many edits, but cost little for a few long ones.
+                let is_mostly_text = 2 * (cached.unspilled_bytes / BYTES_PER_REPLAY_UNIT) as u64
+                    > cached.replay_cost;
+                if cached.unspilled_bytes
+                    > options.get_step_bytes() / if is_mostly_text { 4 } else { 1 }
+                {
                     free_bytes += cached.unspilled_bytes;
                     self.spill_weave(cached)?;
                 }

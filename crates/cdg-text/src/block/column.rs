@@ -86,3 +86,22 @@ pub fn list_rows<const N: usize>(columns: &[Vec<u32>; N]) -> impl Iterator<Item 
     let columns = columns.each_ref().map(|column| &column[..row_count]);
     (0..row_count).map(move |row| std::array::from_fn(|index| columns[index][row]))
 }
+
+/// Visits the rows that satisfy `is_selected`, without a branch on its result.
+#[inline(always)]
+pub fn visit_selected(
+    row_count: usize,
+    is_selected: impl Fn(usize) -> bool,
+    mut visit: impl FnMut(usize),
+) {
+    for start in (0..row_count).step_by(u64::BITS as usize) {
+        let rows = start..row_count.min(start + u64::BITS as usize);
+        let mut mask = rows
+            .rev()
+            .fold(0, |mask, row| mask << 1 | u64::from(is_selected(row)));
+        while mask != 0 {
+            visit(start + mask.trailing_zeros() as usize);
+            mask &= mask - 1;
+        }
+    }
+}

@@ -7,7 +7,7 @@ use std::ops::{Deref, DerefMut, Range};
 use cdg_delta::binary::Reader;
 
 use super::Block;
-use super::column::{list_rows, read_table};
+use super::column::{list_rows, read_table, visit_selected};
 use super::summary::SummaryReader;
 use crate::content::MAX_CONTENT_LENGTH;
 use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece, Slice, Stamp};
@@ -196,38 +196,38 @@ impl BlockReader {
         stretches: &Stretches,
         slices: &mut Vec<Slice>,
     ) -> Result<()> {
-        // Each piece is written after the last visible one, because a branch would be mispredicted.
-        slices.resize(block.piece_count as usize, Slice::default());
-        let mut count = 0;
-        if self.evaluate_summary(block, &stretches.counts)?.is_some() {
-            // At such a version, the entries of its insertion and first deletion decide about a whole piece.
-            self.read_columns(block, storage, stretches, SLICE_COLUMN_COUNT)?;
-            let (inclusions, columns) = (
-                &self.summary.inclusions[..],
-                self.columns.first_chunk::<SLICE_COLUMN_COUNT>(),
-            );
-            for [length, insertion, deletion, content_start, index] in
-                list_rows(columns.expect("a block has more columns"))
-            {
-                let stamp = Stamp {
-                    stretch: self.stretches[insertion as usize >> 1],
-                    index: index as u16,
-                    step: (insertion & 1) as i8,
-                };
-                slices[count] = Slice::new(stamp, content_start, 0..length as u16);
-                count += usize::from(
-                    inclusions[insertion as usize >> 1] & !inclusions[deletion as usize >> 2],
-                );
-            }
-        } else {
+        if self.evaluate_summary(block, &stretches.counts)?.is_none() {
             let mut deletions = DeletionLists::default();
             for piece in self.decode_pieces(block, storage, stretches, &mut deletions)? {
                 let range = deletions.get_visible_range(piece, &stretches.counts);
-                slices[count] = Slice::from_piece(piece, range.clone());
-                count += usize::from(!range.is_empty());
+                slices.extend((!range.is_empty()).then(|| Slice::from_piece(piece, range)));
             }
+            return Ok(());
         }
-        slices.truncate(count);
+        // At this version, the entries of its insertion and first deletion decide about a whole piece.
+        self.read_columns(block, storage, stretches, SLICE_COLUMN_COUNT)?;
+        let (inclusions, stretches, row_count) = (
+            &self.summary.inclusions[..],
+            &self.stretches[..],
+            block.piece_count as usize,
+        );
+        let [lengths, insertions, deletions, content_starts, indexes] =
+            std::array::from_fn(|column| &self.columns[column][..row_count]);
+        let is_visible = |row: usize| {
+            inclusions[insertions[row] as usize >> 1] & !inclusions[deletions[row] as usize >> 2]
+        };
+        visit_selected(row_count, is_visible, |row| {
+            let stamp = Stamp {
+                stretch: stretches[insertions[row] as usize >> 1],
+                index: indexes[row] as u16,
+                step: (insertions[row] & 1) as i8,
+            };
+            slices.push(Slice::new(
+                stamp,
+                content_starts[row],
+                0..lengths[row] as u16,
+            ));
+        });
         Ok(())
     }
 }

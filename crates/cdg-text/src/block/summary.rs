@@ -33,21 +33,25 @@ const OUT_OF_RANGE: DecodeError = DecodeError::Invalid("summary entry is out of 
 #[derive(Clone, Copy)]
 struct Entry {
     stretch: u32,
-    first_index: u16,
-    last_index: u16,
+    /// As two `u16`, the indexes would be stored separately and loaded together, which stalls the CPU.
+    first_index: u32,
+    last_index: u32,
     length_change: i32,
     /// Whether the stretch is the first, and whether it is a later one, of several to delete a character.
     shared_deletions: [bool; 2],
+    /// The first entry of the last pair in which this is the later one.
+    paired_entry: u32,
 }
 
 impl Entry {
     fn new(stretch: u32) -> Self {
         Self {
             stretch,
-            first_index: u16::MAX,
+            first_index: u32::MAX,
             last_index: 0,
             length_change: 0,
             shared_deletions: [false; 2],
+            paired_entry: 0,
         }
     }
 }
@@ -70,26 +74,31 @@ impl SummaryWriter {
         }
     }
 
-    /// Adds the stamp of `length` characters, each of which changes the visible length by `sign`.
-    /// Returns its entry.
+    /// Returns the entry of `stretch`, which is added if it is new.
     #[inline(always)]
-    pub fn add_stamp(&mut self, stamp: Stamp, length: u16, sign: i32) -> u32 {
-        let number = &mut self.entry_numbers[stamp.stretch as usize];
-        if (*number == 0) & (stamp.stretch != NO_STRETCH) {
+    pub fn ensure_entry(&mut self, stretch: u32) -> u32 {
+        let number = &mut self.entry_numbers[stretch as usize];
+        if (*number == 0) & (stretch != NO_STRETCH) {
             *number = self.entries.len() as u32;
-            self.entries.push(Entry::new(stamp.stretch));
+            self.entries.push(Entry::new(stretch));
         }
-        let entry = &mut self.entries[*number as usize];
-        let end_index = stamp.shift_by(length - 1).index;
-        entry.first_index = entry.first_index.min(stamp.index.min(end_index));
-        entry.last_index = entry.last_index.max(stamp.index.max(end_index));
-        entry.length_change += sign * i32::from(length);
         *number
+    }
+
+    /// Adds to `entry` the stamp of `length` characters, each of which changes the visible length by `sign`.
+    #[inline(always)]
+    pub fn add_stamp(&mut self, entry: u32, stamp: Stamp, length: u16, sign: i32) {
+        let entry = &mut self.entries[entry as usize];
+        let end_index = stamp.shift_by(length - 1).index;
+        entry.first_index = entry.first_index.min(stamp.index.min(end_index).into());
+        entry.last_index = entry.last_index.max(stamp.index.max(end_index).into());
+        entry.length_change += sign * i32::from(length);
     }
 
     /// As [`Self::add_stamp`], for a deletion that is not the first of its characters.
     pub fn add_later_deletion(&mut self, stamp: Stamp, length: u16) -> u32 {
-        let entry = self.add_stamp(stamp, length, 0);
+        let entry = self.ensure_entry(stamp.stretch);
+        self.add_stamp(entry, stamp, length, 0);
         self.entries[entry as usize].shared_deletions[1] = true;
         entry
     }
@@ -102,9 +111,10 @@ impl SummaryWriter {
             return;
         }
         for stretch in later_stretches {
-            let pair = [first_entry, self.entry_numbers[stretch as usize]];
-            if !self.pairs[self.pairs.len().saturating_sub(8)..].contains(&pair) {
-                self.pairs.push(pair);
+            let later_entry = self.entry_numbers[stretch as usize];
+            let paired_entry = &mut self.entries[later_entry as usize].paired_entry;
+            if std::mem::replace(paired_entry, first_entry) != first_entry {
+                self.pairs.push([first_entry, later_entry]);
             }
         }
         if self.pairs.len() > 2 * MAX_PAIR_COUNT {
@@ -156,9 +166,7 @@ impl SummaryWriter {
         self.pairs
             .drain(..)
             .for_each(|pair| push_row(&mut pairs, pair));
-        if !std::mem::take(&mut self.has_excess_pairs) {
-            write_table(&mut output, &pairs);
-        }
+        write_table(&mut output, &pairs);
         output
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::Block;
-use super::column::{push_row, write_table};
+use super::column::{push_row, visit_selected, write_table};
 use super::summary::SummaryWriter;
 use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece};
 use crate::storage::BlockData;
@@ -103,11 +103,11 @@ impl<'a> BlockWriter<'a> {
             column.resize(pieces.len(), 0);
             &mut column[..pieces.len()]
         });
-        let mut min_key = OrderKey::from_piece(&pieces[0], self.stretches);
+        // In one pass, each load would wait for the addresses of the stores to the summary's entries.
         for (index, piece) in pieces.iter().enumerate() {
             let (insertion, deletion) = (piece.get_insertion(), piece.get_first_deletion());
-            let insertion_entry = summary.add_stamp(insertion, piece.length, 1);
-            let deletion_entry = summary.add_stamp(deletion, piece.length, -1);
+            let insertion_entry = summary.ensure_entry(insertion.stretch);
+            let deletion_entry = summary.ensure_entry(deletion.stretch);
             let row = [
                 piece.length.into(),
                 insertion_entry << 1 | insertion.step as u32,
@@ -122,13 +122,33 @@ impl<'a> BlockWriter<'a> {
                 .iter_mut()
                 .zip(row)
                 .for_each(|(column, value)| column[index] = value);
-            if piece.right_depth <= min_key.right_depth {
-                min_key = min_key.min(OrderKey::from_piece(piece, self.stretches));
-            }
-            if piece.later_deletions != 0 {
-                lists.add_later_deletions(index, piece, deletion_entry, &self.deletions, summary);
-            }
         }
+        let [_, insertions, deletions, .., right_depths, _] = columns.map(|column| &*column);
+        for ((piece, insertion), deletion) in pieces.iter().zip(insertions).zip(deletions) {
+            summary.add_stamp(insertion >> 1, piece.get_insertion(), piece.length, 1);
+            summary.add_stamp(deletion >> 2, piece.get_first_deletion(), piece.length, -1);
+        }
+        visit_selected(
+            pieces.len(),
+            |index| pieces[index].later_deletions != 0,
+            |index| {
+                lists.add_later_deletions(
+                    index,
+                    &pieces[index],
+                    deletions[index] >> 2,
+                    &self.deletions,
+                    summary,
+                )
+            },
+        );
+        let min_depth = right_depths.iter().copied().fold(u32::MAX, u32::min);
+        let shallowest = pieces
+            .iter()
+            .zip(right_depths)
+            .filter(|&(_, &depth)| depth == min_depth);
+        let min_key = shallowest
+            .map(|(piece, _)| OrderKey::from_piece(piece, self.stretches))
+            .min();
         output.clear();
         write_table(output, &self.columns);
         for table in [&mut lists.lists[..], &mut lists.later_deletions] {
@@ -138,7 +158,7 @@ impl<'a> BlockWriter<'a> {
         lists.previous_list = (0, 0);
         self.blocks.push(Block {
             piece_count: pieces.len() as u32,
-            min_key,
+            min_key: min_key.expect("a block has pieces"),
             summary: summary.take_summary().into(),
             data: BlockData::Memory(Bytes::copy_from_slice(output)),
         });

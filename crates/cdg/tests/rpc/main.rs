@@ -6,6 +6,8 @@ mod durability;
 mod files_first;
 mod formats;
 mod framing;
+#[cfg(target_os = "linux")]
+mod memory;
 mod methods;
 mod migration;
 mod redaction;
