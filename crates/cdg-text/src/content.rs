@@ -48,6 +48,15 @@ impl ContentRanges {
     }
 }
 
+fn encode_page(page: &TextPage) -> BlockData {
+    let (mut text, mut prefix) = (Vec::new(), Vec::new());
+    page.copy_text(0, page.get_length(), &mut text);
+    write_varint(&mut prefix, text.len() as u64);
+    let compressed =
+        lz4::block::compress(&text, None, false).expect("a page is within LZ4's size limit");
+    BlockData::Memory([prefix, compressed].concat().into())
+}
+
 impl Content {
     /// Returns `length` characters that are in `pages`, of which there are as many as that needs.
     pub fn from_pages(length: u32, pages: Vec<BlockData>) -> Self {
@@ -94,6 +103,7 @@ impl Content {
             let mut page = TextPage::default();
             self.decode_page(index, storage.read_block(data, &mut Vec::new())?, &mut page)?;
             self.resident_bytes += page.get_memory_bytes();
+            self.resident_bytes -= data.get_memory_bytes();
             self.pages[index] = Page::Resident(page);
         }
         match &mut self.pages[index] {
@@ -119,27 +129,19 @@ impl Content {
             .ok_or(DamagedSnapshot)
     }
 
-    /// Lists the stored form of each page.
-    pub fn encode_pages(&self) -> impl Iterator<Item = BlockData> {
-        let (mut text, mut buffer) = (Vec::new(), Vec::new());
-        self.pages.iter().map(move |page| match page {
+    /// Packs every page, and lists their stored forms.
+    pub fn pack_pages(&mut self) -> Vec<BlockData> {
+        let pack_page = |page: &mut Page| match page {
             Page::Packed(data) => data.clone(),
-            Page::Resident(page) => {
-                text.clear();
-                page.copy_text(0, page.get_length(), &mut text);
-                buffer.clear();
-                write_varint(&mut buffer, text.len() as u64);
-                let start = buffer.len();
-                buffer.resize(
-                    start + lz4::block::compress_bound(text.len()).expect("a page is small"),
-                    0,
-                );
-                let length =
-                    lz4::block::compress_to_buffer(&text, None, false, &mut buffer[start..])
-                        .expect("compression into a buffer of the LZ4 bound succeeds");
-                BlockData::Memory(bytes::Bytes::copy_from_slice(&buffer[..start + length]))
+            Page::Resident(text) => {
+                let data = encode_page(text);
+                self.resident_bytes += data.get_memory_bytes();
+                self.resident_bytes -= text.get_memory_bytes();
+                *page = Page::Packed(data.clone());
+                data
             }
-        })
+        };
+        self.pages.iter_mut().map(pack_page).collect()
     }
 
     /// Returns the concatenated text of `ranges`.
@@ -188,10 +190,9 @@ impl Content {
         storage: &Storage,
     ) -> Result<(Vec<u8>, Vec<ByteRange>)> {
         let get_page = |&(start, _): &(u32, u32)| (start / PAGE_LENGTH) as usize;
-        if storage.0.is_none()
-            || ranges
-                .iter()
-                .all(|range| matches!(self.pages[get_page(range)], Page::Resident(_)))
+        if ranges
+            .iter()
+            .all(|range| matches!(self.pages[get_page(range)], Page::Resident(_)))
         {
             return Ok(Default::default());
         }

@@ -109,7 +109,8 @@ impl Weave {
             write_bytes(&mut root, &block.summary);
         }
         self.content
-            .encode_pages()
+            .pack_pages()
+            .into_iter()
             .for_each(|page| add_block(&mut root, page));
         append_checksum(&mut root, 0);
         blocks[0] = BlockData::Memory(root.into());

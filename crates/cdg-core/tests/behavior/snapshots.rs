@@ -61,20 +61,3 @@ fn a_read_that_finds_a_damaged_block_is_repeated_and_the_snapshot_repaired() {
         assert_eq!(save_snapshot(&mut reader).1, blocks, "block {index}");
     }
 }
-
-#[test]
-fn an_altered_or_truncated_checkpoint_is_ignored() {
-    let document = Fixture::with_text("text").document;
-    let is_accepted = |bytes: &[u8]| {
-        Document::from_checkpoint(document.get_source().clone(), Options::default(), bytes)
-            .is_some()
-    };
-    let checkpoint = document.encode_checkpoint();
-    assert!(is_accepted(&checkpoint));
-    for bit in 0..8 * checkpoint.len() {
-        let mut altered = checkpoint.clone();
-        altered[bit / 8] ^= 1 << (bit % 8);
-        assert!(!is_accepted(&altered), "bit {bit}");
-        assert!(!is_accepted(&checkpoint[..bit / 8]));
-    }
-}

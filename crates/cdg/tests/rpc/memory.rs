@@ -28,11 +28,6 @@ fn a_joiner_of_500_rewrites_of_a_large_file_stays_under_256_mib() {
 
     let (directory, mut joiner) = create_replica(Some(&endpoint));
     joiner.sync();
-    eprintln!(
-        "synced {} writer {}",
-        read_peak_mib(&joiner),
-        read_peak_mib(&writer)
-    );
     let has_large_snapshot = || {
         let mut entries = fs::read_dir(directory.path().join("snapshots")).ok()?;
         entries.find_map(|entry| (entry.ok()?.metadata().ok()?.len() > 1 << 20).then_some(()))
@@ -43,11 +38,9 @@ fn a_joiner_of_500_rewrites_of_a_large_file_stays_under_256_mib() {
         has_large_snapshot,
     )
     .unwrap();
-    eprintln!("idle {}", read_peak_mib(&joiner));
     assert!(joiner.read_text() == create_text(REWRITE_COUNT));
     let old_file = joiner.request("read_file", json!({"path": PATH, "version": first_version}));
     assert!(old_file["text"] == create_text(0));
     let peak_mib = read_peak_mib(&joiner);
-    eprintln!("end {peak_mib}");
     assert!(peak_mib < 256, "peak memory is {peak_mib} MiB");
 }
