@@ -60,6 +60,9 @@ impl Model {
         })?;
         let actual = BTreeMap::from_iter(actual);
         self.files.par_iter().try_for_each(|(file, tree)| {
+            if matches!(*file, FileId::Created(id) if !self.graph.includes(clock, id)) {
+                return Ok(());
+            }
             let actual = actual
                 .get(file)
                 .with_context(|| format!("file {file} is missing"))?;

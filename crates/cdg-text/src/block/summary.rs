@@ -154,12 +154,7 @@ impl SummaryWriter {
             let zigzag = (length_change << 1 ^ length_change >> 31) as u32;
             push_row(
                 &mut entries,
-                [
-                    stretch,
-                    first_index.into(),
-                    (last_index - first_index).into(),
-                    zigzag,
-                ],
+                [stretch, first_index, last_index - first_index, zigzag],
             );
         }
         write_table(&mut output, &entries);
