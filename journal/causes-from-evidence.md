@@ -45,5 +45,10 @@ not fit in a hook. So scans note the ignored names that they meet, and the closi
 directories. Start times come from the event file's timestamp: the file system's clock lags the system's, and a margin would
 withhold the next call too.
 
+The first version passed over binary files, open files and entries beyond the budget, and recorded a running command's input early,
+to redact it later if necessary. Each of those leaked a secret in a test, and the early input was uploaded before the redaction. Now
+every changed ignored file counts, at the price of withholding builds without a `CACHEDIR.TAG`. The recorder finishes the walk that
+the hook's budget cuts short, once for all the calls in the spool, and local commands read a running call's input from the spool.
+
 **Own masking rules.** No rule set was measured as a dependency. The values to mask include `x`, so only their context can identify
 them, and each hook is a new process that can afford to compile only the few patterns whose keywords occur.

@@ -51,7 +51,7 @@ pub use export::export_commit;
 pub use layout::Layout;
 pub use origins::TracedSpan;
 pub use other_threads::OtherThreads;
-pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure};
+pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};
 pub use setup::{InitOutcome, clone_thread, fork_worktree, init_worktree};
 pub use threads::LocalThread;
 pub use watch::{WatchEvent, watch_repository};

@@ -32,8 +32,6 @@ pub struct Line {
 #[derive(Default)]
 pub struct Ledger {
     pub files: BTreeMap<String, Vec<Line>>,
-    /// Each task that wrote a whole file, with its path.
-    pub rewrites: BTreeSet<(usize, String)>,
 }
 
 impl FileDiff {
@@ -82,8 +80,6 @@ impl Ledger {
     pub fn apply_task(&mut self, task: usize, diffs: &[FileDiff]) {
         let mut removed_tokens = HashMap::<String, Authors>::new();
         for diff in diffs {
-            self.rewrites
-                .extend(diff.is_written_whole().then(|| (task, diff.path.clone())));
             let lines = self.files.entry(diff.path.clone()).or_insert_with(|| {
                 let lines = split_lines(&diff.old_text).into_iter();
                 lines

@@ -61,8 +61,6 @@ struct Score {
     /// Written by a task, and linked to no prompt.
     unlinked_count: usize,
     wrong_count: usize,
-    /// Those of `wrong_count` whose prompt rewrote the whole file, where git's diff calls them unchanged.
-    rewritten_count: usize,
     examples: Vec<String>,
 }
 
@@ -102,8 +100,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         watcher.wait()?;
     }
     let report = result?;
-    let get_count = |name: &str| report["characters"][name].as_u64().unwrap_or_default();
-    let wrong_count = get_count("wrong_count") - get_count("rewritten_count");
+    let wrong_count = report["characters"]["wrong_count"].clone();
     print_report("commit-links", report)?;
     ensure!(
         wrong_count == 0,
@@ -241,12 +238,7 @@ impl Score {
                         usize::from(is_expected && task.is_some() && authors.len() > 1);
                     self.unlinked_count += usize::from(!is_expected && task.is_none());
                     self.wrong_count += usize::from(!is_expected && task.is_some());
-                    if !is_expected
-                        && task
-                            .is_some_and(|task| ledger.rewrites.contains(&(task, path.to_owned())))
-                    {
-                        self.rewritten_count += 1;
-                    } else if !is_expected {
+                    if !is_expected {
                         example.get_or_insert_with(|| {
                             format!(
                                 "{path}:{number}: {token:?} has {prompt:?}, expected {authors:?}"

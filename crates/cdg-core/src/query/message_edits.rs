@@ -1,6 +1,6 @@
 //! What messages changed, including the changes that left no text.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cdg_delta::Certainty;
@@ -100,15 +100,15 @@ impl<S: Source> Document<S> {
     }
 
     /// Maps each message that `is_selected` to the files that it changed in `version`. A file has its
-    /// path in `version`, or its last path if it is removed.
+    /// path in `version`, or its last path if it is removed, and the least certain cause of those changes.
     pub fn list_changed_paths(
         &mut self,
         version: &[DeltaId],
         is_selected: impl Fn(DeltaId) -> bool,
-    ) -> Result<FxHashMap<DeltaId, BTreeSet<Arc<str>>>> {
+    ) -> Result<FxHashMap<DeltaId, BTreeMap<Arc<str>, Certainty>>> {
         let clock = self.check_out(version)?;
         let (index, mut file_paths) = (&self.index, FxHashMap::default());
-        let mut paths = FxHashMap::<_, BTreeSet<_>>::default();
+        let mut paths = FxHashMap::<_, BTreeMap<_, _>>::default();
         for (_, run) in index.runs.list_records(RunNumber::default()) {
             if let Some(file) = run
                 .file
@@ -122,10 +122,11 @@ impl<S: Source> Document<S> {
                             .path,
                     )
                 };
-                paths
-                    .entry(run.message)
-                    .or_default()
-                    .extend(file_paths.entry(file).or_insert_with(find_path).clone());
+                let certainties = paths.entry(run.message).or_default();
+                if let Some(path) = file_paths.entry(file).or_insert_with(find_path) {
+                    let certainty = certainties.entry(path.clone()).or_insert(Certainty::Exact);
+                    *certainty = index.get_certainty(run.get_id()).max(*certainty);
+                }
             }
         }
         Ok(paths)

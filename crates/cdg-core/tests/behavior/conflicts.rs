@@ -85,6 +85,17 @@ fn many_nested_replacements_are_one_conflict_until_an_edit_touches_all() {
 }
 
 #[test]
+fn insertion_survives_a_concurrent_deletion_around_it() {
+    for offset in [1, 2, 4] {
+        let mut fixture = Fixture::with_text("abcde");
+        let base = fixture.get_head();
+        fixture.edit_at(&base, (1, 3, ""));
+        fixture.edit_at(&base, (offset, 0, "x"));
+        assert_eq!(fixture.read_text("a"), "axe");
+    }
+}
+
+#[test]
 fn unchecked_edits_conflict_on_the_same_or_adjacent_lines() {
     for (first, second, expected_ranges) in [
         ((0, 1, "X"), (1, 1, "Y"), vec![(0, 3)]),
@@ -318,7 +329,11 @@ fn resolution_clears_rename_and_binary_conflicts() {
         .list_changed_paths(&head, |_| true)
         .unwrap();
     assert_eq!(
-        Vec::from_iter(changed_paths.into_values().flatten()),
+        Vec::from_iter(
+            changed_paths
+                .into_values()
+                .flat_map(|paths| paths.into_keys())
+        ),
         [path.as_str().into()]
     );
     fixture

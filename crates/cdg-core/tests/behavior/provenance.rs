@@ -100,7 +100,12 @@ fn prompt_lists_the_deletions_renames_and_binaries_of_its_descendants() {
         .document
         .list_changed_paths(&head, |_| true)
         .unwrap();
-    assert_eq!(paths[&call], ["b".into(), "c".into()].into());
+    assert_eq!(
+        paths[&call],
+        ["b", "c"]
+            .map(|path| (path.into(), cdg_delta::Certainty::Exact))
+            .into()
+    );
 }
 
 #[test]

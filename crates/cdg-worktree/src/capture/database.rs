@@ -241,14 +241,14 @@ mod tests {
     use crate::disk::content::{FileChange, FileContent};
 
     #[test]
-    fn reports_a_flipped_bit_in_a_spooled_file() {
+    fn reports_a_flipped_bit_in_a_spooled_file_or_prompt() {
         for repeat_count in [1, 1 << 20] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("capture.sqlite");
             let database = Database::open(&path).unwrap();
             let content = FileContent {
                 mode: cdg_delta::FileMode::Regular,
-                bytes: "prompt".repeat(repeat_count).into(),
+                bytes: "source".repeat(repeat_count).into(),
             };
             let change = FileChange {
                 path: "a".to_owned(),
@@ -256,19 +256,27 @@ mod tests {
             };
             let observation = Observation::Changes {
                 precedes_hook: false,
+                old_blobs: Default::default(),
             };
             database.append_entry(0, &observation, &[change]).unwrap();
+            database
+                .insert_entry(2, 0, &observation, &"prompt".repeat(repeat_count))
+                .unwrap();
             assert_eq!(database.read_changes(1).unwrap().len(), 1);
+            assert_eq!(database.read_text(2).unwrap().len(), 6 * repeat_count);
             database.truncate_log().unwrap();
             drop(database);
             for entry in std::fs::read_dir(directory.path()).unwrap() {
                 let path = entry.unwrap().path();
                 let mut bytes = std::fs::read(&path).unwrap();
-                if let Some(offset) = bytes.windows(6).position(|bytes| bytes == b"prompt") {
-                    bytes[offset] ^= 1;
-                    std::fs::write(path, bytes).unwrap();
+                for text in [b"source", b"prompt"] {
+                    if let Some(offset) = bytes.windows(6).position(|bytes| bytes == text) {
+                        bytes[offset] ^= 1;
+                        std::fs::write(&path, &bytes).unwrap();
+                    }
                 }
             }
+            assert!(Database::open(&path).unwrap().read_text(2).is_err());
             assert!(Database::open(&path).unwrap().read_changes(1).is_err());
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! Invariant: what git would not commit in clear text is not spooled in clear text.
 
-use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{Error, ErrorKind};
 use std::sync::Arc;
 
@@ -233,6 +234,37 @@ impl Capture {
         if index.get_entry(path)?.is_some_and(|entry| entry.is_forced) {
             return Ok(false);
         }
+        Ok(self
+            .load_ignore_rules(rules, &mut index, path)?
+            .is_ignored(path, false))
+    }
+
+    /// Returns those of `candidates` that an ignore rule matches. Each says whether it is a directory.
+    pub(super) fn select_ignored_paths(
+        &self,
+        candidates: BTreeSet<(String, bool)>,
+    ) -> Result<Vec<String>> {
+        let ((rules, _), mut index) = (self.load_rules()?, IndexEditor::new(&self.database));
+        let (mut rules_by_directory, mut paths) = (HashMap::new(), Vec::new());
+        for (path, is_directory) in candidates {
+            let ignore_rules = match rules_by_directory.entry(split_path(&path).0.to_owned()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(self.load_ignore_rules(&rules, &mut index, &path)?)
+                }
+            };
+            paths.extend(ignore_rules.is_ignored(&path, is_directory).then_some(path));
+        }
+        Ok(paths)
+    }
+
+    /// Returns the ignore rules of the directory that has `path`.
+    fn load_ignore_rules(
+        &self,
+        rules: &FileRules,
+        index: &mut IndexEditor<'_>,
+        path: &str,
+    ) -> Result<Arc<IgnoreRules>> {
         let root = self.open_root()?;
         let mut ignore_rules = self.create_ignore_rules(&rules.settings);
         for directory in list_ancestors(path) {
@@ -242,7 +274,7 @@ impl Capture {
             }
             ignore_rules = ignore_rules.enter_directory(directory, texts);
         }
-        Ok(ignore_rules.is_ignored(path, false))
+        Ok(ignore_rules)
     }
 
     /// Converts `files` in place.

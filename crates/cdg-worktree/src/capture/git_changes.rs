@@ -59,27 +59,25 @@ impl GitChange {
 pub fn extract_git_change(
     repository: &Repository,
     state: &mut DiskState,
+    was_cleaned: bool,
 ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
     let DiskState {
         old_git: Some(ref old),
         new_git: ref new,
         ref mut changes,
         ref created_paths,
-        removal_delay_ms,
         ..
     } = *state
     else {
         return Ok(None);
     };
-    // With a creation, a removal is rather half of a move.
-    let removal_delay_ms = removal_delay_ms.filter(|_| created_paths.is_empty());
     let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
     let is_candidate = |change: &&FileChange| match change.content {
         Some(_) => {
             repository.is_created_since(&change.path, old)
                 && (old != new || repository.has_run_since_write(&change.path))
         }
-        None => old != new || removal_delay_ms.is_some(),
+        None => old != new || was_cleaned,
     };
     let candidates = Vec::from_iter(changes.iter().filter(is_candidate));
     let (mut has_reset, mut checked_out_entries) = (false, Entries::new());
@@ -87,12 +85,7 @@ pub fn extract_git_change(
         _ if candidates.is_empty() => (Vec::new(), true),
         Some(head) => {
             let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
-            let removals = candidates.iter().filter(|change| {
-                change.content.is_none() && !evidence.head_entries.contains_key(&change.path)
-            });
-            if let Some(delay_ms) = removal_delay_ms {
-                evidence.has_reset |= repository.was_cleaned(removals.count(), delay_ms)?;
-            }
+            evidence.has_reset |= was_cleaned;
             let selection = evidence.select_files(&candidates, created_paths)?;
             (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
             selection

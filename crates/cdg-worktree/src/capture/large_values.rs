@@ -62,8 +62,9 @@ impl LargeValues {
         Ok(bytes)
     }
 
-    /// Removes the files of the entries whose sequence numbers `should_remove` accepts.
-    pub fn remove_values(&self, should_remove: impl Fn(i64) -> bool) -> Result<()> {
+    /// Lists the files of the entries whose sequence numbers `is_selected` accepts.
+    pub fn list_files(&self, is_selected: impl Fn(i64) -> bool) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
         let parse_sequence = |name: &str| {
             name.strip_prefix("spool-")?
                 .split_once('-')?
@@ -77,11 +78,17 @@ impl LargeValues {
                 .file_name()
                 .to_str()
                 .and_then(parse_sequence)
-                .is_some_and(&should_remove)
+                .is_some_and(&is_selected)
             {
-                fs::remove_file(entry.path()).add_context("remove", entry.path())?;
+                paths.push(entry.path());
             }
         }
-        Ok(())
+        Ok(paths)
     }
+}
+
+pub fn remove_files(paths: Vec<PathBuf>) -> Result<()> {
+    paths
+        .iter()
+        .try_for_each(|path| fs::remove_file(path).add_context("remove", path))
 }

@@ -14,8 +14,9 @@ pub mod markers;
 mod migration;
 pub mod scanning;
 pub mod spool;
-pub mod unrecorded_writes;
+mod unrecorded_writes;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
@@ -34,10 +35,10 @@ use database::Database;
 use event_files::EventId;
 use scanning::DiskState;
 use spool::Observation;
-use unrecorded_writes::WriteFilter;
+use unrecorded_writes::IgnoredChanges;
 
 /// How long a call without an opening hook is assumed to have run.
-const ASSUMED_CALL_DURATION_MS: u64 = 600_000;
+pub const ASSUMED_CALL_DURATION_MS: u64 = 600_000;
 
 /// Something that was not captured.
 #[derive(Serialize)]
@@ -51,6 +52,7 @@ pub struct Capture {
     database: Database,
     /// The repository whose rules apply. A fork borrows that of its parent.
     repository: Option<Repository>,
+    ignored_changes: RefCell<IgnoredChanges>,
 }
 
 impl Capture {
@@ -67,6 +69,7 @@ impl Capture {
         Ok(Self {
             database: Database::open(database_path)?,
             repository: layout.open_repository(),
+            ignored_changes: RefCell::default(),
             layout,
         })
     }
@@ -131,8 +134,7 @@ impl Capture {
                 let start_time_ms = database.find_start_time(&call_key)?;
                 let start_time_ms = start_time_ms
                     .unwrap_or(id.get_time_ms().saturating_sub(ASSUMED_CALL_DURATION_MS));
-                call.unrecorded_path =
-                    self.find_unrecorded_write(start_time_ms, text, WriteFilter::Any)?;
+                self.inspect_call(call, start_time_ms, text)?;
             }
             database.append_event(id, event, text)
         };
@@ -156,6 +158,7 @@ impl Capture {
             if !state.changes.is_empty() {
                 let observation = Observation::Changes {
                     precedes_hook: append_event.is_some(),
+                    old_blobs: std::mem::take(&mut state.old_blobs),
                 };
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }

@@ -1,21 +1,24 @@
 //! Turns a scan of the disk into the changes that may be spooled: complete files, in the form that
 //! git would commit, together with the state of the repository at the same moment.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
+
+use cdg_delta::BlobId;
 
 use super::Capture;
 use super::file_rules::FileRules;
 use super::git_changes::{GitChange, extract_git_change};
 use super::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
+use crate::diff::mentions_name;
 use crate::disk::content::FileChange;
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::git::{Conversion, GitState, Repository};
+use crate::git::{Conversion, GitState, RemovalTimes, Repository};
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
@@ -40,8 +43,10 @@ pub struct DiskState {
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
     pub(super) created_paths: HashSet<String>,
-    /// The time from git's reading its ignore rules to the last removal, if it came first.
-    pub(super) removal_delay_ms: Option<u64>,
+    /// The hash of each changed file's content at the previous scan.
+    pub(super) old_blobs: BTreeMap<String, BlobId>,
+    /// Set if git read its ignore rules before the last removal.
+    removal_times: Option<RemovalTimes>,
     records: HashMap<String, DirectoryRecord>,
     skipped: Vec<(String, String)>,
     /// Whether the scan covered every changed file.
@@ -200,8 +205,12 @@ impl Capture {
                     MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
                 ));
             }
-            let removal_delay_ms =
-                listing_time_ms.and_then(|time_ms| scan.rename_time_ms.checked_sub(time_ms));
+            let removal_times = listing_time_ms.and_then(|listing_time_ms| {
+                Some(RemovalTimes {
+                    listing_time_ms,
+                    delay_ms: scan.rename_time_ms.checked_sub(listing_time_ms)?,
+                })
+            });
             let state = self.select_changes(scan, &rules)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
@@ -212,7 +221,7 @@ impl Capture {
                     is_exhaustive,
                     old_git,
                     new_git,
-                    removal_delay_ms,
+                    removal_times,
                     ..state
                 });
             }
@@ -315,7 +324,9 @@ impl Capture {
                         continue;
                     }
                 }
-                if change.old_entry.is_none() {
+                if let Some(old) = change.old_entry {
+                    state.old_blobs.insert(path.clone(), old.blob);
+                } else {
                     state.created_paths.insert(path.clone());
                 }
                 state.changes.push(FileChange { path, content });
@@ -340,8 +351,39 @@ impl Capture {
         &self,
         state: &mut DiskState,
     ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
-        self.get_checkout()
-            .map_or(Ok(None), |repository| extract_git_change(repository, state))
+        let Some(repository) = self.get_checkout() else {
+            return Ok(None);
+        };
+        let extracted =
+            extract_git_change(repository, state, self.was_cleaned(repository, state)?)?;
+        for file in extracted.iter().flat_map(|(_, files)| files) {
+            state.old_blobs.remove(&file.path);
+        }
+        Ok(extracted)
+    }
+
+    /// Returns whether `git clean` explains the removals of untracked files in `state`.
+    fn was_cleaned(&self, repository: &Repository, state: &DiskState) -> Result<bool> {
+        let removals = state
+            .changes
+            .iter()
+            .filter(|change| change.content.is_none());
+        let paths = Vec::from_iter(removals.map(|change| change.path.as_str()));
+        let Some(times) = state.removal_times.filter(|_| !paths.is_empty()) else {
+            return Ok(false);
+        };
+        let commands = self.database.list_running_commands()?;
+        let has_words = |words: &[&str]| {
+            commands
+                .iter()
+                .flat_map(|command| command.split(['\n', ';', '&', '|']))
+                .any(|command| words.iter().all(|word| mentions_name(command, word)))
+        };
+        // With a creation, a removal is rather half of a move.
+        Ok(has_words(&["git", "clean"])
+            || (!has_words(&["rm"])
+                && state.created_paths.is_empty()
+                && repository.was_cleaned(&paths, times)?))
     }
 
     /// Call this inside the database transaction that spools the changes of `state`.

@@ -1,16 +1,18 @@
 //! The spool: the changed files and hook events that are not recorded yet, in order.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
 use super::database::Database;
 use super::event_files::EventId;
 use super::git_changes::GitChange;
+use super::large_values::remove_files;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
-use crate::hooks::event::{EventKind, HookEvent, StatedEdit};
+use crate::hooks::event::{EventKind, HookEvent, StatedEdit, ToolEffect};
 use crate::json::{decode_json, encode_json};
 
 /// The key in the checksum of an entry's observation and text.
@@ -22,6 +24,9 @@ pub enum Observation {
     /// Files changed. If a hook's scan found them, the next entry is that hook.
     Changes {
         precedes_hook: bool,
+        /// The hash of each file's previous content on disk.
+        #[serde(default)]
+        old_blobs: BTreeMap<String, BlobId>,
     },
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
@@ -86,7 +91,7 @@ impl Database {
         .map(drop)
     }
 
-    fn insert_entry(
+    pub(super) fn insert_entry(
         &self,
         nonce: i64,
         time_ms: u64,
@@ -145,6 +150,7 @@ impl Database {
                     // An empty entry has the file removed, after the warning is durable.
                     let observation = Observation::Changes {
                         precedes_hook: false,
+                        old_blobs: Default::default(),
                     };
                     self.insert_entry(id.nonce, id.get_time_ms(), &observation, "")?;
                 }
@@ -216,6 +222,82 @@ impl Database {
         Ok(CallInput::default())
     }
 
+    /// Replaces `secret` by placeholders in each event, unless `is_dry_run`. Returns how many have it.
+    pub fn redact_events(&self, secret: &str, is_dry_run: bool) -> Result<usize> {
+        let placeholder = String::from_iter(secret.chars().map(|_| REDACTION_PLACEHOLDER));
+        let (mut nonces, mut replaced_files) = (HashSet::new(), Vec::new());
+        self.run_transaction(|| {
+            for mut entry in self.query_entries("1", [])? {
+                let Observation::Hook(event) = &mut entry.observation else {
+                    continue;
+                };
+                let (sequence, mut text) = (entry.sequence, self.read_text(entry.sequence)?);
+                let mut texts = vec![&mut text];
+                if let EventKind::ToolStart(call) | EventKind::ToolEnd(call) = &mut event.kind {
+                    texts.extend(
+                        call.edits
+                            .iter_mut()
+                            .flat_map(|edit| edit.old_text.iter_mut().chain([&mut edit.new_text])),
+                    );
+                }
+                for text in texts.into_iter().filter(|text| text.contains(secret)) {
+                    *text = text.replace(secret, &placeholder);
+                    nonces.insert(entry.nonce);
+                }
+                if nonces.contains(&entry.nonce) && !is_dry_run {
+                    replaced_files
+                        .append(&mut self.large_values.list_files(|found| found == sequence)?);
+                    let write_value =
+                        |bytes: &[u8]| self.large_values.write_value(sequence, ENTRY_KEY, bytes);
+                    self.execute(
+                        "UPDATE spool SET observation = ?, text = ? WHERE sequence = ?",
+                        params![
+                            write_value(&encode_json(&entry.observation))?,
+                            write_value(text.as_bytes())?,
+                            sequence
+                        ],
+                    )?;
+                }
+            }
+            Ok(())
+        })?;
+        if !nonces.is_empty() && !is_dry_run {
+            self.event_files
+                .remove_events(|id| nonces.contains(&id.nonce))?;
+            remove_files(replaced_files)?;
+            self.truncate_log()?;
+        }
+        Ok(nonces.len())
+    }
+
+    /// Lists the input of each shell call that has an opening hook, and has not ended.
+    pub(super) fn list_running_commands(&self) -> Result<Vec<String>> {
+        let (entries, mut running) = (
+            self.query_entries("1", [])?,
+            Vec::<(&HookEvent, &str, i64)>::new(),
+        );
+        for (event, sequence) in entries
+            .iter()
+            .filter_map(|entry| Some((entry.get_event()?, entry.sequence)))
+        {
+            match &event.kind {
+                EventKind::ToolStart(call) if call.effect == ToolEffect::WritesAnyPath => {
+                    running.push((event, &call.id, sequence))
+                }
+                EventKind::ToolEnd(call) => running.retain(|(start, id, _)| {
+                    start.conversation != event.conversation || *id != call.id
+                }),
+                _ => running.retain(|(start, ..)| {
+                    !event.ends_turn(&start.conversation, start.turn.as_deref())
+                }),
+            }
+        }
+        running
+            .into_iter()
+            .map(|(.., sequence)| self.read_text(sequence))
+            .collect()
+    }
+
     /// Returns the time of the opening hook of a call that has not ended.
     pub(super) fn find_start_time(&self, call_key: &str) -> Result<Option<u64>> {
         let sql = "SELECT time_ms FROM spool WHERE call_key = ? ORDER BY sequence DESC";
@@ -265,10 +347,10 @@ impl Database {
             self.execute("DELETE FROM spooled_files WHERE sequence <= ?", [sequence])
         })?;
         // This also removes the values of aborted transactions, which have no row.
-        self.large_values.remove_values(|found| {
+        remove_files(self.large_values.list_files(|found| {
             removed_sequences.contains(&found)
                 || (found <= sequence && rows.iter().all(|row| row.0 != found))
-        })?;
+        })?)?;
         self.truncate_log()
     }
 }

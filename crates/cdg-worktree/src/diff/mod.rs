@@ -10,6 +10,7 @@ mod words;
 use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
+use rustc_hash::FxHashSet;
 
 use segments::diff_in_segments;
 pub(crate) use words::{
@@ -53,19 +54,75 @@ pub fn diff_text(old: &str, new: &str) -> Vec<Replacement> {
     let blocks = diff_lines(&old_lines, &new_lines);
     let mut replacements = Vec::new();
     for block in convert_to_bytes(blocks, (0, &old_lines), (0, &new_lines)) {
-        if block.old.is_empty() || block.new.is_empty() {
+        if block.old.is_empty()
+            || block.new.is_empty()
+            || is_rewritten(&old[block.old.clone()], &new[block.new.clone()])
+        {
             replacements.push(block);
             continue;
         }
         let old_tokens = split_tokens(&old[block.old.clone()]);
         let new_tokens = split_tokens(&new[block.new.clone()]);
-        replacements.extend(convert_to_bytes(
+        let changes = convert_to_bytes(
             diff_in_segments(&old_tokens, &new_tokens, diff_token_segment),
             (block.old.start, &old_tokens),
             (block.new.start, &new_tokens),
-        ));
+        );
+        keep_first_line_breaks(&changes, &old[..block.old.end], &mut replacements);
     }
     replacements
+}
+
+/// Returns whether each text starts with a word, and they share none. If a line break were kept, a
+/// line that is inserted concurrently before the old text could follow the new text on its line.
+fn is_rewritten(old: &str, new: &str) -> bool {
+    [old, new]
+        .iter()
+        .all(|text| text.starts_with(is_word_character))
+        && {
+            let old_words = FxHashSet::from_iter(list_words(old));
+            !list_words(new).any(|word| old_words.contains(word))
+        }
+}
+
+/// Splits each replacement from inside one line to the end of a later one, so that it deletes the
+/// later lines whole. A line that is inserted concurrently between them then stays a line of its own.
+fn keep_first_line_breaks(changes: &[Replacement], old: &str, output: &mut Vec<Replacement>) {
+    for (
+        index,
+        Replacement {
+            old: deleted,
+            new: inserted,
+        },
+    ) in changes.iter().cloned().enumerate()
+    {
+        let kept = &old[deleted.end
+            ..changes
+                .get(index + 1)
+                .map_or(old.len(), |next| next.old.start)];
+        if let Some(ending) = ["\n", "\r\n"]
+            .into_iter()
+            .find(|ending| kept.starts_with(ending))
+            && let Some(length) = old[deleted.clone()].find(ending)
+        {
+            let (line_end, new_end) = (deleted.start + length, inserted.end + ending.len());
+            if length > 0 || !inserted.is_empty() {
+                output.push(Replacement {
+                    old: deleted.start..line_end,
+                    new: inserted,
+                });
+            }
+            output.push(Replacement {
+                old: line_end + ending.len()..deleted.end + ending.len(),
+                new: new_end..new_end,
+            });
+        } else {
+            output.push(Replacement {
+                old: deleted,
+                new: inserted,
+            });
+        }
+    }
 }
 
 /// Returns the changed ranges of line indexes, in ascending order.

@@ -8,10 +8,19 @@ use std::fs::{File, FileTimes};
 use std::time::UNIX_EPOCH;
 
 use super::{Repository, split_fields};
+use crate::disk::handle::Metadata;
 use crate::error::Result;
 
 /// `git status` reads the file too, so for a single removal the two must be this close in time.
 const MAX_REMOVAL_DELAY_MS: u64 = 1_000;
+
+#[derive(Clone, Copy)]
+pub struct RemovalTimes {
+    /// When git read its ignore rules.
+    pub listing_time_ms: u64,
+    /// The time from then to the last removal.
+    pub delay_ms: u64,
+}
 
 impl Repository {
     /// Returns when git first read its ignore rules after [`Self::reset_listing_time`].
@@ -30,11 +39,25 @@ impl Repository {
         }
     }
 
-    /// Returns whether `git clean` explains the removal of `file_count` untracked files, `delay_ms`
-    /// after git read its ignore rules.
-    pub(crate) fn was_cleaned(&self, file_count: usize, delay_ms: u64) -> Result<bool> {
-        if file_count == 0 || (file_count == 1 && delay_ms > MAX_REMOVAL_DELAY_MS) {
+    /// Returns whether `git clean` explains the removal of those of `paths` that are not in `HEAD`.
+    pub(crate) fn was_cleaned(&self, paths: &[&str], times: RemovalTimes) -> Result<bool> {
+        let file_count = paths.len()
+            - self
+                .list_tree("HEAD", paths)
+                .unwrap_or_default()
+                .iter()
+                .filter(|entry| paths.binary_search(&entry.path.as_str()).is_ok())
+                .count();
+        let is_immediate = times.delay_ms <= MAX_REMOVAL_DELAY_MS;
+        if file_count == 0 || (file_count == 1 && !is_immediate) {
             return Ok(false);
+        }
+        // Other commands that read the rules lock the index, which modifies the git directory.
+        if is_immediate
+            && Metadata::read(&self.git_directory)
+                .is_ok_and(|metadata| metadata.get_change_time_ms() < times.listing_time_ms)
+        {
+            return Ok(true);
         }
         // Without `-d`, it leaves untracked directories.
         let output = self.run(

@@ -99,6 +99,10 @@ pub struct ToolCall {
     pub background_task: Option<String>,
     /// An ignored or filtered file that the call writes. Its input may hold that file's content.
     pub unrecorded_path: Option<String>,
+    /// The closing hook has not inspected every ignored file.
+    pub has_unsearched_files: bool,
+    /// The agent's current directory.
+    pub directory: String,
 }
 
 /// A replacement that a call's input states.

@@ -147,6 +147,7 @@ impl Payload {
             spawned_subagent: normalize_id(&subagent)
                 .filter(|_| effect == ToolEffect::SpawnsSubagent),
             unrecorded_path: unrecorded_path.map(|path| (*path).to_owned()),
+            directory: convert_path(".").unwrap_or_default(),
             ..ToolCall::default()
         };
         if self.hook_event_name != "PostToolUseFailure" {

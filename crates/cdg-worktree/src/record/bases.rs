@@ -11,6 +11,7 @@ use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
+use super::renames::{is_unrelated, match_renames};
 use super::{Recorder, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
@@ -225,12 +226,18 @@ impl Recorder<'_> {
     }
 
     /// Prepares to record the edits in `changes`: gives a file its own base, if it shows another
-    /// version than the one on record.
-    pub(super) fn select_bases(&mut self, changes: &[FileChange]) -> Result<()> {
+    /// version than the one on record. Returns the paths of those files.
+    pub(super) fn select_bases<'c>(
+        &mut self,
+        changes: &'c [FileChange],
+    ) -> Result<Vec<&'c String>> {
+        let mut paths = Vec::new();
         self.create_deferred_branch()?;
+        let moves = self.find_moves(changes)?;
         for FileChange { path, content } in changes {
             let older_bases = self.state.older_bases.remove(path).unwrap_or_default();
             let base = match content {
+                _ if moves.iter().any(|paths| paths.contains(&path)) => None,
                 Some(content) if self.state.unverified_paths.contains(path) => {
                     self.find_closest_version(path, content)?
                 }
@@ -239,11 +246,43 @@ impl Recorder<'_> {
                 }
                 _ => None,
             };
-            self.state
-                .path_bases
-                .extend(base.map(|base| (path.clone(), base)));
+            if let Some(base) = base {
+                self.state.path_bases.insert(path.clone(), base);
+                paths.push(path);
+            }
         }
-        Ok(())
+        // Both halves of a move must have one base.
+        for [from, to] in moves {
+            if let Some(base) = self.state.path_bases.get(from).cloned() {
+                self.state.path_bases.entry(to.clone()).or_insert(base);
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Lists the old and the new path of each moved file that may not show the directory's base.
+    fn find_moves<'c>(&mut self, changes: &'c [FileChange]) -> Result<Vec<[&'c String; 2]>> {
+        let (state, document) = (&self.state, self.replica.get_document());
+        let has_own_base = |change: &&FileChange| {
+            state.older_bases.contains_key(&change.path)
+                || state.path_bases.contains_key(&change.path)
+        };
+        let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
+        for FileChange { path, content } in changes.iter().filter(has_own_base) {
+            let old = read_content(document, state.get_base(path), path)?;
+            let old = old.filter(|old| content.as_ref().is_none_or(|new| is_unrelated(old, new)));
+            removed.extend(old.map(|old| (path, (path.clone(), old))));
+        }
+        for FileChange { path, content } in changes.iter().filter(|_| !removed.0.is_empty()) {
+            if document.find_file(state.get_base(path), path)?.is_none() {
+                created.extend(content.clone().map(|new| (path, (path.clone(), new))));
+            }
+        }
+        let pairs = match_renames(&Vec::from_iter(&removed.1), &Vec::from_iter(&created.1));
+        Ok(pairs
+            .into_iter()
+            .map(|(from, to)| [removed.0[from], created.0[to]])
+            .collect())
     }
 
     /// Returns the version after the file's base whose content is closest to `saved`, if any is closer.

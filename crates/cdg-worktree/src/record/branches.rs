@@ -116,7 +116,7 @@ impl BranchState {
                     .copied()
                     .collect()
             }
-            Origin::Disk(_) => self.has_edits = true,
+            Origin::Disk(..) => self.has_edits = true,
         }
     }
 }

@@ -10,11 +10,14 @@ use cdg_delta::Origin;
 use cdg_graph::DeltaId;
 
 use super::Cause;
-use super::renames::match_renames;
+use super::renames::{is_unrelated, match_renames};
 use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::error::Result;
+
+/// Shorter content, such as a version number, equals that of another file by coincidence.
+const MIN_REPLACED_FILE_BYTES: usize = 20;
 
 /// One splice. Its ranges count bytes of the file's old and new text.
 #[derive(Clone)]
@@ -125,30 +128,50 @@ pub fn plan_updates(
     base: &[DeltaId],
     changes: &[FileChange],
 ) -> Result<Vec<FileUpdate>> {
-    let (mut removals, mut updates) = (Vec::new(), Vec::new());
+    let mut updates = Vec::new();
     for FileChange { path, content } in changes {
         let new = content.clone().map(|content| (path.clone(), content));
         let update = FileUpdate::read(document, base, path, new)?;
-        match &update.new {
-            new if *new == update.old => {}
-            Some(_) => updates.push(update),
-            None => removals.push(update),
+        updates.extend((update.new != update.old).then_some(update));
+    }
+    // A file with unrelated content may have taken the path of one that moved or was overwritten.
+    let (mut sources, mut targets) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
+    for (index, FileUpdate { old, new, .. }) in updates.iter().enumerate() {
+        if updates.len() > 1
+            && old
+                .as_ref()
+                .zip(new.as_ref())
+                .is_none_or(|(old, new)| is_unrelated(&old.1, &new.1))
+        {
+            let is_movable = |file: &&(String, FileContent)| {
+                old.is_none() || new.is_none() || file.1.bytes.len() >= MIN_REPLACED_FILE_BYTES
+            };
+            sources.extend(old.as_ref().filter(is_movable).map(|old| (index, old)));
+            targets.extend(new.as_ref().filter(is_movable).map(|new| (index, new)));
         }
     }
-    let mut creations: Vec<_> = updates
-        .iter_mut()
-        .filter(|update| update.old.is_none())
-        .collect();
-    let pairs = match_renames(
-        &Vec::from_iter(removals.iter().filter_map(|update| update.old.as_ref())),
-        &Vec::from_iter(creations.iter().filter_map(|update| update.new.as_ref())),
+    let (pairs, source_indexes, target_indexes): (_, Vec<usize>, Vec<usize>) =
+        (match_renames(&sources.1, &targets.1), sources.0, targets.0);
+    let take_old_file = |update: &mut FileUpdate| FileUpdate {
+        old: update.old.take(),
+        new: None,
+        was_blob: std::mem::take(&mut update.was_blob),
+        cause: None,
+        hunks: None,
+    };
+    let moved_files = Vec::from_iter(
+        pairs
+            .iter()
+            .map(|(source, _)| take_old_file(&mut updates[source_indexes[*source]])),
     );
-    for (removal_index, creation_index) in pairs {
-        creations[creation_index].old = removals[removal_index].old.take();
-        creations[creation_index].was_blob = removals[removal_index].was_blob;
+    for ((_, target), moved) in pairs.into_iter().zip(moved_files) {
+        let update = &mut updates[target_indexes[target]];
+        let overwritten = take_old_file(update);
+        (update.old, update.was_blob) = (moved.old, moved.was_blob);
+        updates.push(overwritten);
     }
-    removals.retain(|update| update.old.is_some());
-    updates.append(&mut removals);
+    updates.retain(|update| update.old != update.new);
+    updates.sort_by_key(|update| update.new.is_none());
     Ok(updates)
 }
 

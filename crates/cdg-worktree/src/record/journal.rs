@@ -130,7 +130,7 @@ impl Recorder<'_> {
             path: swap.path.clone(),
             content: Some(content),
         };
-        let origin = Origin::Disk(&self.create_attribution(get_time_ms()));
+        let origin = Origin::Disk(&self.create_attribution(get_time_ms()), &BTreeMap::new());
         self.record_group(
             BaseKind::Displaced(swap.id),
             base,

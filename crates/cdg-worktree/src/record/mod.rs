@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
-use cdg_delta::GitRecord;
+use cdg_delta::{BlobId, GitRecord};
 use cdg_graph::Frontier;
 
 pub use branches::{
@@ -33,6 +33,7 @@ pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use files::{FileUpdate, list_suffixed_paths, read_content, write_updates};
 pub use journal::BatchFilter;
+pub use sessions::PendingInputs;
 
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
@@ -67,7 +68,8 @@ impl Timeouts {
 /// What explains the files of one spool entry.
 enum Origin<'a> {
     Git(&'a GitRecord),
-    Disk(&'a Attribution),
+    /// With the hash that each file had on disk when it showed its base, where that is known.
+    Disk(&'a Attribution, &'a BTreeMap<String, BlobId>),
 }
 
 /// Which base version in [`RecorderState`] a group of changes advances.
@@ -170,7 +172,10 @@ impl<'a> Recorder<'a> {
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
             Observation::Git(change) => self.record_git_change(entry, change)?,
-            Observation::Changes { precedes_hook } => {
+            Observation::Changes {
+                precedes_hook,
+                old_blobs,
+            } => {
                 if age_ms < timeouts.open_call_ms {
                     let paths = self
                         .capture
@@ -182,8 +187,15 @@ impl<'a> Recorder<'a> {
                 }
                 let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 let changes = self.capture.get_database().read_changes(entry.sequence)?;
-                self.select_bases(&changes)?;
-                self.record_changes(changes, &Origin::Disk(&attribution), entry.time_ms)?;
+                let mut old_blobs = old_blobs.clone();
+                for path in self.select_bases(&changes)? {
+                    old_blobs.remove(path);
+                }
+                self.record_changes(
+                    changes,
+                    &Origin::Disk(&attribution, &old_blobs),
+                    entry.time_ms,
+                )?;
                 self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
             }
         }
@@ -217,6 +229,7 @@ impl<'a> Recorder<'a> {
         kind: BaseKind,
         base: &Frontier,
         changes: &[FileChange],
+        origin: &Origin<'_>,
     ) -> Result<Vec<FileUpdate>> {
         let document = self.replica.get_document();
         // A file that a checkout has not updated can be older than any redaction.
@@ -227,7 +240,12 @@ impl<'a> Recorder<'a> {
         if document.get_redaction_count() == applied_count {
             return files::plan_updates(document, base, changes);
         }
-        let (masked, refused_paths) = redactions::mask_redacted_text(document, base, changes)?;
+        let old_blobs = match origin {
+            Origin::Disk(_, old_blobs) => old_blobs,
+            Origin::Git(_) => &BTreeMap::new(),
+        };
+        let (masked, refused_paths) =
+            redactions::mask_redacted_text(document, base, changes, old_blobs)?;
         self.report_refusals(&Vec::from_iter(
             refused_paths
                 .into_iter()
@@ -245,11 +263,11 @@ impl<'a> Recorder<'a> {
         origin: &Origin<'_>,
         time_ms: u64,
     ) -> Result<()> {
-        let mut updates = self.plan_group(kind, &base, changes)?;
+        let mut updates = self.plan_group(kind, &base, changes, origin)?;
         if updates.is_empty() {
             return Ok(());
         }
-        if let Origin::Disk(attribution) = origin {
+        if let Origin::Disk(attribution, _) = origin {
             attribution.assign_causes(&mut updates);
         }
         let group = ChangeGroup {

@@ -1,30 +1,44 @@
 //! Keeps redacted text that is still on disk from being recorded again.
 //!
-//! The store no longer knows the text, only its length and its surroundings. Before a changed file
-//! is recorded, the placeholders of its base version are therefore aligned with it: first by whole
-//! lines, which finds them in renamed, copied and reordered files, and then through a diff.
+//! The store no longer knows the text, only its length and its surroundings. A part of a changed file
+//! is that text if, in place of the placeholders, it gives the hash that the file last had on disk.
+//! Where that does not decide, the placeholders of the base version are aligned with the file: first
+//! by whole lines, which finds them in renamed, copied and reordered files, and then through a diff.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cdg_client::Document;
-use cdg_delta::REDACTION_PLACEHOLDER;
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use cdg_graph::DeltaId;
 
 use super::read_content;
 use super::renames::match_renames;
 use crate::diff::diff_text;
 use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
 use crate::error::Result;
 
 /// A longer redacted text is more than a token, and may have been edited within.
 const MAX_TOKEN_LENGTH: usize = 256;
+/// Bounds the search for one file's redacted text to about a second.
+const MAX_HASHED_BYTES: usize = 1 << 30;
 
 /// The scalars of a text file, or the bytes of a binary file as if it were Latin-1.
 fn decode_content(bytes: &[u8], is_text: bool) -> Vec<char> {
     match str::from_utf8(bytes) {
         Ok(text) if is_text => text.chars().collect(),
         _ => bytes.iter().map(|&byte| byte.into()).collect(),
+    }
+}
+
+fn encode_content(characters: &[char], is_text: bool) -> Vec<u8> {
+    match is_text {
+        true => String::from_iter(characters).into(),
+        false => characters
+            .iter()
+            .map(|&character| character as u8)
+            .collect(),
     }
 }
 
@@ -37,13 +51,7 @@ fn edit_content<T>(
     let is_text = is_text && str::from_utf8(&content.bytes).is_ok();
     let mut characters = decode_content(&content.bytes, is_text);
     let result = mask(&mut characters);
-    content.bytes = match is_text {
-        true => String::from_iter(characters).into(),
-        false => characters
-            .into_iter()
-            .map(|character| character as u8)
-            .collect(),
-    };
+    content.bytes = encode_content(&characters, is_text).into();
     result
 }
 
@@ -100,11 +108,97 @@ impl RedactedFile {
             .map(|content| Self::new(content, entry.blob.is_none(), &ranges)))
     }
 
+    fn is_token(&self, range: &Range<usize>) -> bool {
+        range.len() <= MAX_TOKEN_LENGTH && range.len() < self.characters.len()
+    }
+
     fn is_redacted(&self, offset: usize) -> bool {
         let index = self.ranges.partition_point(|range| range.end <= offset);
         self.ranges
             .get(index)
             .is_some_and(|range| range.contains(&offset))
+    }
+
+    /// Masks exactly the redacted text in `changes`, given the hash `old_blob` of this file before the
+    /// redaction. Returns `false` if that text may be in them, although it was not found.
+    fn mask_verified_text(&self, old_blob: BlobId, changes: &mut [FileChange]) -> bool {
+        let length = self.ranges[0].len();
+        let is_placeholder = |window: &[char]| {
+            window
+                .iter()
+                .all(|&character| character == REDACTION_PLACEHOLDER)
+        };
+        // A copy that was masked when it was recorded is in no range.
+        let has_masked_copy = || {
+            self.characters
+                .windows(length)
+                .enumerate()
+                .any(|(offset, window)| !self.is_redacted(offset) && is_placeholder(window))
+        };
+        if !self.is_token(&self.ranges[0])
+            || has_masked_copy()
+            || self.ranges.iter().any(|range| range.len() != length)
+            || [
+                BlobId::compute(&self.content.bytes),
+                IndexEntry::UNREAD.blob,
+            ]
+            .contains(&old_blob)
+        {
+            return false;
+        }
+        let contents = changes.iter().filter_map(|change| change.content.as_ref());
+        let texts =
+            Vec::from_iter(contents.map(|content| decode_content(&content.bytes, self.is_text)));
+        let is_line_end = |character: &char| *character == '\n';
+        let (old_lines, mut candidates) = (
+            BTreeSet::from_iter(self.characters.split_inclusive(is_line_end)),
+            Vec::new(),
+        );
+        for text in &texts {
+            let mut start = 0;
+            for line in text.split_inclusive(is_line_end) {
+                if !old_lines.contains(line) {
+                    candidates.extend(text[start..].windows(length).take(line.len()));
+                }
+                start += line.len();
+                if candidates.len() * self.content.bytes.len().max(1024) > MAX_HASHED_BYTES {
+                    return false;
+                }
+            }
+        }
+        let gap_ends = self
+            .ranges
+            .iter()
+            .map(|range| range.start)
+            .chain([self.characters.len()]);
+        let gap_starts = [0]
+            .into_iter()
+            .chain(self.ranges.iter().map(|range| range.end));
+        let gaps = Vec::from_iter(
+            gap_starts
+                .zip(gap_ends)
+                .map(|(start, end)| encode_content(&self.characters[start..end], self.is_text)),
+        );
+        let is_secret = |candidate: &&[char]| {
+            BlobId::compute(&gaps.join(&encode_content(candidate, self.is_text)[..])) == old_blob
+        };
+        let Some(secret) = candidates.into_iter().find(is_secret) else {
+            // Several ranges may hold different texts.
+            return self.ranges.len() == 1;
+        };
+        for content in changes
+            .iter_mut()
+            .filter_map(|change| change.content.as_mut())
+        {
+            edit_content(content, self.is_text, |text| {
+                for end in length..=text.len() {
+                    if text[end - length..end] == *secret {
+                        mask_characters(&mut text[end - length..end]);
+                    }
+                }
+            });
+        }
+        true
     }
 
     /// Masks each changed line of `new` that equals a redacted line, apart from the placeholders.
@@ -185,8 +279,7 @@ impl RedactedFile {
             let end = new
                 .len()
                 .min(last_new.end + range.end.saturating_sub(last_old.end));
-            let is_token = range.len() <= MAX_TOKEN_LENGTH && range.len() < self.characters.len();
-            mask_replacement(&mut new[start..end], range.len(), is_token)
+            mask_replacement(&mut new[start..end], range.len(), self.is_token(range))
         })
     }
 }
@@ -231,6 +324,7 @@ pub fn mask_redacted_text(
     document: &mut Document,
     base: &[DeltaId],
     changes: &[FileChange],
+    old_blobs: &BTreeMap<String, BlobId>,
 ) -> Result<(Vec<FileChange>, Vec<String>)> {
     let mut paths = BTreeSet::from_iter(
         document
@@ -244,6 +338,11 @@ pub fn mask_redacted_text(
         files.extend(RedactedFile::load(document, base, &path)?.map(|file| (path, file)));
     }
     let mut changes = changes.to_vec();
+    files.retain(|path, file| {
+        old_blobs
+            .get(path)
+            .is_none_or(|blob| !file.mask_verified_text(*blob, &mut changes))
+    });
     let (mut removed, mut created) = (Vec::new(), Vec::new());
     for FileChange { path, content } in changes.iter_mut().filter(|_| !files.is_empty()) {
         let Some(content) = content else {

@@ -26,11 +26,28 @@ pub fn match_renames(removed: &[&NamedFile], created: &[&NamedFile]) -> Vec<(usi
         created: created.iter().copied().map(Some).collect(),
         pairs: Vec::new(),
     };
-    matcher.match_equal_keys(|(path, _)| Some(fold_name(path)));
+    let created_paths = FxHashSet::from_iter(created.iter().map(|(path, _)| path));
+    let reused_paths = FxHashSet::from_iter(
+        removed
+            .iter()
+            .map(|(path, _)| path)
+            .filter(|path| created_paths.contains(path)),
+    );
+    matcher.match_equal_keys(|(path, _)| (!reused_paths.contains(path)).then(|| fold_name(path)));
     matcher.match_equal_keys(|(path, content)| Some((split_path(path).1, &content.bytes)));
     matcher.match_equal_keys(|(_, content)| Some(&content.bytes).filter(|bytes| !bytes.is_empty()));
     matcher.match_similar_lines();
     matcher.pairs
+}
+
+/// Returns whether the lines that both have are at most a tenth of the shorter content.
+pub fn is_unrelated(old: &FileContent, new: &FileContent) -> bool {
+    let (old_lines, new_lines) = (list_content_lines(old), list_content_lines(new));
+    let shared_size: usize = new_lines
+        .intersection(&old_lines)
+        .map(|line| line.len())
+        .sum();
+    10 * shared_size <= new.bytes.len().min(old.bytes.len())
 }
 
 /// A file becomes `None` when it is paired.
@@ -106,9 +123,12 @@ impl<'a> Matcher<'a> {
 }
 
 fn list_distinct_lines(file: Option<&NamedFile>) -> FxHashSet<&str> {
-    let text = file
-        .and_then(|(_, content)| content.as_text())
-        .unwrap_or_default();
+    file.map(|(_, content)| list_content_lines(content))
+        .unwrap_or_default()
+}
+
+fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {
+    let text = content.as_text().unwrap_or_default();
     text.lines()
         .map(str::trim)
         .filter(|line| !line.is_empty())

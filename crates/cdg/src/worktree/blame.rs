@@ -10,7 +10,7 @@ use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
-use cdg_worktree::{OtherThreads, TracedSpan, Worktree};
+use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree};
 use serde::Serialize;
 use serde_json::json;
 
@@ -84,6 +84,7 @@ struct TracedText {
 struct Threads {
     worktree: Worktree,
     others: OtherThreads,
+    inputs: Arc<PendingInputs>,
 }
 
 pub fn run_blame(arguments: BlameArguments) -> Result<()> {
@@ -91,6 +92,7 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     let location = Location::parse(&worktree, &arguments.location)?;
     let (version, text) = location.read_text(&mut worktree, arguments.revision.as_deref())?;
     let mut threads = Threads {
+        inputs: worktree.list_pending_inputs()?.into(),
         others: OtherThreads::new(worktree.get_layout()),
         worktree,
     };
@@ -116,6 +118,7 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     let moved_by = is_moved.then(|| {
         load_cause(
             threads.worktree.get_document(),
+            &threads.inputs,
             insertion.delta,
             insertion.message,
         )
@@ -196,10 +199,11 @@ impl Threads {
 
     fn load_origin(&mut self, span: &TracedSpan) -> Result<CauseView> {
         let (origin, certainty) = (&span.origin, span.origin.certainty);
+        let inputs = self.inputs.clone();
         Ok(match self.open_document(span.get_thread())? {
             Some(document) => CauseView {
                 certainty,
-                ..load_cause(document, origin.character.delta, origin.message)?
+                ..load_cause(document, &inputs, origin.character.delta, origin.message)?
             },
             None => CauseView {
                 thread: span.get_thread().clone(),
@@ -213,7 +217,12 @@ impl Threads {
     }
 }
 
-fn load_cause(document: &mut Document, delta: DeltaId, message: DeltaId) -> Result<CauseView> {
+fn load_cause(
+    document: &mut Document,
+    inputs: &PendingInputs,
+    delta: DeltaId,
+    message: DeltaId,
+) -> Result<CauseView> {
     let header = document.get_run_header(delta)?;
     let mut candidates = Vec::new();
     for candidate in header
@@ -222,7 +231,7 @@ fn load_cause(document: &mut Document, delta: DeltaId, message: DeltaId) -> Resu
         .flat_map(|attribution| &attribution.candidates)
     {
         candidates.extend(
-            MessageView::read_chain(document, *candidate)?
+            MessageView::read_chain(document, inputs, *candidate)?
                 .into_iter()
                 .next(),
         );
@@ -232,9 +241,15 @@ fn load_cause(document: &mut Document, delta: DeltaId, message: DeltaId) -> Resu
         authorship: Authorship::read(document.get_source(), delta, header.author)?,
         certainty: header.certainty,
         time: Some(header.time_ms),
-        messages: MessageView::read_chain(document, message)?,
+        messages: MessageView::read_chain(document, inputs, message)?,
         candidates,
     })
+}
+
+/// Returns a suffix, which is empty for an exact cause.
+pub fn format_certainty(certainty: Certainty) -> String {
+    describe_certainty(certainty)
+        .map_or_else(String::new, |certainty| format!(" ({certainty} cause)"))
 }
 
 fn describe_certainty(certainty: Certainty) -> Option<&'static str> {
@@ -345,13 +360,11 @@ fn print_file_blame(
         .collect::<Result<Vec<_>>>()?;
     let labels = Vec::from_iter(lines.iter().map(|line| {
         let number = numbers[&line.message];
-        let marker =
-            describe_certainty(line.certainty).map(|certainty| format!(" ({certainty} cause)"));
         let label = format!("[{number}] {}", causes[number - 1].authorship);
         format!(
             "{}{}",
             truncate_text(&label, 40),
-            marker.unwrap_or_default()
+            format_certainty(line.certainty)
         )
     }));
     format.print_result(&(), |printer| {
@@ -383,6 +396,7 @@ fn describe_spans(
     spans: &[TracedSpan],
     numbers: &HashMap<DeltaId, usize>,
 ) -> Result<serde_json::Value> {
+    let inputs = threads.inputs.clone();
     let (mut views, mut descriptions) = (HashMap::new(), Vec::new());
     for span @ TracedSpan {
         offset,
@@ -393,7 +407,7 @@ fn describe_spans(
         if !views.contains_key(&origin.message)
             && let Some(document) = threads.open_document(span.get_thread())?
         {
-            let chain = MessageView::read_chain(document, origin.message)?;
+            let chain = MessageView::read_chain(document, &inputs, origin.message)?;
             views.extend(chain.into_iter().map(|view| (view.message, view)));
         }
         descriptions.push(json!({

@@ -1,15 +1,17 @@
 //! `cdg log`: the messages, with the files that each changed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
+use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 use cdg_worktree::Worktree;
 use serde::Serialize;
 
 use super::arguments::split_revisions;
+use super::blame::format_certainty;
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style, format_count};
 
@@ -47,7 +49,9 @@ pub struct LogArguments {
 struct LogEntry {
     #[serde(flatten)]
     message: MessageView,
-    paths: BTreeSet<Arc<str>>,
+    paths: Vec<Arc<str>>,
+    /// The lowest certainty of the message's changes to each file.
+    certainties: BTreeMap<Arc<str>, Certainty>,
 }
 
 pub fn run_log(arguments: LogArguments) -> Result<()> {
@@ -73,7 +77,7 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
             .get_document()
             .list_changed_paths(&version, is_selected)?;
         paths_by_cause.retain(|_, paths| {
-            paths.retain(|path| filter.matches_path(path));
+            paths.retain(|path, _| filter.matches_path(path));
             !paths.is_empty()
         });
         Ok(paths_by_cause)
@@ -115,11 +119,13 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
         Some(paths) => paths,
         None => list_paths(&mut worktree, Some(messages.iter().copied().collect()))?,
     };
-    let mut entries = Vec::new();
+    let (mut entries, inputs) = (Vec::new(), worktree.list_pending_inputs()?);
     for id in messages {
+        let certainties = paths_by_cause.remove(&id).unwrap_or_default();
         entries.push(LogEntry {
-            message: MessageView::load(&mut worktree, id)?,
-            paths: paths_by_cause.remove(&id).unwrap_or_default(),
+            message: MessageView::load(worktree.get_document(), &inputs, id)?,
+            paths: certainties.keys().cloned().collect(),
+            certainties,
         });
     }
     if arguments.reverse {
@@ -128,14 +134,27 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
     arguments
         .format
         .print_result(&HashMap::from([("messages", &entries)]), |printer| {
-            for LogEntry { message, paths } in &entries {
+            for LogEntry {
+                message,
+                paths,
+                certainties,
+            } in &entries
+            {
                 if arguments.oneline {
-                    printer.print_line(message.format_summary())?;
+                    let certainty = certainties
+                        .values()
+                        .copied()
+                        .max()
+                        .unwrap_or(Certainty::Exact);
+                    printer.print_line(message.format_summary() + &format_certainty(certainty))?;
                     continue;
                 }
                 message.print_block(printer, false)?;
-                for path in paths.iter().take(MAX_PRINTED_PATH_COUNT) {
-                    printer.print_styled(Style::Cyan, format!("  changed {path}"))?;
+                for (path, &certainty) in certainties.iter().take(MAX_PRINTED_PATH_COUNT) {
+                    printer.print_styled(
+                        Style::Cyan,
+                        format!("  changed {path}{}", format_certainty(certainty)),
+                    )?;
                 }
                 if paths.len() > MAX_PRINTED_PATH_COUNT {
                     let count = format_count(paths.len() - MAX_PRINTED_PATH_COUNT, "more file");

@@ -7,7 +7,7 @@ use cdg_client::{Authorship, Document, Store};
 use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
-use cdg_worktree::Worktree;
+use cdg_worktree::{PendingInputs, Worktree};
 use serde::Serialize;
 
 use super::output::{Printer, Style, format_count, format_time, truncate_text};
@@ -28,25 +28,33 @@ pub struct MessageView {
 }
 
 impl MessageView {
-    pub fn load(worktree: &mut Worktree, message: DeltaId) -> Result<Self> {
-        let message = worktree.get_document().get_message(message)?;
-        Self::new(worktree.get_store(), message)
+    pub fn load(document: &mut Document, inputs: &PendingInputs, message: DeltaId) -> Result<Self> {
+        let message = document.get_message(message)?;
+        Self::new(document.get_source(), inputs, message)
     }
 
     /// Loads `message`, and then its parents up to the prompt.
     pub fn load_chain(worktree: &mut Worktree, message: DeltaId) -> Result<Vec<Self>> {
-        Self::read_chain(worktree.get_document(), message)
+        let inputs = worktree.list_pending_inputs()?;
+        Self::read_chain(worktree.get_document(), &inputs, message)
     }
 
-    pub fn read_chain(document: &mut Document, message: DeltaId) -> Result<Vec<Self>> {
+    pub fn read_chain(
+        document: &mut Document,
+        inputs: &PendingInputs,
+        message: DeltaId,
+    ) -> Result<Vec<Self>> {
         let chain = document.list_message_chain(message)?;
         chain
             .into_iter()
-            .map(|message| Self::new(document.get_source(), message))
+            .map(|message| Self::new(document.get_source(), inputs, message))
             .collect()
     }
 
-    fn new(store: &Store, message: Message) -> Result<Self> {
+    fn new(store: &Store, inputs: &PendingInputs, mut message: Message) -> Result<Self> {
+        message
+            .text
+            .extend(inputs.get(&message.message).map(String::as_str));
         let Message {
             message,
             role,

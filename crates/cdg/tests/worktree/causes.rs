@@ -1,5 +1,7 @@
 //! The evidence that decides a change's cause, and whether a call's input is recorded.
 
+use std::io::Write;
+
 use serde_json::{Value, json};
 
 use crate::fixture::{Agent, Checkout};
@@ -233,12 +235,102 @@ fn any_shell_call_that_writes_an_ignored_or_filtered_file_is_withheld() {
 }
 
 #[test]
-fn a_background_command_that_later_writes_an_ignored_file_is_erased() {
+fn a_shell_call_is_withheld_whatever_the_state_of_the_ignored_file() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file(".gitignore", "*.local\n/modules/\n/scratch/\n");
+    checkout.write_file("source/main.py", "");
+    checkout.commit_all();
+    (0..600).for_each(|index| checkout.write_file(&format!("modules/{index}"), ""));
+    checkout.write_file("modules/a/b/settings", "");
+    checkout.init_thread();
+    let agent = checkout.start_agent("claude");
+    for (index, command) in [
+        r"printf '\0swordfish' | dd of=binary.loc''al",
+        "echo swordfish | dd of=$(echo mod*/*/*/*)",
+        "echo swordfish | dd of=removed.local; rm removed.local",
+        "cd source; echo swordfish | dd of=removed.local; rm removed.local",
+        "mkdir scratch; echo swordfish | dd of=scratch/key; rm -r scratch",
+    ]
+    .iter()
+    .enumerate()
+    {
+        agent.run_shell(&index.to_string(), command);
+        assert!(!checkout.has_message_with("swordfish"), "{command}");
+    }
+    let call = agent.with_shell("open", "serve swordfish");
+    call.send_event("PreToolUse");
+    let mut log = std::fs::File::create(checkout.root.join("server.local")).unwrap();
+    call.send_event("PostToolUse");
+    agent
+        .with_shell("append", "send swordfish")
+        .run_call(|| writeln!(log, "swordfish").unwrap());
+    assert!(!checkout.has_message_with("swordfish"));
+    agent
+        .with_shell("unrelated", "echo visible")
+        .run_call(|| writeln!(log, "request").unwrap());
+    assert!(checkout.has_message_with("echo visible"));
+}
+
+#[test]
+fn the_input_of_a_running_command_is_shown_locally_and_recorded_when_it_ends() {
+    for writes_ignored_file in [false, true] {
+        let checkout = Checkout::create_thread();
+        let is_recorded = || {
+            !checkout
+                .open_replica()
+                .read()
+                .unwrap()
+                .locate_text("swordfish")
+                .unwrap()
+                .is_empty()
+        };
+        let agent = checkout.start_agent("claude");
+        start_background_command(&agent, "configure swordfish");
+        checkout.append_text("tax.py", "generated\n");
+        checkout.assert_cause("tax.py:5:1", "inferred", "configure swordfish");
+        assert!(checkout.has_message_with("configure swordfish") && !is_recorded());
+        if writes_ignored_file {
+            checkout.write_file(".env", "KEY=c3dvcmRmaXNo\n");
+        }
+        agent.submit_prompt(END_NOTIFICATION);
+        assert_eq!(
+            [is_recorded(), checkout.has_message_with("swordfish")],
+            [!writes_ignored_file; 2]
+        );
+    }
+}
+
+#[test]
+fn log_and_show_mark_certainty_and_follow_a_late_parent() {
     let checkout = Checkout::create_thread();
     let agent = checkout.start_agent("claude");
-    start_background_command(&agent, "configure swordfish");
-    assert!(checkout.has_message_with("configure swordfish"));
-    checkout.write_file(".env", "KEY=swordfish\n");
-    agent.submit_prompt(END_NOTIFICATION);
-    assert!(!checkout.has_message_with("swordfish"));
+    agent.submit_prompt("Add a footer");
+    agent.run_shell("t1", "echo footer >> tax.py");
+    checkout.write_file("typed.txt", "text\n");
+    let log = checkout.run_cdg("log");
+    assert!(
+        log.contains("changed tax.py (inferred cause)")
+            && log.contains("changed typed.txt (unknown cause)"),
+        "{log}"
+    );
+    assert!(
+        checkout
+            .run_cdg("log --oneline")
+            .contains("tax.py (inferred cause)")
+    );
+
+    write_transcript(
+        &checkout,
+        "session.jsonl",
+        &create_claude_reply("Adding it.", "t1"),
+    );
+    let [call, reply] = ["Bash", "Adding"]
+        .map(|text| checkout.run_json(&format!("log --grep {text}"))["messages"][0].take());
+    assert_eq!(call["certainties"], json!({ "tax.py": "inferred" }));
+    assert_eq!(call["parent"], reply["message"]);
+    let shown = checkout.run_cdg(&format!("show {}", reply["message"].as_str().unwrap()));
+    assert!(
+        shown.contains("the cause is inferred") && shown.contains("+footer"),
+        "{shown}"
+    );
 }

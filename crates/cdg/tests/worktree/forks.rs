@@ -213,3 +213,42 @@ fn a_fork_can_be_moved_and_a_copy_of_it_is_a_guest() {
     checkout.run_cdg("merge ../moved");
     assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
 }
+
+#[test]
+fn a_concurrent_edit_follows_a_rename_whose_old_path_is_reused() {
+    for script in [
+        "mv tax.py old.py; echo 'import old' > tax.py",
+        "mv tax.py swap; mv old.py tax.py; mv swap old.py",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("old.py", "an unrelated earlier module\n");
+        checkout
+            .create_fork("fork")
+            .replace_text("tax.py", "7", "9");
+        checkout.run_shell(script);
+        let expected = checkout.read_file("tax.py");
+        checkout.run_cdg("merge fork");
+        assert_eq!(
+            checkout.read_file("old.py"),
+            crate::fixture::TAX_SOURCE.replace('7', "9")
+        );
+        assert_eq!(checkout.read_file("tax.py"), expected);
+    }
+}
+
+#[test]
+fn a_line_inserted_among_concurrently_replaced_lines_stays_whole() {
+    for replacement in ["unrelated text", "first changed"] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("notes", "first line\nsecond entry\n");
+        checkout
+            .create_fork("fork")
+            .write_file("notes", "before\nfirst line\nbetween\nsecond entry\n");
+        checkout.write_file("notes", format!("{replacement}\n"));
+        checkout.run_failing("merge fork");
+        assert_eq!(
+            checkout.run_shell("sort notes"),
+            format!("before\nbetween\n{replacement}\n")
+        );
+    }
+}

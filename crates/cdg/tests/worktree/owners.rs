@@ -365,3 +365,55 @@ fn a_save_of_older_text_keeps_a_remote_change_but_a_revision_or_deletion_of_it_s
         );
     }
 }
+
+#[test]
+fn cleaning_some_untracked_files_leaves_the_other_checkout_unchanged() {
+    let (_cluster, origin) = create_origin();
+    for is_agent in [false, true] {
+        let checkouts = create_pair(&origin, &is_agent.to_string());
+        checkouts[1].write_file("kept.txt", "text\n");
+        sync_all(&checkouts);
+        match is_agent {
+            true => checkouts[1]
+                .start_agent("claude")
+                .run_shell("t1", "git status; git clean -f new.py"),
+            false => drop(checkouts[1].run_git("clean -f new.py")),
+        }
+        sync_all(&checkouts);
+        assert_eq!(checkouts[0].read_file("new.py"), "pass\n");
+    }
+}
+
+#[test]
+fn concurrent_pulls_leave_each_checkout_with_one_copy_and_its_own_edit() {
+    let (_cluster, upstream) = start_host();
+    let checkouts = ["first", "second", "third"].map(|name| upstream.clone_repository(name, ""));
+    checkouts
+        .iter()
+        .for_each(|checkout| drop(checkout.init_thread()));
+    upstream.replace_text("tax.py", "\n", "\nLIMIT = 1\n");
+    upstream.write_file("image.bin", [0xff, 0]);
+    upstream.commit_all();
+    for (checkout, limit) in checkouts.iter().zip(2..) {
+        checkout.run_git("pull -q");
+        checkout.start_agent("claude").run_edit(
+            &format!("t{limit}"),
+            "tax.py",
+            "= 1",
+            &format!("= {limit}"),
+        );
+    }
+    sync_all(&checkouts);
+    for (checkout, limit) in checkouts.iter().zip(2..) {
+        assert_eq!(
+            checkout.read_file("tax.py"),
+            upstream
+                .read_file("tax.py")
+                .replace("= 1", &format!("= {limit}"))
+        );
+        assert_eq!(checkout.run_git("status --porcelain"), " M tax.py\n");
+        assert_eq!(checkout.list_causes("tax.py:2:9"), ["tool: Edit"]);
+        assert_eq!(checkout.run_cdg("conflicts"), "");
+        assert_eq!(checkout.run_json("status")["unacknowledged_count"], 0);
+    }
+}

@@ -49,8 +49,12 @@ fn ignored_files_stay_out_after_checking_out_a_commit_from_before_the_rule() {
     );
     checkout.write_file("keys/other", "sibling of a forced file");
     assert_not_stored(&checkout, "sibling of a forced file");
+    for path in ["config/new/local.ini", "new/secrets.yaml"] {
+        checkout.write_file(path, "later file");
+    }
+    assert_not_stored(&checkout, "later file");
     // The other two files predate the second thread.
-    let expected = json!(["keys/other"]);
+    let expected = json!(["config/new/local.ini", "keys/other", "new/secrets.yaml"]);
     assert_eq!(
         checkout.run_json("add --reset-ignore-rules")["paths"],
         expected
@@ -197,4 +201,81 @@ fn symlinked_directories_and_nested_repositories_are_not_read() {
     checkout.run_git("init -q nested");
     checkout.write_file("nested/file", SECRET);
     assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn a_secret_that_is_replaced_before_its_redaction_reaches_the_disk_keeps_the_replacement() {
+    for replacement in [
+        "another-valid-passkey",
+        "a-slightly-longer-passphrase",
+        "SECRET2",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 1\n"));
+        let store = checkout.run_json("status")["store"].take();
+        checkout.run_cdg(&format!(
+            "redact --thread-only --store {} --text {SECRET}",
+            store.as_str().unwrap()
+        ));
+        checkout.replace_text("config.py", SECRET, &replacement.replace("SECRET", SECRET));
+        checkout.replace_text("tax.py", "7", SECRET);
+        checkout.run_cdg("merge main");
+        let expected =
+            format!("KEY = {replacement}\nPORT = 1\n").replace("SECRET", &"*".repeat(SECRET.len()));
+        assert_eq!(checkout.read_file("config.py"), expected);
+        assert_eq!(checkout.run_cdg("show HEAD:config.py"), expected);
+        assert_not_stored(&checkout, SECRET);
+    }
+}
+
+#[test]
+fn redaction_erases_the_input_of_running_calls() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    let calls = [
+        agent.with_shell("t1", &format!("deploy {SECRET}")),
+        agent.with_edit(
+            "t2",
+            "tax.py",
+            "7",
+            &format!("{SECRET}{}", " ".repeat(2 << 20)),
+        ),
+    ];
+    for call in &calls {
+        call.send_event("PreToolUse");
+        let report = checkout.run_json(&format!("redact --thread-only --text {SECRET}"));
+        assert_eq!(report["running_call_count"], 1);
+        assert_not_stored(&checkout, SECRET);
+    }
+    calls[0].send_event("PostToolUse");
+    assert!(checkout.run_cdg("log").contains("deploy ***"));
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn an_edit_that_cannot_be_told_from_redacted_text_stays_on_disk_with_a_warning() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("config.py", format!("KEY = {SECRET}\nPIN = 834921\n"));
+    let store = checkout.run_json("status")["store"].take();
+    for text in [SECRET, "834921"] {
+        checkout.run_cdg(&format!(
+            "redact --thread-only --store {} --text {text}",
+            store.as_str().unwrap()
+        ));
+    }
+    let edited = format!("KEY = {SECRET}2\n");
+    checkout.write_file("config.py", &edited);
+    for _ in 0..2 {
+        checkout.run_cdg("merge main");
+    }
+    assert_eq!(checkout.read_file("config.py"), edited);
+    assert_not_stored(&checkout, SECRET);
+    assert!(checkout.run_cdg("status").contains("held redacted text"));
+
+    checkout.remove_file("config.py");
+    checkout.run_cdg("merge main");
+    assert_eq!(
+        checkout.read_file("config.py"),
+        format!("KEY = {}\nPIN = ******\n", "*".repeat(SECRET.len()))
+    );
 }

@@ -20,7 +20,8 @@ pub enum Execution {
     Confirmed,
     /// It is running, or waiting for the user's permission.
     Open,
-    /// It has no closing hook: it was denied, interrupted or left running.
+    /// It has no closing hook: it was denied, interrupted or left running. Or it is a
+    /// shell call that ended before the scan.
     Doubtful,
     /// An edit call that had ended. The agent's other hooks may have been running.
     Finished,
@@ -63,6 +64,10 @@ fn follow_call<'a>(
             has_completed: false,
             ..
         } => Execution::Doubtful,
+        // The scan after its end has also found later changes.
+        CallPhase::Unscanned { .. } if open.call.effect == ToolEffect::WritesAnyPath => {
+            Execution::Doubtful
+        }
         CallPhase::Background | CallPhase::Unscanned { .. } => Execution::Confirmed,
         CallPhase::Finishing { .. } => Execution::Finished,
     };
@@ -85,19 +90,17 @@ impl Recorder<'_> {
     }
 
     pub(super) fn list_candidates(
-        &mut self,
+        &self,
         entry: &SpoolEntry,
         later: &[SpoolEntry],
     ) -> Result<Vec<Candidate>> {
         let mut candidates = Vec::new();
-        for open in self.state.sessions.open_calls.clone() {
+        for open in &self.state.sessions.open_calls {
             if open.call.effect == ToolEffect::SpawnsSubagent || open.is_expired(entry.time_ms) {
                 continue;
             }
-            let (execution, paths) = follow_call(&open, entry.time_ms, later);
-            if open.find_end(later).is_none() {
-                self.publish_input(&open, entry.time_ms)?;
-            }
+            let (execution, paths) = follow_call(open, entry.time_ms, later);
+
             candidates.push(Candidate {
                 message: open.message,
                 agent: open.conversation.agent,

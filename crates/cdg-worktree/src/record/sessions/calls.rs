@@ -1,13 +1,11 @@
 //! The life cycle of a tool call, and the decision whether its message may hold its input.
 
-use cdg_core::Redaction;
-use cdg_delta::TextRange;
-
 use super::SessionWriter;
-use super::messages::{open_transcript, split_chunk};
+use super::messages::open_transcript;
 use super::state::{CallPhase, InputStatus, OpenCall, push_recent};
 use crate::capture::spool::SpoolEntry;
-use crate::capture::unrecorded_writes::WriteFilter;
+use crate::capture::{ASSUMED_CALL_DURATION_MS, Capture};
+use crate::clock::get_time_ms;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 
@@ -19,6 +17,21 @@ impl OpenCall {
             EventKind::ToolEnd(call) => self.matches_call(event, &call.id),
             _ => event.ends_turn(&self.conversation, self.turn.as_deref()),
         })
+    }
+
+    /// Returns what follows the tool's name in the message, if the call ended now.
+    pub(super) fn format_pending_input(&self, capture: &Capture) -> Result<String> {
+        let (mut call, text) = (self.call.clone(), self.read_input(capture)?);
+        if call.unrecorded_path.is_none() {
+            capture.inspect_call(&mut call, self.start_time_ms, &text)?;
+        }
+        let path =
+            capture.find_unrecorded_write(&call, [self.start_time_ms, get_time_ms()], &text)?;
+        Ok(split_call_text(&text, path.as_deref()).1)
+    }
+
+    fn read_input(&self, capture: &Capture) -> Result<String> {
+        Ok(capture.get_database().read_call_input(self.nonce)?.text)
     }
 
     fn is_task_ended_by(&self, event: &HookEvent) -> bool {
@@ -66,26 +79,33 @@ impl SessionWriter<'_, '_> {
         {
             return Ok(());
         }
-        let mut events = [event]
-            .into_iter()
-            .chain(later.iter().filter_map(SpoolEntry::get_event));
-        let closing = events.find_map(|other| match &other.kind {
-            EventKind::ToolEnd(end)
-                if end.id == call.id && other.conversation == event.conversation =>
-            {
-                Some((other, end))
+        let closing = [entry].into_iter().chain(later).find_map(|entry| {
+            let other = entry
+                .get_event()
+                .filter(|other| other.conversation == event.conversation)?;
+            match &other.kind {
+                EventKind::ToolEnd(end) if end.id == call.id => Some((other, end, entry.time_ms)),
+                _ => None,
             }
-            _ => None,
         });
-        let unrecorded_path = call.unrecorded_path.as_deref();
-        let unrecorded_path = unrecorded_path.or_else(|| closing?.1.unrecorded_path.as_deref());
+        let mut unrecorded_path = call.unrecorded_path.clone();
+        if let (None, Some((_, end, end_time_ms))) = (&unrecorded_path, closing) {
+            let start_time_ms = match event.kind {
+                EventKind::ToolEnd(_) => end_time_ms.saturating_sub(ASSUMED_CALL_DURATION_MS),
+                _ => entry.time_ms,
+            };
+            unrecorded_path =
+                self.capture
+                    .find_unrecorded_write(end, [start_time_ms, end_time_ms], text)?;
+        }
         let recorded_message = self.find_call_message(event, &call.id)?;
         let is_final = call.effect != ToolEffect::WritesAnyPath
             || unrecorded_path.is_some()
             || recorded_message.is_some()
-            || closing
-                .is_some_and(|(event, end)| !event.is_unscanned && end.background_task.is_none());
-        let (name, input) = split_call_text(text, unrecorded_path);
+            || closing.is_some_and(|(event, end, _)| {
+                !event.is_unscanned && end.background_task.is_none()
+            });
+        let (name, input) = split_call_text(text, unrecorded_path.as_deref());
         let message = match recorded_message {
             Some(message) => message,
             None if is_final => self.write_call(event, call, &(name + &input), entry.time_ms)?,
@@ -129,7 +149,7 @@ impl SessionWriter<'_, '_> {
                 .as_ref()
                 .is_some_and(|id| open.matches_call(event, id))
             {
-                writer.write_final_input(open, call.unrecorded_path.as_deref())?;
+                writer.write_inspected_input(open, call, entry.time_ms)?;
                 return Ok(false);
             }
             if !open.matches_call(event, &call.id) {
@@ -141,7 +161,10 @@ impl SessionWriter<'_, '_> {
                 ..call.clone()
             };
             let may_write = event.is_unscanned || call.effect == ToolEffect::WritesAnyPath;
-            open.nonce = may_write.then_some(entry.nonce);
+            // A redaction may have changed the input of the opening hook.
+            if open.input == InputStatus::Final || open.nonce.is_none() {
+                open.nonce = may_write.then_some(entry.nonce);
+            }
             open.phase = match call.effect {
                 ToolEffect::ReadsOnly | ToolEffect::SpawnsSubagent => return Ok(false),
                 _ if call.background_task.is_some() => CallPhase::Background,
@@ -153,14 +176,12 @@ impl SessionWriter<'_, '_> {
                     end_time_ms: entry.time_ms,
                 },
                 ToolEffect::WritesAnyPath => {
-                    writer.write_final_input(open, call.unrecorded_path.as_deref())?;
+                    writer.write_inspected_input(open, call, entry.time_ms)?;
                     return Ok(false);
                 }
             };
             if call.unrecorded_path.is_some() {
-                writer.write_final_input(open, call.unrecorded_path.as_deref())?;
-            } else if !event.is_unscanned {
-                writer.write_provisional_input(open)?;
+                writer.write_inspected_input(open, call, entry.time_ms)?;
             }
             Ok(true)
         })
@@ -209,80 +230,35 @@ impl SessionWriter<'_, '_> {
         for mut open in std::mem::take(&mut self.sessions.open_calls) {
             if update(self, &mut open)? {
                 self.sessions.open_calls.push_back(open);
-            } else {
-                self.close_input(&mut open)?;
+            } else if open.input == InputStatus::Pending {
+                let input = open.format_pending_input(self.capture)?;
+                self.write_input(&mut open, &input)?;
             }
         }
         Ok(())
     }
 
-    fn close_input(&mut self, open: &mut OpenCall) -> Result<()> {
-        let find_write = |filter| {
-            self.capture
-                .find_unrecorded_write(open.start_time_ms, &self.read_input(open)?, filter)
-        };
-        match open.input {
-            InputStatus::Pending => {
-                let path = find_write(WriteFilter::Any)?;
-                self.write_final_input(open, path.as_deref())?;
-            }
-            InputStatus::Provisional(range)
-                if find_write(WriteFilter::RelatedToInput)?.is_some() =>
-            {
-                self.transaction.redact(Redaction {
-                    ranges: vec![range],
-                    ..Redaction::default()
-                })?;
-            }
-            InputStatus::Provisional(_) | InputStatus::Final => {}
-        }
-        Ok(())
-    }
-
-    fn write_final_input(
+    /// `call` is from the closing hook, which ran at `end_time_ms`.
+    fn write_inspected_input(
         &mut self,
         open: &mut OpenCall,
-        unrecorded_path: Option<&str>,
+        call: &ToolCall,
+        end_time_ms: u64,
     ) -> Result<()> {
-        if open.input == InputStatus::Pending {
-            let (_, input) = split_call_text(&self.read_input(open)?, unrecorded_path);
-            self.transaction
-                .set_author(open.conversation.agent.get_name());
-            self.extend_message(open.message, &input)?;
-            open.input = InputStatus::Final;
-        }
-        Ok(())
-    }
-
-    /// Writes the input of a call that has not ended, unless it mentions or has written an ignored file.
-    pub fn write_provisional_input(&mut self, open: &mut OpenCall) -> Result<()> {
-        if open.input != InputStatus::Pending {
+        if open.input == InputStatus::Final {
             return Ok(());
         }
-        let (_, input) = split_call_text(&self.read_input(open)?, None);
-        let is_one_delta = !input.is_empty() && split_chunk(&input).1.is_empty();
-        if is_one_delta
-            && !self.capture.mentions_unrecorded_path(&input)?
-            && self
-                .capture
-                .find_unrecorded_write(open.start_time_ms, &input, WriteFilter::Any)?
-                .is_none()
-        {
-            self.write_final_input(open, None)?;
-            open.input = InputStatus::Provisional(TextRange {
-                delta: self.transaction.get_version()[0],
-                offset: 0,
-                length: input.chars().count() as u32,
-            });
-        }
-        Ok(())
+        let text = open.read_input(self.capture)?;
+        let path =
+            self.capture
+                .find_unrecorded_write(call, [open.start_time_ms, end_time_ms], &text)?;
+        self.write_input(open, &split_call_text(&text, path.as_deref()).1)
     }
 
-    fn read_input(&self, open: &OpenCall) -> Result<String> {
-        Ok(self
-            .capture
-            .get_database()
-            .read_call_input(open.nonce)?
-            .text)
+    fn write_input(&mut self, open: &mut OpenCall, input: &str) -> Result<()> {
+        open.input = InputStatus::Final;
+        self.transaction
+            .set_author(open.conversation.agent.get_name());
+        self.extend_message(open.message, input)
     }
 }

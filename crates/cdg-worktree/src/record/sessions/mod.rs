@@ -8,11 +8,13 @@
 
 mod calls;
 mod messages;
+mod pending_inputs;
 mod state;
 mod threads;
 
 use cdg_client::Transaction;
 
+pub use pending_inputs::PendingInputs;
 pub use state::{CallPhase, OpenCall, Sessions};
 
 use super::Recorder;
@@ -21,7 +23,6 @@ use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall};
-use state::InputStatus;
 
 /// How long a call waits for its transcript or for the call that started its subagent.
 const LINK_EXPIRY_MS: u64 = 3600 * 1000;
@@ -76,21 +77,6 @@ impl Recorder<'_> {
         })
     }
 
-    /// Adds the input of `open_call` to its message, if that seems safe, because it may be a cause.
-    pub(super) fn publish_input(&mut self, open_call: &OpenCall, time_ms: u64) -> Result<()> {
-        if open_call.input != InputStatus::Pending {
-            return Ok(());
-        }
-        self.write_sessions(time_ms, |writer| {
-            writer.update_calls(|writer, open| {
-                if open.message == open_call.message {
-                    writer.write_provisional_input(open)?;
-                }
-                Ok(true)
-            })
-        })
-    }
-
     /// Uses the evidence that arrives without a hook: transcripts, scans and the passing of time.
     /// Call it when the spool is empty.
     pub(super) fn settle_sessions(&mut self) -> Result<()> {
@@ -122,14 +108,13 @@ impl Recorder<'_> {
                     writer.sessions.pending_links.push_back(link);
                 }
             }
-            writer.update_calls(|writer, open| {
+            writer.update_calls(|_, open| {
                 if let CallPhase::Unscanned {
                     scan_time_ms: scan_time_ms @ None,
                     ..
                 } = &mut open.phase
                 {
                     *scan_time_ms = Some(time_ms);
-                    writer.write_provisional_input(open)?;
                 }
                 Ok(!open.is_expired(time_ms))
             })

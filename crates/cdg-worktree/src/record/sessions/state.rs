@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use cdg_delta::TextRange;
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
@@ -82,8 +81,6 @@ pub enum CallPhase {
 pub enum InputStatus {
     /// The message holds only the tool's name.
     Pending,
-    /// The call was needed as a cause before it ended. This range may have to be redacted.
-    Provisional(TextRange),
     #[default]
     Final,
 }

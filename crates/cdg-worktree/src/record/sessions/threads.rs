@@ -7,7 +7,7 @@ use cdg_delta::Role;
 use cdg_graph::DeltaId;
 
 use super::SessionWriter;
-use super::state::{CallPhase, InputStatus, Sessions, push_recent};
+use super::state::{CallPhase, Sessions, push_recent};
 use crate::clock::get_time_ms;
 use crate::digest::compute_digest;
 use crate::error::Result;
@@ -71,9 +71,7 @@ impl SessionWriter<'_, '_> {
             ) && let Some(message) = self.copy_message(open.message, Some(external_id))?
             {
                 (open.message, open.nonce) = (message, None);
-                if open.input != InputStatus::Pending {
-                    open.input = InputStatus::Final;
-                }
+
                 push_recent(&mut self.sessions.open_calls, open);
             }
         }

@@ -120,7 +120,7 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         eprintln!("incomplete: {failure}");
     }
     ensure!(
-        !report.threads.is_empty(),
+        !report.threads.is_empty() || report.running_call_count > 0,
         "nothing matches in the {} searched threads",
         report.searched_thread_count
     );
@@ -138,6 +138,7 @@ impl Redactor<'_> {
             self.visit_worktrees(layout, |worktree| {
                 Ok(worktree.record_changes().map(|_| Vec::new())?)
             })?;
+            self.redact_running_calls(layout)?;
             store = self.open_local_store(layout.get_local_thread())?;
         }
         let mut other_threads = Vec::new();
@@ -174,6 +175,23 @@ impl Redactor<'_> {
                 .map(|file| format!("file {:?} was not updated: {}", file.path, file.reason))
                 .collect())
         })
+    }
+
+    /// The input of a running call is in a spool, and not yet or not only in the store.
+    fn redact_running_calls(&mut self, layout: &Layout) -> Result<()> {
+        let Target { text, message, .. } = &self.arguments.target;
+        let text = match message {
+            Some(message) => Worktree::open(layout.clone())?
+                .list_pending_inputs()?
+                .remove(message)
+                .map(|input| input.trim_start().to_owned()),
+            None => text.clone(),
+        };
+        if let Some(text) = text.filter(|text| !text.is_empty()) {
+            self.report.running_call_count =
+                layout.redact_spooled_events(&text, self.arguments.dry_run)?;
+        }
+        Ok(())
     }
 
     /// Makes the cluster erase the text in the project's later uploads, or stops that for `--allow`.

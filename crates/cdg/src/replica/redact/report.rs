@@ -18,6 +18,8 @@ pub struct Report {
     pub version: Option<Frontier>,
     pub acknowledged: bool,
     pub searched_thread_count: usize,
+    /// The running tool calls whose input has a match.
+    pub running_call_count: usize,
     /// The threads with a match.
     pub threads: Vec<ThreadReport>,
     /// What could not be searched or erased.
@@ -75,6 +77,13 @@ impl Report {
             messages
                 .iter()
                 .try_for_each(|message| writeln!(output, "  message {message}"))?;
+        }
+        if self.running_call_count > 0 {
+            writeln!(
+                output,
+                "Inputs of running tool calls: {}",
+                self.running_call_count
+            )?;
         }
         let amount = format!(
             "{} characters and {} blobs",
