@@ -14,13 +14,13 @@ use crate::{Document, Store, StoreError};
 /// The author that a delta claims, and who really uploaded it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Authorship {
-    author: Arc<str>,
+    pub author: Arc<str>,
     /// The authenticated uploader, if that is someone else.
     #[serde(skip_serializing_if = "Option::is_none")]
-    relayed_by: Option<String>,
+    pub relayed_by: Option<String>,
     /// The user who uploaded the delta again after a restore of the cluster.
     #[serde(skip_serializing_if = "Option::is_none")]
-    restored_by: Option<String>,
+    pub restored_by: Option<String>,
 }
 
 impl Authorship {

@@ -397,18 +397,15 @@ impl Engine {
                 self.routes
                     .mark_unreadable(&self.replication, shard, &mut self.host);
                 if let Some(keys) = replaced_keys {
-                    self.store.storage.get_store().erase_range(
-                        shard,
-                        &keys.start,
-                        keys.end.as_deref(),
-                    );
+                    self.store
+                        .erase_range(shard, &keys.start, keys.end.as_deref());
                 }
                 self.store.apply_payload(shard, &payload)?;
             }
             Output::ClearShard { shard } => {
                 self.routes
                     .mark_unreadable(&self.replication, shard, &mut self.host);
-                self.store.storage.get_store().erase_range(shard, &[], None);
+                self.store.erase_range(shard, &[], None);
             }
             Output::CheckpointRequired => self.is_checkpoint_requested = true,
         }

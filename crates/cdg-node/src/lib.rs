@@ -24,6 +24,7 @@ mod node;
 mod routes;
 mod scans;
 mod shard_store;
+mod thread_changes;
 mod transfer;
 
 pub use builder::{NodeBuilder, create_node};
@@ -35,3 +36,4 @@ pub use job::{Job, JobKind, JobResult};
 pub use message::{NodeOutput, Page, ShardRequest, ShardResponse};
 pub use metrics::{LatencyHistogram, NodeMetrics};
 pub use node::{MAX_ADVANCE_INTERVAL, Node};
+pub use thread_changes::{ThreadChanges, ThreadListing};

@@ -21,6 +21,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::engine::{Engine, create_retry_refusal};
+use crate::thread_changes::{ThreadChanges, ThreadListing};
 use crate::{JobResult, NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
 
 /// The longest time that a driver should wait for input between two calls of [`Node::advance`].
@@ -262,6 +263,19 @@ impl Node {
     /// Returns the local applied state. It may be stale, and partial unless [`Self::is_readable`].
     pub fn get_reader(&mut self) -> &mut dyn ShardReader {
         &mut self.engine.store
+    }
+
+    /// Returns the changes since the last call, or `None` if storage has been opened since.
+    pub fn take_thread_changes(&mut self) -> Option<ThreadChanges> {
+        self.engine.store.changes.replace(ThreadChanges::default())
+    }
+
+    /// `shard` must be readable.
+    pub fn create_thread_listing(&mut self, shard: ShardId) -> ThreadListing {
+        ThreadListing(
+            shard,
+            self.engine.store.storage.get_store().create_snapshot(shard),
+        )
     }
 
     /// For administration: membership, forced recovery and conditions.

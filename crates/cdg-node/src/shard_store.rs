@@ -5,10 +5,12 @@ use cdg_protocol::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Storage, StorageError};
 
-use crate::NodeError;
+use crate::{NodeError, ThreadChanges};
 
 pub(crate) struct ShardStore {
     pub storage: Storage,
+    /// `None` until the driver first asks for changes.
+    pub changes: Option<ThreadChanges>,
     /// The first error of a [`ShardReader`] call. The host sees only its message.
     read_error: Option<StorageError>,
 }
@@ -17,6 +19,7 @@ impl ShardStore {
     pub fn new(storage: Storage) -> Self {
         Self {
             storage,
+            changes: None,
             read_error: None,
         }
     }
@@ -26,6 +29,9 @@ impl ShardStore {
         for operation in &batch.operations {
             match operation {
                 WriteOperation::Put { key, value } => {
+                    if let Some(changes) = &mut self.changes {
+                        changes.record_put(key, value);
+                    }
                     if batch.purge {
                         store.erase_key(shard, key);
                     }
@@ -37,6 +43,14 @@ impl ShardStore {
                     store.erase_range(shard, start, Some(end));
                 }
             }
+        }
+    }
+
+    /// Erases keys that a transfer replaces, or that the node no longer replicates.
+    pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
+        self.storage.get_store().erase_range(shard, start, end);
+        if let Some(changes) = &mut self.changes {
+            changes.replaced_shards.insert(shard);
         }
     }
 

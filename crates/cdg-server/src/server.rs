@@ -21,6 +21,7 @@ use crate::descriptors::fit_descriptor_limit;
 use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
+use crate::index::IndexService;
 use crate::node_thread::{spawn_node_thread, spawn_thread};
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::tls::Tls;
@@ -40,6 +41,7 @@ const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub fn run_server(
     config: &Config,
     create_viewer_command: WorkerCommandFactory,
+    create_index_command: WorkerCommandFactory,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let address = config.get_address()?;
@@ -89,15 +91,29 @@ pub fn run_server(
     });
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
     let routes = Routes::new(config.shard_count);
+    let links: Arc<Links> = Links::new(tls.clone(), config.address_map.clone()).into();
+    let [forwarder, index_forwarder] = std::array::from_fn(|_| {
+        let (_runtime, token) = (
+            client_runtime.enter(),
+            config.get_member_secrets().derive_node_token(),
+        );
+        RequestForwarder::new(links.clone(), routes.clone(), &token)
+    });
     let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
             inbox: inbox.clone(),
+            index: IndexService::start(
+                config,
+                inbox.clone(),
+                index_forwarder,
+                create_index_command,
+            )
+            .into(),
             certificate_pin,
         },
         inbox: inbox.clone(),
     };
-    let links = Links::new(tls.clone(), config.address_map.clone()).into();
     let client_context = ClientContext::new(
         backend,
         limits,
@@ -108,13 +124,6 @@ pub fn run_server(
     );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
-    let forwarder = {
-        let (_runtime, token) = (
-            client_runtime.enter(),
-            config.get_member_secrets().derive_node_token(),
-        );
-        RequestForwarder::new(client_context.links.clone(), routes.clone(), &token)
-    };
     let node_result = spawn_node_thread(
         node,
         inbox.clone(),

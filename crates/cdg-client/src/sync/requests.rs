@@ -102,6 +102,40 @@ impl RequestClient {
         Ok(summaries)
     }
 
+    /// Returns those of `names` that exist and are readable, sorted by name.
+    pub fn get_threads(
+        &mut self,
+        mut names: Vec<ThreadName>,
+    ) -> Result<Vec<ThreadSummary>, SyncError> {
+        names.sort();
+        let shard_count = self.get_shard_count()?;
+        let requests = Vec::from_iter(names.iter().map(|name| Request::ListThreads {
+            shard: cdg_protocol::get_thread_shard(name, shard_count),
+            prefix: name.to_string(),
+            after: String::new(),
+        }));
+        let responses = names.iter().zip(self.send_requests(&requests)?);
+        let summaries = responses.filter_map(|(name, response)| match response {
+            Response::Threads { threads, .. } => {
+                threads.into_iter().find(|thread| thread.name == *name)
+            }
+            _ => None,
+        });
+        Ok(summaries.collect())
+    }
+
+    fn get_shard_count(&mut self) -> Result<u32, SyncError> {
+        let request = Request::ListThreads {
+            shard: 0,
+            prefix: String::new(),
+            after: char::MAX.into(),
+        };
+        let Response::Threads { shard_count, .. } = self.send_request(&request)? else {
+            return Err(SyncError::from_protocol_violation("expected a thread list"));
+        };
+        Ok(shard_count)
+    }
+
     /// Makes the cluster redact `text` in the project's uploads for 90 days, or stops that. Its size
     /// must be within [`cdg_protocol::wire::FINGERPRINT_TEXT_BYTES`].
     pub fn set_fingerprint(
@@ -110,14 +144,7 @@ impl RequestClient {
         text: &str,
         is_active: bool,
     ) -> Result<(), SyncError> {
-        let request = Request::ListThreads {
-            shard: 0,
-            prefix: project.to_owned(),
-            after: char::MAX.into(),
-        };
-        let Response::Threads { shard_count, .. } = self.send_request(&request)? else {
-            return Err(SyncError::from_protocol_violation("expected a thread list"));
-        };
+        let shard_count = self.get_shard_count()?;
         let create_request = |shard| Request::SetFingerprint {
             shard,
             project: project.to_owned(),

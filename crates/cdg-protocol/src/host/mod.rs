@@ -29,6 +29,7 @@ mod outbox;
 mod pieces;
 mod redaction;
 mod requests;
+mod revision;
 mod rewrite;
 mod scheduler;
 mod sessions;
@@ -55,6 +56,7 @@ pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
 use self::outbox::{Credit, Outbox};
 
+pub use self::revision::ThreadRevision;
 use self::scheduler::Scheduler;
 use self::sessions::{Session, SessionKind};
 use self::shards::Shard;

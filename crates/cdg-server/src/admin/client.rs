@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_index::{Answer, Query};
 use cdg_node::{ClusterStatus, MembershipChange, ShardId};
 use cdg_protocol::Identity;
 use cdg_protocol::client::SyncError;
@@ -31,6 +32,12 @@ impl AdminClient {
     /// Returns one node's view, which may be outdated or empty.
     pub fn get_status(&mut self) -> Result<ClusterStatus, SyncError> {
         self.exchange_json(&AdminRequest::GetStatus)
+    }
+
+    /// Searches the threads that the token may read. It needs no admin role.
+    pub fn query_index(&mut self, query: &Query) -> Result<Answer, SyncError> {
+        Answer::decode(&self.send_request(&AdminRequest::QueryIndex(query.clone()))?)
+            .map_err(create_decode_error)
     }
 
     /// Returns a status whose members and their states a quorum has confirmed.

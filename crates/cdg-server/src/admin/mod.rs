@@ -1,12 +1,13 @@
 //! Administrative requests, carried in `Request::Admin` frames of the client protocol.
 //!
-//! Requests and responses are JSON, except for the response to a [`scan`].
+//! Requests and responses are JSON, except for the responses to a [`scan`] and an index query.
 
 mod client;
 mod membership;
 mod scan;
 mod service;
 
+use cdg_index::{Query, Scope};
 use cdg_node::MembershipChange;
 pub use client::AdminClient;
 pub(crate) use client::create_decode_error;
@@ -20,8 +21,12 @@ use crate::tokens::TokenRecord;
 /// Every request is idempotent, because the client repeats it after a failure.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum AdminRequest {
+pub(crate) enum AdminRequest {
     GetStatus,
+    /// Needs no role, and finds only what the token may read.
+    QueryIndex(Query),
+    /// The part of a query that one node answers for another.
+    QueryLocalIndex(Scope, Query),
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     Scan(ScanRequest),

@@ -11,13 +11,15 @@ use serde::Serialize;
 
 use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, create_retry_refusal};
+use crate::index::IndexService;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
 
 pub(crate) struct AdminService {
     pub inbox: Arc<Inbox>,
+    pub index: Box<IndexService>,
     pub certificate_pin: Option<String>,
 }
 
@@ -29,8 +31,10 @@ impl AdminService {
     ) -> Result<Bytes, Refusal> {
         let request = decode_request(payload)?;
         let user = &*identity.user;
-        if !matches!(request, AdminRequest::GetStatus)
-            && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
+        if !matches!(
+            request,
+            AdminRequest::GetStatus | AdminRequest::QueryIndex(_)
+        ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
             return Err(Refusal::Unauthorized(format!(
                 "user {user:?} lacks the admin role on all projects"
@@ -39,6 +43,18 @@ impl AdminService {
         match request {
             AdminRequest::GetStatus => {
                 encode_json(self.inbox.call_node(|node| node.get_status()).await?)
+            }
+            AdminRequest::QueryIndex(query) => Ok(self
+                .index
+                .query_cluster(identity, query)
+                .await?
+                .encode()
+                .into()),
+            AdminRequest::QueryLocalIndex(scope, query) => {
+                match self.index.query_worker(scope, query).await {
+                    Some(answer) => Ok(answer.encode().into()),
+                    None => Err(create_retry_refusal("the index process is restarting")),
+                }
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
             AdminRequest::PutToken(record) => {

@@ -7,6 +7,7 @@ mod create;
 mod demo;
 mod membership;
 mod rotation;
+mod search;
 mod serve;
 mod signals;
 mod status;
@@ -23,11 +24,16 @@ pub enum Command {
     Demo(demo::Arguments),
     /// List the threads on the cluster, or delete one
     Threads(threads::Arguments),
+    /// Find prompts in all threads by words, author, time, path and git branch
+    Search(search::Arguments),
     /// Run one node
     Serve(serve::Arguments),
     /// Answer the viewer queries of one thread for the node that started this process
     #[command(hide = true)]
     ServeViewer,
+    /// Maintain the project index for the node that started this process
+    #[command(hide = true)]
+    ServeIndex,
     /// Create, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -63,6 +69,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Threads(arguments) => threads::run_threads_command(arguments),
         Command::Serve(arguments) => return serve::run_node(arguments),
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
+        Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
+        Command::Search(arguments) => search::run_search(arguments),
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Cluster(command) => match command {

@@ -39,7 +39,8 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
         install_logger(&config.log)?;
         cdg_server::run_server(
             &config,
-            create_viewer_factory()?,
+            create_worker_factory("serve-viewer")?,
+            create_worker_factory("serve-index")?,
             stop_signal.receive_signal(),
         )
     };
@@ -53,13 +54,13 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn create_viewer_factory() -> Result<WorkerCommandFactory> {
+fn create_worker_factory(subcommand: &'static str) -> Result<WorkerCommandFactory> {
     let program = std::env::current_exe().context("failed to find the cdg executable")?;
     Ok(Box::new(move || {
         let mut command = Command::new(&program);
         // The allocator's default reservation of 1 GiB would count against viewer_memory_mib.
         command
-            .arg("serve-viewer")
+            .arg(subcommand)
             .env("MIMALLOC_ARENA_RESERVE", "32MiB");
         command
     }))

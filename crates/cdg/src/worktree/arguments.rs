@@ -105,6 +105,16 @@ pub struct Location {
 
 impl Location {
     pub fn parse(worktree: &Worktree, argument: &str) -> Result<Self> {
+        Self::parse_with(argument, |path| {
+            Ok(worktree.get_layout().get_thread_path(path)?)
+        })
+    }
+
+    /// `resolve_path` makes a path relative to the root of the checkout.
+    pub fn parse_with(
+        argument: &str,
+        resolve_path: impl FnOnce(&Path) -> Result<String>,
+    ) -> Result<Self> {
         // Compilers and grep print a colon after the last number.
         let (mut path, mut numbers) = (argument.strip_suffix(':').unwrap_or(argument), Vec::new());
         while numbers.len() < 2
@@ -120,7 +130,7 @@ impl Location {
             path = prefix;
         }
         Ok(Self {
-            path: worktree.get_layout().get_thread_path(Path::new(path))?,
+            path: resolve_path(Path::new(path))?,
             line: numbers.first().copied(),
             column: numbers.get(1).copied(),
         })
@@ -139,6 +149,14 @@ impl Location {
         };
         let text = worktree.get_document().read_file(&version, path)?;
         Ok((version, text))
+    }
+
+    /// Returns the offset and the length of the column in `line`, or else of the whole line.
+    pub fn get_range(&self, line: &Line<'_>) -> (u64, u64) {
+        match self.column {
+            Some(column) => (line.offset + column as u64 - 1, 1),
+            None => (line.offset, line.length),
+        }
     }
 
     /// Returns the line of this location in `text`, and checks that it has the column.

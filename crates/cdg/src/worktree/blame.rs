@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use cdg_client::sync::ServerConfig;
 use cdg_client::{Authorship, Document, find_newest_span};
 use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
@@ -15,6 +16,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{Line, LinkArguments, Location, list_lines};
+use super::git_blame::{print_import_blame, run_clone_blame};
+use super::git_history::GitCheckout;
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, truncate_text};
 
@@ -22,14 +25,17 @@ use super::output::{FormatArguments, Printer, Style, escape_controls, format_tim
 pub struct BlameArguments {
     /// Lines and columns count from 1. A line without a column means its newest character
     #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
-    location: String,
+    pub location: String,
     /// Blame this version instead of the file on disk
     #[arg(short, long)]
-    revision: Option<String>,
+    pub revision: Option<String>,
+    /// The project whose threads wrote the committed text [default: that of the thread, of `cdg enable`, or the name of the remote]
+    #[arg(long, env = "CDG_PROJECT")]
+    pub project: Option<String>,
     #[command(flatten)]
-    links: LinkArguments,
+    pub links: LinkArguments,
     #[command(flatten)]
-    format: FormatArguments,
+    pub format: FormatArguments,
 }
 
 /// Why a delta was written. Only the first three fields are known if its thread is not on this disk.
@@ -88,7 +94,14 @@ struct Threads {
 }
 
 pub fn run_blame(arguments: BlameArguments) -> Result<()> {
-    let mut worktree = super::open_recorded_worktree()?;
+    let worktree = super::open_recorded_worktree();
+    if let Err(cdg_worktree::Error::NotInitialized(_)) = worktree
+        && let Ok(checkout) = GitCheckout::find_current()
+        && let Some(config) = ServerConfig::find(None)?
+    {
+        return run_clone_blame(&arguments, checkout, config);
+    }
+    let mut worktree = worktree?;
     let location = Location::parse(&worktree, &arguments.location)?;
     let (version, text) = location.read_text(&mut worktree, arguments.revision.as_deref())?;
     let mut threads = Threads {
@@ -100,13 +113,26 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     let Some(line) = location.find_line(&text)? else {
         return print_file_blame(&mut threads, &version, path, &text, arguments.format);
     };
-    let (offset, length) = match location.column {
-        Some(column) => (line.offset + column as u64 - 1, 1),
-        None => (line.offset, line.length),
-    };
+    let (offset, length) = location.get_range(&line);
     let traced = TracedText::load(&mut threads.worktree, &version, path, offset, Some(length))?;
     let (offset, insertion, span) =
         traced.find_newest_character(threads.worktree.get_document(), offset, length)?;
+    if *span.origin.author == *cdg_index::IMPORT_AUTHOR {
+        match print_import_blame(
+            &arguments,
+            &mut threads.worktree,
+            &version,
+            &location,
+            &text,
+        ) {
+            Ok(true) => return Ok(()),
+            Ok(false) => {}
+            Err(error) => eprintln!(
+                "warning: cannot trace the text through git: {}",
+                escape_controls(&format!("{error:#}"))
+            ),
+        }
+    }
     let link = Link {
         thread: Some(&traced.thread),
         version: &version,

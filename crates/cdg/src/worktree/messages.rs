@@ -7,6 +7,7 @@ use cdg_client::{Authorship, Document, Store};
 use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
+use cdg_index::MessageRecord;
 use cdg_worktree::{PendingInputs, Worktree};
 use serde::Serialize;
 
@@ -25,6 +26,19 @@ pub struct MessageView {
     #[serde(flatten)]
     pub authorship: Authorship,
     time: u64,
+}
+
+impl From<MessageRecord> for MessageView {
+    fn from(record: MessageRecord) -> Self {
+        Self {
+            message: record.message,
+            role: record.role,
+            parent: record.parent,
+            authorship: record.get_authorship(),
+            time: record.time,
+            text: record.text + if record.truncated { " [truncated]" } else { "" },
+        }
+    }
 }
 
 impl MessageView {

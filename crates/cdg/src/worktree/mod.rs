@@ -7,6 +7,8 @@ mod comment;
 mod conflicts;
 mod diff;
 mod export;
+mod git_blame;
+mod git_history;
 mod hook;
 mod log;
 mod merge;

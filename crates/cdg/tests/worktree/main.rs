@@ -17,6 +17,7 @@ mod markers;
 mod migration;
 mod nested_worktrees;
 mod owners;
+mod project_index;
 mod random_sessions;
 mod random_workflows;
 mod repository;

@@ -1,0 +1,328 @@
+//! Decides which thread wrote each character that a commit adds to a file.
+//!
+//! The *weight* of a line is the number of its characters other than whitespace. A thread's version
+//! of the file is a candidate if the commit has most of the weight that the thread wrote. A candidate
+//! loses to one that clearly fits better. If those that remain disagree, all are reported.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cdg_delta::Certainty;
+use cdg_graph::DeltaId;
+use imara_diff::{Algorithm, Diff, InternedInput};
+use rustc_hash::FxHashSet;
+
+use crate::record::{LineRecord, compute_fingerprint, hash_content};
+use crate::{Cause, FileRecord, Query};
+
+const MAX_QUERY_LINE_COUNT: usize = 64;
+/// Consecutive equal lines with less weight than this can be a coincidence.
+const MIN_RUN_WEIGHT: usize = 16;
+
+/// A file as a commit leaves it.
+pub struct CommitFile<'a> {
+    pub path: &'a str,
+    pub text: &'a str,
+    /// The indexes of the lines that the commit adds or changes.
+    pub added_lines: BTreeSet<usize>,
+    /// The committer's Unix time in seconds.
+    pub time_s: u64,
+    /// The file at a later commit. A thread's work may be spread over the commits up to that one.
+    pub later_text: &'a str,
+}
+
+#[derive(Clone, Debug)]
+pub struct CharacterLink {
+    /// The version in which the character was found, and its offset there.
+    pub file: Arc<FileRecord>,
+    pub offset: u64,
+    pub delta: DeltaId,
+    pub depth: u64,
+    pub time_ms: u64,
+    /// It is exact only if the thread has exactly the commit's version of the file.
+    pub cause: Cause,
+}
+
+struct Candidate {
+    file: Arc<FileRecord>,
+    is_exact: bool,
+    /// Maps the index of an added line to the index of its record in `file`.
+    matches: BTreeMap<usize, usize>,
+    /// The weight of the lines that the thread wrote before the commit, and that git never got.
+    missing_weight: usize,
+}
+
+pub struct Alignment<'a> {
+    lines: Vec<&'a str>,
+    time_s: u64,
+    candidates: Vec<Candidate>,
+    /// For each candidate, the indexes of those that clearly fit better.
+    better_candidates: Vec<Vec<usize>>,
+}
+
+impl<'a> CommitFile<'a> {
+    pub fn create_query(&self, project: &str) -> Query {
+        let lines = self.text.split_inclusive('\n').enumerate();
+        let added = lines
+            .filter(|(index, _)| self.added_lines.contains(index))
+            .map(|(_, line)| line.trim());
+        let longest = BTreeSet::from_iter(
+            added
+                .filter(|line| !line.is_empty())
+                .map(|line| (Reverse(line.len()), line)),
+        );
+        Query::FindFiles {
+            project: project.to_owned(),
+            path: self.path.to_owned(),
+            content_hash: hash_content(self.text),
+            fingerprints: longest
+                .iter()
+                .take(MAX_QUERY_LINE_COUNT)
+                .map(|(_, line)| compute_fingerprint(line))
+                .collect(),
+            until_ms: self.time_s.saturating_mul(1000),
+        }
+    }
+
+    pub fn align_files(&self, files: Vec<FileRecord>) -> Alignment<'a> {
+        let lines = Vec::from_iter(self.text.split_inclusive('\n'));
+        let fingerprints = Vec::from_iter(lines.iter().copied().map(compute_fingerprint));
+        let committed = FxHashSet::from_iter(
+            self.later_text
+                .lines()
+                .map(compute_fingerprint)
+                .chain(fingerprints.clone()),
+        );
+        let mut candidates = Vec::from_iter(
+            files
+                .into_iter()
+                .filter_map(|file| self.match_file(file, &fingerprints, &committed)),
+        );
+        let mut is_superseded = Vec::from_iter(candidates.iter().map(|candidate| {
+            candidates
+                .iter()
+                .any(|other| other.supersedes(candidate, self.time_s))
+        }))
+        .into_iter();
+        candidates.retain(|_| is_superseded.next() == Some(false));
+        let list_better = |candidate| {
+            (0..candidates.len())
+                .filter(|&index| candidates[index].fits_better(candidate))
+                .collect()
+        };
+        Alignment {
+            lines,
+            time_s: self.time_s,
+            better_candidates: candidates.iter().map(list_better).collect(),
+            candidates,
+        }
+    }
+
+    fn match_file(
+        &self,
+        file: FileRecord,
+        fingerprints: &[u64],
+        committed: &FxHashSet<u64>,
+    ) -> Option<Candidate> {
+        let is_exact = file.content_hash == hash_content(self.text);
+        let mut matches = match is_exact {
+            true => file.lines.iter().map(|line| line.index).zip(0..).collect(),
+            false => self.match_lines(&file.lines, fingerprints),
+        };
+        matches.retain(|index, _| self.added_lines.contains(index));
+        let missing = file
+            .lines
+            .iter()
+            .filter(|line| is_written(line, self.time_s) && !committed.contains(&line.fingerprint));
+        let missing_weight = missing.map(LineRecord::get_weight).sum();
+        let candidate = Candidate {
+            file: file.into(),
+            is_exact,
+            matches,
+            missing_weight,
+        };
+        let weight = candidate.sum_weights(|_, line| is_written(line, self.time_s));
+        (is_exact || weight > 0 && weight >= 2 * missing_weight).then_some(candidate)
+    }
+
+    fn match_lines(&self, records: &[LineRecord], fingerprints: &[u64]) -> BTreeMap<usize, usize> {
+        // Like the records, the commit's side has only changed lines and their neighbors.
+        let is_near_change = |index: &usize| {
+            self.added_lines
+                .range(index.saturating_sub(2)..=index + 2)
+                .next()
+                .is_some()
+        };
+        let indexes = Vec::from_iter((0..fingerprints.len()).filter(is_near_change));
+        let mut input = InternedInput::default();
+        input.update_before(records.iter().map(|line| line.fingerprint));
+        input.update_after(indexes.iter().map(|&index| fingerprints[index]));
+        let diff = Diff::compute(Algorithm::Myers, &input);
+        let kept_lines = indexes
+            .iter()
+            .zip(0..)
+            .filter(|(_, position)| !diff.is_added(*position))
+            .map(|(index, _)| *index);
+        let pairs = Vec::from_iter(
+            kept_lines.zip((0..records.len()).filter(|&index| !diff.is_removed(index as u32))),
+        );
+        let written = records
+            .iter()
+            .filter(|line| is_written(line, self.time_s))
+            .map(|line| Some(&line.fingerprint));
+        let is_same_change = written.eq(self
+            .added_lines
+            .iter()
+            .map(|&index| fingerprints.get(index)));
+        let runs = pairs.chunk_by(|left, right| {
+            left.0 + 1 == right.0 && records[left.1].index + 1 == records[right.1].index
+        });
+        let is_reliable = |run: &&[(usize, usize)]| {
+            let weight: usize = run.iter().map(|pair| records[pair.1].get_weight()).sum();
+            let evidence = [
+                is_same_change,
+                weight >= MIN_RUN_WEIGHT,
+                run.iter()
+                    .filter(|pair| records[pair.1].get_weight() > 0)
+                    .count()
+                    > 1,
+            ];
+            evidence.into_iter().filter(|holds| *holds).count() >= 2
+        };
+        runs.filter(is_reliable).flatten().copied().collect()
+    }
+}
+
+fn is_written(line: &LineRecord, until_s: u64) -> bool {
+    line.list_insertions()
+        .any(|insertion| insertion.time_s <= until_s)
+}
+
+impl Candidate {
+    fn get_line(&self, index: usize) -> Option<&LineRecord> {
+        Some(&self.file.lines[*self.matches.get(&index)?])
+    }
+
+    fn sum_weights(&self, is_selected: impl Fn(usize, &LineRecord) -> bool) -> usize {
+        let lines = self
+            .matches
+            .iter()
+            .map(|(&index, &position)| (index, &self.file.lines[position]));
+        lines
+            .filter(|(index, line)| is_selected(*index, line))
+            .map(|(_, line)| line.get_weight())
+            .sum()
+    }
+
+    /// Lines that neither candidate has do not count, because a third thread may have written them.
+    fn fits_better(&self, other: &Self) -> bool {
+        let compute_error = |own: &Self, other: &Self| {
+            own.missing_weight + other.sum_weights(|index, _| own.get_line(index).is_none())
+        };
+        !other.is_exact
+            && (self.is_exact || 2 * compute_error(self, other) < compute_error(other, self))
+    }
+
+    /// Returns whether `other` is a worse attempt at the same change, which explains none of it.
+    fn supersedes(&self, other: &Self, time_s: u64) -> bool {
+        let is_shared = |index, line: &LineRecord| {
+            is_written(line, time_s)
+                && self.get_line(index).is_some_and(|own| {
+                    // A line that this thread imported with the other's text, and then changed, is not shared.
+                    let get_written_weight = |line: &LineRecord| {
+                        line.segments
+                            .iter()
+                            .filter(|segment| segment.insertion.is_some())
+                            .map(|segment| segment.weight)
+                            .sum::<usize>()
+                    };
+                    2 * get_written_weight(own) > get_written_weight(line)
+                })
+        };
+        self.fits_better(other)
+            && 2 * other.sum_weights(is_shared)
+                > other.sum_weights(|_, line| is_written(line, time_s))
+    }
+}
+
+impl Alignment<'_> {
+    /// Lists the edits that may have written each character of a line. A list is empty if the
+    /// character is older than the commit or was not recorded.
+    pub fn link_line(&self, line_index: usize) -> Vec<Vec<CharacterLink>> {
+        let line = self.lines.get(line_index).copied().unwrap_or_default();
+        let mut claims = vec![BTreeMap::new(); line.chars().count()];
+        for (index, candidate) in self.candidates.iter().enumerate() {
+            let Some(record) = candidate.get_line(line_index) else {
+                continue;
+            };
+            // If the whitespace differs, only the other characters correspond.
+            let has_same_spacing = record.spacing_hash == hash_content(line) as u32;
+            let mut columns = line
+                .chars()
+                .enumerate()
+                .filter(|(_, character)| has_same_spacing || !character.is_whitespace());
+            let mut offset = record.offset;
+            for segment in &record.segments {
+                let count = if has_same_spacing {
+                    segment.length
+                } else {
+                    segment.weight
+                };
+                for ((column, _), offset) in columns.by_ref().take(count).zip(offset..) {
+                    if let Some(insertion) = segment
+                        .insertion
+                        .filter(|insertion| insertion.time_s <= self.time_s)
+                        && let Some(mut cause) =
+                            candidate.file.causes.get(insertion.cause_index).cloned()
+                    {
+                        if !candidate.is_exact {
+                            cause.certainty = cause.certainty.max(Certainty::Inferred);
+                        }
+                        let (file, time_ms) = (candidate.file.clone(), insertion.time_s * 1000);
+                        claims[column].insert(
+                            index,
+                            CharacterLink {
+                                file,
+                                offset,
+                                delta: insertion.delta,
+                                depth: insertion.depth,
+                                time_ms,
+                                cause,
+                            },
+                        );
+                    }
+                }
+                offset += segment.length as u64;
+            }
+        }
+        claims
+            .iter()
+            .map(|claims| self.select_links(claims))
+            .collect()
+    }
+
+    fn select_links(&self, claims: &BTreeMap<usize, CharacterLink>) -> Vec<CharacterLink> {
+        let is_best = |index: usize| {
+            !self.better_candidates[index]
+                .iter()
+                .any(|better| claims.contains_key(better))
+        };
+        let mut links = Vec::from_iter(
+            claims
+                .iter()
+                .filter(|(index, _)| is_best(**index))
+                .map(|(_, link)| link.clone()),
+        );
+        links.sort_by_key(|link| {
+            (
+                link.cause.thread.clone(),
+                link.cause.message,
+                link.cause.certainty,
+                link.time_ms,
+            )
+        });
+        links.dedup_by_key(|link| (link.cause.thread.clone(), link.cause.message));
+        links
+    }
+}

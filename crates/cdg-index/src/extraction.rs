@@ -1,0 +1,387 @@
+//! Turns a thread into records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cdg_client::{Authorship, Document, TracedSpan, trace_stored_origins};
+use cdg_core::{HistoryFilter, Message};
+use cdg_delta::{FileId, Operation, Role};
+use cdg_graph::{ActorId, DeltaId, Frontier};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::record::{
+    Insertion, LineRecord, Segment, compute_fingerprint, compute_weight, hash_content,
+};
+use crate::storage::list_words;
+use crate::{Cause, FileRecord, MessageRecord, Result, ThreadRecord};
+
+/// The author of text that came from git.
+pub const IMPORT_AUTHOR: &str = "git";
+const CONTEXT_LINE_COUNT: usize = 2;
+const MAX_VERSIONS_PER_FILE: usize = 64;
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
+const MAX_TITLE_LENGTH: usize = 80;
+
+/// The values by which a search finds a thread or a prompt.
+#[derive(Default)]
+pub(crate) struct SearchTerms {
+    pub words: BTreeSet<String>,
+    pub authors: BTreeSet<Arc<str>>,
+    pub paths: BTreeSet<Arc<str>>,
+}
+
+#[derive(Default)]
+pub(crate) struct ThreadContent {
+    pub thread: ThreadRecord,
+    pub terms: SearchTerms,
+    pub git_branches: BTreeSet<Arc<str>>,
+    /// The prompts, the causes of splices, and the ancestors of both.
+    pub messages: BTreeMap<DeltaId, MessageRecord>,
+    pub prompt_terms: BTreeMap<DeltaId, SearchTerms>,
+    /// Each with the time of the first text that earlier versions lack. Older commits cannot need it.
+    pub files: Vec<(FileRecord, u64)>,
+}
+
+/// The changes of files on one branch since its last checkpoint.
+struct BranchChanges {
+    base: Frontier,
+    last_deltas: BTreeMap<ActorId, DeltaId>,
+}
+
+struct Extractor<'a> {
+    document: &'a mut Document,
+    thread: Arc<str>,
+    content: ThreadContent,
+    /// For each file, the versions that may have been committed.
+    versions: BTreeMap<FileId, Vec<(Frontier, Arc<str>)>>,
+    paths: FxHashMap<FileId, BTreeSet<Arc<str>>>,
+    /// The causes of each file's changes, except those by git.
+    causes: FxHashMap<FileId, FxHashSet<DeltaId>>,
+}
+
+pub(crate) fn extract_thread(document: &mut Document) -> Result<ThreadContent> {
+    let mut extractor = Extractor {
+        thread: document.get_source().get_thread().into(),
+        document,
+        content: ThreadContent::default(),
+        versions: BTreeMap::new(),
+        paths: FxHashMap::default(),
+        causes: FxHashMap::default(),
+    };
+    extractor.read_history()?;
+    for (file, causes) in std::mem::take(&mut extractor.causes) {
+        extractor.add_file(file, causes)?;
+    }
+    let mut content = extractor.content;
+    let prompts = content
+        .messages
+        .values()
+        .filter(|message| message.role == Role::User);
+    if let Some(prompt) = prompts.min_by_key(|prompt| prompt.time) {
+        let words = Vec::from_iter(prompt.text.split_whitespace()).join(" ");
+        content.thread.title = words.chars().take(MAX_TITLE_LENGTH).collect();
+    }
+    content.thread.name = extractor.thread.to_string();
+    Ok(content)
+}
+
+/// Lists the last delta of every run on any branch, parents first.
+pub(crate) fn list_runs(document: &mut Document) -> Result<Vec<DeltaId>> {
+    let mut tips = Vec::new();
+    for branch in document.list_branches() {
+        tips.extend(document.get_head(&branch)?.iter());
+    }
+    Ok(document.list_history(&Frontier::from_iter(tips), HistoryFilter::All)?)
+}
+
+impl Extractor<'_> {
+    /// A branch has a checkpoint before each prompt, each call that may commit and each change by
+    /// git, and at its end.
+    fn read_history(&mut self) -> Result<()> {
+        let mut branches = BTreeMap::<Arc<str>, BranchChanges>::new();
+        self.content.thread.start_ms = u64::MAX;
+        for delta in list_runs(self.document)? {
+            let header = self.document.get_run_header(delta)?;
+            if header.is_redaction() {
+                continue;
+            }
+            let thread = &mut self.content.thread;
+            thread.start_ms = thread.start_ms.min(header.time_ms);
+            thread.end_ms = thread.end_ms.max(header.time_ms);
+            self.content.terms.authors.insert(header.author.clone());
+            let (mut is_checkpoint, mut changed_file) = (false, None);
+            match &header.operation {
+                Operation::Message {
+                    role: Role::User, ..
+                } => {
+                    self.add_message_chain(header.id)?;
+                    is_checkpoint = true;
+                }
+                Operation::Message {
+                    role: Role::Tool, ..
+                } => {
+                    let text = self.document.get_message(header.id)?.text;
+                    is_checkpoint = text.contains("git ") && text.contains(" commit");
+                }
+                Operation::Git(record) => {
+                    self.content.git_branches.extend(record.git_branch.clone());
+                    is_checkpoint = true;
+                }
+                Operation::Import { .. } => is_checkpoint = true,
+                Operation::CreateFile { .. } => changed_file = Some(FileId::Created(header.id)),
+                Operation::Comment { .. } => {}
+                operation => changed_file = operation.get_file(),
+            }
+            let branch = &header.branch;
+            if is_checkpoint && let Some(changes) = branches.remove(branch) {
+                self.add_checkpoint(changes)?;
+            }
+            if changed_file.is_some() || matches!(header.operation, Operation::Merge { .. }) {
+                let changes = branches
+                    .entry(branch.clone())
+                    .or_insert_with(|| BranchChanges {
+                        base: header.parents.clone(),
+                        last_deltas: BTreeMap::new(),
+                    });
+                changes.last_deltas.insert(delta.actor, delta);
+            }
+            if let Some(file) = changed_file.filter(|_| *header.author != *IMPORT_AUTHOR) {
+                self.causes
+                    .entry(file)
+                    .or_default()
+                    .insert(self.document.get_cause(delta)?.0);
+            }
+        }
+        branches
+            .into_values()
+            .try_for_each(|changes| self.add_checkpoint(changes))
+    }
+
+    fn add_checkpoint(&mut self, changes: BranchChanges) -> Result<()> {
+        let mut deltas = Vec::from_iter(changes.last_deltas.into_values());
+        deltas.sort_by_key(|delta| self.document.get_graph().get_depth(*delta));
+        let mut version = Frontier::from_iter(deltas.pop());
+        for delta in deltas.into_iter().rev() {
+            if !self.document.contains_version(&version, &[delta])? {
+                version = version.iter().copied().chain([delta]).collect();
+            }
+        }
+        for diff in self.document.list_changed_files(&changes.base, &version)? {
+            for entry in diff.old.iter().chain(&diff.new) {
+                self.paths
+                    .entry(entry.file)
+                    .or_default()
+                    .insert(entry.path.clone());
+            }
+            if let Some(entry) = diff.new.filter(|entry| entry.blob.is_none()) {
+                self.versions
+                    .entry(entry.file)
+                    .or_default()
+                    .push((version.clone(), entry.path));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds `message` and its ancestors, and returns the prompts among them.
+    fn add_message_chain(&mut self, message: DeltaId) -> Result<Vec<DeltaId>> {
+        let (mut chain, mut next) = (Vec::new(), Some(message));
+        while let Some(id) = next.filter(|id| !chain.contains(id)) {
+            if !self.content.messages.contains_key(&id) {
+                let message = self.document.get_message(id)?;
+                self.add_message(id, message)?;
+            }
+            chain.push(id);
+            next = self.content.messages[&id].parent;
+        }
+        chain.retain(|id| self.content.prompt_terms.contains_key(id));
+        Ok(chain)
+    }
+
+    fn add_message(&mut self, id: DeltaId, message: Message) -> Result<()> {
+        let Message {
+            role,
+            text,
+            parent,
+            author,
+            time,
+            ..
+        } = message;
+        let Authorship {
+            author, relayed_by, ..
+        } = Authorship::read(self.document.get_source(), id, author)?;
+        if role == Role::User {
+            let terms = SearchTerms {
+                words: list_words(&text),
+                authors: relayed_by
+                    .as_deref()
+                    .map(Arc::from)
+                    .into_iter()
+                    .chain([author.clone()])
+                    .collect(),
+                paths: BTreeSet::new(),
+            };
+            self.content.terms.words.extend(terms.words.iter().cloned());
+            self.content
+                .terms
+                .authors
+                .extend(terms.authors.iter().cloned());
+            self.content.prompt_terms.insert(id, terms);
+        }
+        let record = MessageRecord {
+            thread: self.thread.clone(),
+            message: id,
+            role,
+            truncated: text.len() > MAX_MESSAGE_BYTES,
+            text: text[..text.floor_char_boundary(MAX_MESSAGE_BYTES)].to_owned(),
+            parent,
+            author,
+            relayed_by,
+            time,
+        };
+        self.content.messages.insert(id, record);
+        Ok(())
+    }
+
+    fn add_file(&mut self, file: FileId, causes: FxHashSet<DeltaId>) -> Result<()> {
+        let paths = self.paths.remove(&file).unwrap_or_default();
+        for cause in causes {
+            for prompt in self.add_message_chain(cause)? {
+                self.content
+                    .prompt_terms
+                    .entry(prompt)
+                    .or_default()
+                    .paths
+                    .extend(paths.clone());
+            }
+        }
+        self.content.terms.paths.extend(paths);
+        let versions = self.versions.remove(&file).unwrap_or_default();
+        let step = versions.len().div_ceil(MAX_VERSIONS_PER_FILE).max(1);
+        let (mut known_deltas, mut time_s) = (FxHashSet::default(), None);
+        for (version, path) in versions.into_iter().rev().step_by(step).rev() {
+            let record = self.read_file(file, version, path)?;
+            let insertions = record.lines.iter().flat_map(LineRecord::list_insertions);
+            let new_insertions =
+                insertions.filter(|insertion| known_deltas.insert(insertion.delta));
+            time_s = new_insertions
+                .map(|insertion| insertion.time_s)
+                .min()
+                .or(time_s);
+            if let Some(time_s) = time_s.filter(|_| !record.lines.is_empty()) {
+                self.content.files.push((record, time_s * 1000));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_file(&mut self, file: FileId, version: Frontier, path: Arc<str>) -> Result<FileRecord> {
+        let text = self.document.read_file(&version, &path)?;
+        let characters = self.document.list_characters(&version, &path, 0, None)?;
+        let (mut cause_indexes, mut spans) = (FxHashMap::default(), Vec::new());
+        for (span, own) in trace_stored_origins(self.document, file, &characters)?
+            .iter()
+            .zip(&characters)
+        {
+            spans.push((
+                span.length as usize,
+                self.read_insertion(span, own.character.delta, &mut cause_indexes)?,
+            ));
+        }
+        let mut causes = Vec::from_iter(cause_indexes);
+        causes.sort_by_key(|(_, index)| *index);
+        Ok(FileRecord {
+            thread: self.thread.clone(),
+            path,
+            version: version.to_vec(),
+            content_hash: hash_content(&text),
+            lines: build_lines(&text, spans),
+            causes: causes.into_iter().map(|(cause, _)| cause).collect(),
+        })
+    }
+
+    fn read_insertion(
+        &mut self,
+        span: &TracedSpan,
+        own_delta: DeltaId,
+        cause_indexes: &mut FxHashMap<Cause, usize>,
+    ) -> Result<Option<Insertion>> {
+        let (origin, delta) = (&span.origin, span.origin.character.delta);
+        if *origin.author == *IMPORT_AUTHOR {
+            return Ok(None);
+        }
+        // Only the delta that names an origin in another thread has a known time and uploader.
+        let known_delta = if *span.get_thread() == self.thread {
+            delta
+        } else {
+            own_delta
+        };
+        let Authorship {
+            author, relayed_by, ..
+        } = Authorship::read(
+            self.document.get_source(),
+            known_delta,
+            origin.author.clone(),
+        )?;
+        let cause = Cause {
+            thread: span.get_thread().clone(),
+            message: origin.message,
+            author,
+            relayed_by,
+            certainty: origin.certainty,
+        };
+        let next_index = cause_indexes.len();
+        Ok(Some(Insertion {
+            cause_index: *cause_indexes.entry(cause).or_insert(next_index),
+            delta,
+            depth: self
+                .document
+                .get_graph()
+                .get_depth(known_delta)
+                .map_or(0, u64::from),
+            time_s: self.document.get_run_header(known_delta)?.time_ms / 1000,
+        }))
+    }
+}
+
+/// `spans` have lengths in Unicode scalar values, and cover `text`.
+pub(crate) fn build_lines(text: &str, spans: Vec<(usize, Option<Insertion>)>) -> Vec<LineRecord> {
+    let (mut spans, mut lines, mut offset) = (spans.into_iter().peekable(), Vec::new(), 0);
+    for (index, line) in text.split_inclusive('\n').enumerate() {
+        let (mut characters, mut segments) = (line.chars(), Vec::new());
+        let line_length = line.chars().count();
+        let mut remaining_length = line_length;
+        while remaining_length > 0
+            && let Some((span_length, insertion)) = spans.peek_mut()
+        {
+            let length = remaining_length.min(*span_length);
+            let weight = compute_weight(characters.by_ref().take(length));
+            segments.push(Segment {
+                length,
+                weight,
+                insertion: *insertion,
+            });
+            remaining_length -= length;
+            *span_length -= length;
+            spans.next_if(|(length, _)| *length == 0);
+        }
+        lines.push(LineRecord {
+            index,
+            offset,
+            fingerprint: compute_fingerprint(line),
+            spacing_hash: hash_content(line) as u32,
+            segments,
+        });
+        offset += line_length as u64;
+    }
+    let is_written = Vec::from_iter(
+        lines
+            .iter()
+            .map(|line| line.list_insertions().next().is_some()),
+    );
+    lines.retain(|line| {
+        let end = is_written.len().min(line.index + CONTEXT_LINE_COUNT + 1);
+        is_written[line.index.saturating_sub(CONTEXT_LINE_COUNT)..end].contains(&true)
+    });
+    lines
+}

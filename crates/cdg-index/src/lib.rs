@@ -1,0 +1,45 @@
+//! The project index: a cache on each node that finds threads by their prompts and by the lines that
+//! they wrote. `docs/index.md` describes its behavior.
+//!
+//! ```text
+//! node --revisions--> schedule --> download --> extraction --> storage --records--> alignment (client)
+//! ```
+
+mod alignment;
+mod download;
+mod extraction;
+mod query;
+mod record;
+mod schedule;
+mod storage;
+mod worker;
+
+pub use alignment::{Alignment, CharacterLink, CommitFile};
+pub use extraction::IMPORT_AUTHOR;
+pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
+pub use record::{Cause, FileRecord, MessageRecord, ThreadRecord};
+pub use worker::{WorkerRequest, run_worker};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Encoding(#[from] postcard::Error),
+    #[error(transparent)]
+    Storage(#[from] tantivy::TantivyError),
+    #[error(transparent)]
+    Sync(#[from] cdg_client::sync::SyncError),
+    #[error(transparent)]
+    Store(#[from] cdg_client::StoreError),
+    #[error(transparent)]
+    Replica(#[from] cdg_client::Error),
+    #[error(transparent)]
+    Document(#[from] cdg_core::Error),
+    #[error(transparent)]
+    ThreadName(#[from] cdg_protocol::ThreadNameError),
+    #[error("the checksum of an index file is wrong")]
+    Checksum,
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,0 +1,131 @@
+//! What the index stores. It holds the text of messages, but only hashes of the text of files.
+
+use std::sync::Arc;
+
+use cdg_client::Authorship;
+use cdg_delta::{Certainty, Role};
+use cdg_graph::DeltaId;
+use cdg_protocol::host::ThreadRevision;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadRecord {
+    pub name: String,
+    /// The start of the first prompt.
+    pub title: String,
+    /// The Unix times of the first and the last delta, by their authors' clocks.
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub revision: ThreadRevision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MessageRecord {
+    pub thread: Arc<str>,
+    pub message: DeltaId,
+    pub role: Role,
+    pub text: String,
+    /// Whether `text` is only the start of the message.
+    pub truncated: bool,
+    pub parent: Option<DeltaId>,
+    pub author: Arc<str>,
+    pub relayed_by: Option<String>,
+    pub time: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cause {
+    pub thread: Arc<str>,
+    pub message: DeltaId,
+    pub author: Arc<str>,
+    pub relayed_by: Option<String>,
+    pub certainty: Certainty,
+}
+
+/// One version of a file in a thread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileRecord {
+    pub thread: Arc<str>,
+    pub path: Arc<str>,
+    pub version: Vec<DeltaId>,
+    pub(crate) content_hash: u64,
+    /// The lines with text that did not come from git, and their neighbors, in ascending order.
+    pub(crate) lines: Vec<LineRecord>,
+    pub(crate) causes: Vec<Cause>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LineRecord {
+    pub index: usize,
+    /// In Unicode scalar values.
+    pub offset: u64,
+    pub fingerprint: u64,
+    /// A hash of the line with its whitespace.
+    pub spacing_hash: u32,
+    /// They cover the line.
+    pub segments: Vec<Segment>,
+}
+
+/// Consecutive characters of a line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub length: usize,
+    /// The number of characters other than whitespace.
+    pub weight: usize,
+    /// `None` for text that came from git.
+    pub insertion: Option<Insertion>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Insertion {
+    pub cause_index: usize,
+    pub delta: DeltaId,
+    /// The causal depth in the thread.
+    pub depth: u64,
+    /// Unix time in seconds, as in git.
+    pub time_s: u64,
+}
+
+impl MessageRecord {
+    pub fn get_authorship(&self) -> Authorship {
+        Authorship {
+            relayed_by: self.relayed_by.clone(),
+            ..self.author.clone().into()
+        }
+    }
+}
+
+impl Cause {
+    pub fn get_authorship(&self) -> Authorship {
+        Authorship {
+            relayed_by: self.relayed_by.clone(),
+            ..self.author.clone().into()
+        }
+    }
+}
+
+impl LineRecord {
+    pub fn get_weight(&self) -> usize {
+        self.segments.iter().map(|segment| segment.weight).sum()
+    }
+
+    pub fn list_insertions(&self) -> impl Iterator<Item = Insertion> {
+        self.segments.iter().filter_map(|segment| segment.insertion)
+    }
+}
+
+pub(crate) fn hash_content(text: &str) -> u64 {
+    xxh3_64(text.as_bytes())
+}
+
+/// Hashes `line` without its whitespace.
+pub(crate) fn compute_fingerprint(line: &str) -> u64 {
+    hash_content(&line.replace(char::is_whitespace, ""))
+}
+
+pub(crate) fn compute_weight(characters: impl Iterator<Item = char>) -> usize {
+    characters
+        .filter(|character| !character.is_whitespace())
+        .count()
+}

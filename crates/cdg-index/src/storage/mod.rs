@@ -1,0 +1,263 @@
+//! The records in a `tantivy` index.
+//!
+//! Each record is one document with its `postcard` encoding, its shard, its times and its keys. A key
+//! is a [`Key`] and a value.
+
+mod search;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use cdg_protocol::{ShardId, ThreadName};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tantivy::directory::MmapDirectory;
+use tantivy::indexer::{LogMergePolicy, MergePolicy, NoMergePolicy};
+use tantivy::schema::{FAST, Field, STORED, STRING, Schema};
+use tantivy::{Index, IndexReader, IndexWriter, ReloadPolicy, TantivyError, Term};
+
+use crate::extraction::{SearchTerms, ThreadContent};
+use crate::{Error, Result};
+
+const KEYS: Field = Field::from_field_id(0);
+const RECORD: Field = Field::from_field_id(1);
+const SHARD: Field = Field::from_field_id(2);
+const START_TIME: Field = Field::from_field_id(3);
+const END_TIME: Field = Field::from_field_id(4);
+
+const WRITER_MEMORY_BYTES: usize = 32 << 20;
+const MAX_WORD_LENGTH: usize = 64;
+
+#[derive(Clone, Copy)]
+#[repr(u8)]
+enum Key {
+    Kind = b'k',
+    Thread = b't',
+    Project = b'j',
+    Message = b'm',
+    Word = b'w',
+    Author = b'a',
+    ChangedPath = b'p',
+    GitBranch = b'b',
+    FilePath = b'f',
+    ContentHash = b'c',
+    Fingerprint = b'l',
+}
+
+impl Key {
+    fn format_value(self, value: impl Display) -> String {
+        format!("{}{value}", self as u8 as char)
+    }
+
+    fn create_term(self, value: impl Display) -> Term {
+        Term::from_field_text(KEYS, &self.format_value(value))
+    }
+}
+
+/// Lists the words of `text` in lower case. In scripts without spaces, each character is a word.
+pub(crate) fn list_words(text: &str) -> BTreeSet<String> {
+    let is_unspaced =
+        |character| matches!(character, '\u{e00}'..='\u{eff}' | '\u{3040}'..='\u{9fff}');
+    let words =
+        text.split(|character: char| !character.is_alphanumeric() || is_unspaced(character));
+    let words = words
+        .chain(text.matches(is_unspaced))
+        .filter(|word| !word.is_empty());
+    words
+        .map(|word| word.to_lowercase().chars().take(MAX_WORD_LENGTH).collect())
+        .collect()
+}
+
+pub(crate) struct Storage {
+    index: Index,
+    reader: IndexReader,
+    writer: Mutex<IndexWriter>,
+    /// This file exists while segments may hold the bytes of erased records.
+    erasure_marker: PathBuf,
+}
+
+impl Storage {
+    /// Replaces a damaged index by an empty one.
+    pub fn open(directory: &Path) -> Result<Self> {
+        Self::try_open(directory).or_else(|_| {
+            fs::remove_dir_all(directory)?;
+            Self::try_open(directory)
+        })
+    }
+
+    fn try_open(directory: &Path) -> Result<Self> {
+        let mut schema = Schema::builder();
+        schema.add_text_field("keys", STRING);
+        schema.add_bytes_field("record", STORED);
+        for name in ["shard", "start_time", "end_time"] {
+            schema.add_u64_field(name, FAST);
+        }
+        fs::create_dir_all(directory)?;
+        let files = MmapDirectory::open(directory).map_err(TantivyError::from)?;
+        let index = Index::open_or_create(files, schema.build())?;
+        if !index.validate_checksum()?.is_empty() {
+            return Err(Error::Checksum);
+        }
+        let writer = index.writer_with_num_threads(1, WRITER_MEMORY_BYTES)?;
+        // Only `compact_segments` merges, so that no other merge can copy an erased record.
+        writer.set_merge_policy(Box::new(NoMergePolicy));
+        Ok(Self {
+            reader: index
+                .reader_builder()
+                .reload_policy(ReloadPolicy::Manual)
+                .try_into()?,
+            writer: writer.into(),
+            index,
+            erasure_marker: directory.join("erasure"),
+        })
+    }
+
+    /// Replaces the records of `thread`, if `is_current` holds. No erasure runs between the two.
+    pub fn replace_thread(
+        &self,
+        thread: &ThreadName,
+        shard: ShardId,
+        content: &ThreadContent,
+        is_current: impl FnOnce() -> bool,
+    ) -> Result<()> {
+        let writer = self.writer.lock();
+        if !is_current() {
+            return Ok(());
+        }
+        writer.delete_term(Key::Thread.create_term(thread));
+        let add_record = |kind: &str, record: Vec<u8>, (start_ms, end_ms), keys: Vec<String>| {
+            let mut document = tantivy::doc!(RECORD => record, SHARD => u64::from(shard));
+            document.add_u64(START_TIME, start_ms);
+            document.add_u64(END_TIME, end_ms);
+            let common_keys = [
+                Key::Kind.format_value(kind),
+                Key::Thread.format_value(thread),
+                Key::Project.format_value(thread.get_project()),
+            ];
+            for key in keys.into_iter().chain(common_keys) {
+                document.add_text(KEYS, key);
+            }
+            writer.add_document(document)
+        };
+        let times = (content.thread.start_ms, content.thread.end_ms);
+        add_record(
+            "thread",
+            encode_record(&content.thread),
+            times,
+            list_search_keys(&content.terms, content),
+        )?;
+        for (id, message) in &content.messages {
+            let (kind, mut keys) = match content.prompt_terms.get(id) {
+                Some(terms) => ("prompt", list_search_keys(terms, content)),
+                None => ("message", Vec::new()),
+            };
+            keys.push(Key::Message.format_value(id));
+            add_record(
+                kind,
+                encode_record(message),
+                (message.time, message.time),
+                keys,
+            )?;
+        }
+        for (file, time_ms) in &content.files {
+            let lines = file
+                .lines
+                .iter()
+                .filter(|line| line.list_insertions().next().is_some());
+            let mut keys = BTreeSet::from_iter(
+                lines.map(|line| Key::Fingerprint.format_value(line.fingerprint)),
+            );
+            keys.extend([
+                Key::FilePath.format_value(&file.path),
+                Key::ContentHash.format_value(file.content_hash),
+            ]);
+            add_record(
+                "file",
+                encode_record(file),
+                (*time_ms, *time_ms),
+                Vec::from_iter(keys),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Removes `threads` from all later answers. [`Self::compact_segments`] then erases their bytes.
+    pub fn erase_threads(&self, threads: &[ThreadName]) -> Result<()> {
+        let mut writer = self.writer.lock();
+        File::create(&self.erasure_marker)?.sync_all()?;
+        for thread in threads {
+            writer.delete_term(Key::Thread.create_term(thread));
+        }
+        writer.commit()?;
+        Ok(self.reader.reload()?)
+    }
+
+    pub fn commit_changes(&self) -> Result<()> {
+        // The lock also orders the reloads, so that an older one never replaces a newer one.
+        let mut writer = self.writer.lock();
+        writer.commit()?;
+        Ok(self.reader.reload()?)
+    }
+
+    /// Merges small segments, and rewrites those that hold erased records. Calls must not overlap.
+    pub fn compact_segments(&self) -> Result<()> {
+        let mut policy = LogMergePolicy::default();
+        policy.set_del_docs_ratio_before_merge(0.5);
+        loop {
+            let mut writer = self.writer.lock();
+            self.reader.reload()?;
+            writer.garbage_collect_files().wait()?;
+            let segments = self.index.searchable_segment_metas()?;
+            let mut candidate = policy
+                .compute_merge_candidates(&segments)
+                .pop()
+                .map(|candidate| candidate.0);
+            if self.erasure_marker.exists() {
+                match segments.iter().find(|segment| segment.has_deletes()) {
+                    Some(segment) => candidate = Some(vec![segment.id()]),
+                    None => fs::remove_file(&self.erasure_marker)?,
+                }
+            }
+            let Some(candidate) = candidate else {
+                return Ok(());
+            };
+            let merge = writer.merge(&candidate);
+            drop(writer);
+            merge.wait()?;
+        }
+    }
+}
+
+fn encode_record(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(record).expect("records are serializable")
+}
+
+fn list_search_keys(terms: &SearchTerms, content: &ThreadContent) -> Vec<String> {
+    let paths = BTreeSet::from_iter(
+        terms
+            .paths
+            .iter()
+            .flat_map(|path| Path::new(&**path).ancestors()),
+    );
+    (terms.words.iter().map(|word| Key::Word.format_value(word)))
+        .chain(
+            terms
+                .authors
+                .iter()
+                .map(|author| Key::Author.format_value(author)),
+        )
+        .chain(
+            paths
+                .iter()
+                .map(|path| Key::ChangedPath.format_value(path.display())),
+        )
+        .chain(
+            content
+                .git_branches
+                .iter()
+                .map(|branch| Key::GitBranch.format_value(branch)),
+        )
+        .collect()
+}

@@ -1,0 +1,290 @@
+//! The worker process. One thread answers the node, one indexes threads, and one compacts segments.
+//!
+//! Requests and answers are `postcard` values, each after its length as a big-endian `u32`.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::time::{Duration, Instant};
+
+use cdg_client::sync::ServerConfig;
+use cdg_protocol::host::ThreadRevision;
+use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::download::download_thread;
+use crate::extraction::{ThreadContent, extract_thread};
+use crate::record::hash_content;
+use crate::schedule::Schedule;
+use crate::storage::Storage;
+use crate::{Answer, Query, Result, Scope};
+
+/// Its number is the version of the records and keys. Other versions are deleted and rebuilt.
+const STORAGE_DIRECTORY: &str = "records-1";
+const REPLICA_DIRECTORY: &str = "replica";
+/// Holds a file for the thread that is being read, and for each that has crashed a worker.
+const ATTEMPT_DIRECTORY: &str = "attempts";
+const CRASH_RETRY_DELAY: Duration = Duration::from_secs(3600);
+const THREAD_TIMEOUT: Duration = Duration::from_secs(1800);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_BATCH_THREAD_COUNT: usize = 1024;
+/// While the node is busy, the worker pauses for this multiple of the time that it has worked.
+const BUSY_PAUSE_FACTOR: u32 = 50;
+const NICENESS: i32 = 10;
+
+#[derive(Serialize, Deserialize)]
+pub enum WorkerRequest {
+    /// All threads of a shard. It precedes the changes of that shard.
+    Listing(ShardId, Vec<(String, ThreadRevision)>),
+    Changes {
+        threads: Vec<(String, ThreadRevision)>,
+        is_node_busy: bool,
+    },
+    /// The only request that has an answer.
+    Query(Scope, Box<Query>),
+}
+
+impl WorkerRequest {
+    pub fn encode_frame(&self) -> Vec<u8> {
+        prefix_length(&postcard::to_allocvec(self).expect("requests are serializable"))
+    }
+}
+
+fn prefix_length(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_be_bytes(), bytes].concat()
+}
+
+struct Worker {
+    directory: PathBuf,
+    config: ServerConfig,
+    shard_count: u32,
+    storage: Storage,
+    schedule: Mutex<Schedule>,
+    is_node_busy: Mutex<bool>,
+    /// The file and the start time of the running attempt.
+    attempt: Mutex<Option<(PathBuf, Instant)>>,
+    compactions: SyncSender<()>,
+}
+
+/// Serves a node over standard input and output, until the node closes them.
+pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Result<()> {
+    rustix::process::nice(NICENESS).ok();
+    fs::create_dir_all(directory.join(ATTEMPT_DIRECTORY))?;
+    // The previous worker may still be exiting.
+    let lock = File::open(directory)?;
+    lock.lock()?;
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name() != STORAGE_DIRECTORY && entry.file_name() != ATTEMPT_DIRECTORY {
+            fs::remove_dir_all(entry.path()).ok();
+        }
+    }
+    let (storage, mut schedule) = (
+        Storage::open(&directory.join(STORAGE_DIRECTORY))?,
+        Schedule::new(shard_count),
+    );
+    for thread in storage.list_threads()? {
+        schedule.record_stored(&thread.name.parse()?, thread.revision, thread.start_ms);
+    }
+    let (compactions, receiver) = mpsc::sync_channel(1);
+    let worker = Arc::new(Worker {
+        directory: directory.to_owned(),
+        config,
+        shard_count,
+        storage,
+        schedule: schedule.into(),
+        is_node_busy: false.into(),
+        attempt: None.into(),
+        compactions,
+    });
+    spawn_thread(&worker, move |worker| {
+        // Held until the process exits, because the threads write until then.
+        let _lock = lock;
+        std::iter::once(())
+            .chain(receiver)
+            .try_for_each(|()| worker.storage.compact_segments())
+    });
+    spawn_thread(&worker, |worker| {
+        loop {
+            worker.index_batch()?
+        }
+    });
+    let mut length = [0; 4];
+    while io::stdin().read_exact(&mut length).is_ok() {
+        let mut bytes = vec![0; u32::from_be_bytes(length) as usize];
+        io::stdin().read_exact(&mut bytes)?;
+        worker.handle_request(postcard::from_bytes(&bytes)?)?;
+        if worker
+            .attempt
+            .lock()
+            .as_ref()
+            .is_some_and(|(_, time)| time.elapsed() > THREAD_TIMEOUT)
+        {
+            return Err(io::Error::from(io::ErrorKind::TimedOut).into());
+        }
+    }
+    // The lock is kept, so that no further attempt starts.
+    if let Some((path, _)) = parking_lot::MutexGuard::leak(worker.attempt.lock()) {
+        fs::remove_file(path)?;
+        fs::remove_dir_all(directory.join(REPLICA_DIRECTORY))?;
+    }
+    Ok(())
+}
+
+/// If `run` fails, the process exits, and the node starts another.
+fn spawn_thread(worker: &Arc<Worker>, run: impl FnOnce(&Worker) -> Result<()> + Send + 'static) {
+    let worker = worker.clone();
+    std::thread::spawn(move || {
+        drop(std::panic::catch_unwind(std::panic::AssertUnwindSafe(
+            || run(&worker),
+        )));
+        std::process::exit(1)
+    });
+}
+
+impl Worker {
+    fn handle_request(&self, request: WorkerRequest) -> Result<()> {
+        let parse_names = |threads: Vec<(String, ThreadRevision)>| {
+            threads
+                .into_iter()
+                .filter_map(|(name, revision)| Some((name.parse::<ThreadName>().ok()?, revision)))
+        };
+        let now = Instant::now();
+        let erased_threads = match request {
+            WorkerRequest::Listing(shard, threads) => {
+                self.schedule
+                    .lock()
+                    .apply_listing(shard, parse_names(threads).collect(), now)
+            }
+            WorkerRequest::Changes {
+                threads,
+                is_node_busy,
+            } => {
+                *self.is_node_busy.lock() = is_node_busy;
+                let mut schedule = self.schedule.lock();
+                let erased = parse_names(threads)
+                    .filter(|(thread, change)| schedule.apply_change(thread, *change, now));
+                erased.map(|(thread, _)| thread).collect()
+            }
+            WorkerRequest::Query(scope, query) => {
+                io::stdout()
+                    .write_all(&prefix_length(&self.run_query(&scope, &query)?.encode()))?;
+                return Ok(io::stdout().flush()?);
+            }
+        };
+        if !erased_threads.is_empty() {
+            self.storage.erase_threads(&erased_threads)?;
+            self.compactions.try_send(()).ok();
+        }
+        Ok(())
+    }
+
+    fn run_query(&self, scope: &Scope, query: &Query) -> Result<Answer> {
+        // Counted first: a thread stops being pending only after queries see it.
+        let pending_thread_count =
+            self.schedule
+                .lock()
+                .count_pending(scope, |thread| match query {
+                    Query::SearchThreads { filter, .. } | Query::SearchPrompts { filter, .. } => {
+                        thread.as_str().starts_with(&filter.prefix)
+                    }
+                    Query::FindFiles { project, .. } => thread.get_project() == project,
+                    Query::GetMessages(messages) => {
+                        messages.iter().any(|(name, _)| **name == *thread.as_str())
+                    }
+                    Query::GetThreads(_) => false,
+                });
+        let mut answer = self.storage.run_query(scope, query)?;
+        answer.coverage.pending_thread_count = pending_thread_count;
+        if let Query::FindFiles { project, .. } = query {
+            answer.project_start_ms = self.schedule.lock().get_project_start_ms(project);
+        }
+        Ok(answer)
+    }
+
+    fn index_batch(&self) -> Result<()> {
+        let start_time = Instant::now();
+        let threads = self
+            .schedule
+            .lock()
+            .list_due_threads(start_time, MAX_BATCH_THREAD_COUNT);
+        if threads.is_empty() {
+            std::thread::sleep(POLL_INTERVAL);
+            return Ok(());
+        }
+        for thread in &threads {
+            self.index_thread(thread)?;
+            if start_time.elapsed() > COMMIT_INTERVAL || *self.is_node_busy.lock() {
+                break;
+            }
+        }
+        self.storage.commit_changes()?;
+        threads
+            .iter()
+            .for_each(|thread| self.schedule.lock().record_commit(thread));
+        self.compactions.try_send(()).ok();
+        let resume_time = Instant::now() + start_time.elapsed() * BUSY_PAUSE_FACTOR;
+        while *self.is_node_busy.lock() && Instant::now() < resume_time {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn index_thread(&self, thread: &ThreadName) -> Result<()> {
+        let revision = self.schedule.lock().get_revision(thread);
+        let Some(revision) =
+            revision.filter(|_| self.schedule.lock().is_due(thread, Instant::now()))
+        else {
+            return Ok(());
+        };
+        let Some(mut content) = self.read_thread(thread)? else {
+            self.schedule.lock().record_failure(thread, Instant::now());
+            return Ok(());
+        };
+        content.thread.revision = revision;
+        self.storage.replace_thread(
+            thread,
+            get_thread_shard(thread, self.shard_count),
+            &content,
+            || {
+                let mut schedule = self.schedule.lock();
+                let is_current = schedule
+                    .get_revision(thread)
+                    .is_some_and(|current| current.is_extension_of(revision));
+                if is_current {
+                    schedule.record_stored(thread, revision, content.thread.start_ms);
+                }
+                is_current
+            },
+        )
+    }
+
+    /// Returns `None` if `thread` cannot be read now.
+    fn read_thread(&self, thread: &ThreadName) -> Result<Option<ThreadContent>> {
+        let path = self
+            .directory
+            .join(ATTEMPT_DIRECTORY)
+            .join(hash_content(thread.as_str()).to_string());
+        // The file's length counts the attempts that never ended. One may have been a power loss.
+        let metadata = path.metadata().ok();
+        let crash_count = metadata.as_ref().map_or(0, |metadata| metadata.len());
+        let age = metadata.and_then(|metadata| metadata.modified().ok()?.elapsed().ok());
+        if crash_count > 1 && age.is_some_and(|age| age < CRASH_RETRY_DELAY) {
+            return Ok(None);
+        }
+        *self.attempt.lock() = Some((path.clone(), Instant::now()));
+        File::create(&path)?.set_len(crash_count + 1)?;
+        let directory = self.directory.join(REPLICA_DIRECTORY);
+        fs::create_dir(&directory)?;
+        let content = download_thread(&self.config, thread.as_str(), &directory)
+            .and_then(|mut replica| extract_thread(replica.get_document()));
+        fs::remove_dir_all(directory)?;
+        fs::remove_file(path)?;
+        *self.attempt.lock() = None;
+        Ok(content.ok())
+    }
+}

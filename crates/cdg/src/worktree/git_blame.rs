@@ -1,0 +1,381 @@
+//! `cdg blame` for committed text: in a git clone without a thread, and behind a thread's import.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cdg_client::sync::ServerConfig;
+use cdg_delta::{Certainty, Role};
+use cdg_graph::DeltaId;
+use cdg_index::{CharacterLink, Coverage, Query};
+use cdg_server::admin::AdminClient;
+use cdg_web::Link;
+use cdg_worktree::{Worktree, find_project};
+use serde_json::{Value, json};
+
+use super::arguments::{Line, Location, list_lines};
+use super::blame::BlameArguments;
+use super::git_history::{
+    Finding, GitCheckout, GitFile, HistoryTracer, list_positions, map_to_old_text,
+};
+use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
+use super::output::{Printer, Style, format_time, truncate_text};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// In a thread, blame has an answer without the cluster.
+const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_QUERY_MESSAGE_COUNT: usize = 64;
+
+type MessageKey = (Arc<str>, DeltaId);
+
+/// The findings for consecutive characters of a file.
+struct GitBlame<'a> {
+    arguments: &'a BlameArguments,
+    path: &'a str,
+    start_offset: u64,
+    findings: Vec<Finding>,
+    messages: BTreeMap<MessageKey, MessageView>,
+    coverage: Coverage,
+}
+
+pub fn run_clone_blame(
+    arguments: &BlameArguments,
+    checkout: GitCheckout,
+    config: ServerConfig,
+) -> Result<()> {
+    let location = Location::parse_with(&arguments.location, |path| {
+        let directory = std::path::absolute(path)?.with_file_name("");
+        let absolute_path = directory
+            .canonicalize()
+            .unwrap_or(directory)
+            .join(path.file_name().unwrap_or_default());
+        let relative_path = absolute_path.strip_prefix(&checkout.root);
+        Ok(relative_path
+            .with_context(|| format!("{path:?} is outside the git checkout"))?
+            .to_string_lossy()
+            .into_owned())
+    })?;
+    let commit = arguments
+        .revision
+        .as_ref()
+        .map(|revision| checkout.resolve_commit(revision));
+    let file = GitFile {
+        commit: commit.transpose()?,
+        path: location.path.clone(),
+    };
+    let text = checkout.read_file(&file)?;
+    let project = arguments
+        .project
+        .clone()
+        .map_or_else(|| find_project(&checkout.root), Ok)?;
+    let mut tracer = HistoryTracer::new(
+        checkout,
+        AdminClient::new(config, REQUEST_TIMEOUT)?,
+        project,
+    );
+    let line = location.find_line(&text)?;
+    let (offset, length) = line.map_or((0, u64::MAX), |line| location.get_range(&line));
+    let positions = list_positions(&text)
+        .into_iter()
+        .skip(offset as usize)
+        .take(length as usize);
+    let findings = tracer.trace_positions(
+        file,
+        &text,
+        positions.map(|(position, _)| Some(position)).collect(),
+    )?;
+    let blame = GitBlame::load(tracer, arguments, &location.path, offset, findings)?;
+    match line {
+        Some(line) => blame.print_character(&line),
+        None => blame.print_file(&text),
+    }
+}
+
+/// Prints the blame of `location`, whose text the thread has from git. Returns false, and prints
+/// nothing, if no other thread is known to have written it.
+pub fn print_import_blame(
+    arguments: &BlameArguments,
+    worktree: &mut Worktree,
+    version: &[DeltaId],
+    location: &Location,
+    text: &str,
+) -> Result<bool> {
+    let (checkout, commit) = (
+        GitCheckout::find_current(),
+        worktree.find_last_commit(version)?,
+    );
+    let (Ok(checkout), Some(commit), Some(line), Some(config)) = (
+        checkout,
+        commit,
+        location.find_line(text)?,
+        ServerConfig::find(None)?,
+    ) else {
+        return Ok(false);
+    };
+    let file = GitFile {
+        commit: checkout.resolve_commit(&commit).ok(),
+        path: location.path.clone(),
+    };
+    let (Some(_), Ok(committed_text)) = (&file.commit, checkout.read_file(&file)) else {
+        return Ok(false);
+    };
+    let (offset, length) = location.get_range(&line);
+    let positions = list_positions(text)
+        .into_iter()
+        .skip(offset as usize)
+        .map(|(position, _)| position);
+    let mut committed_positions = vec![None; length as usize];
+    for (position, index) in map_to_old_text(
+        &committed_text,
+        text,
+        positions.zip(0..length as usize).collect(),
+    ) {
+        committed_positions[index] = Some(position);
+    }
+    let thread: cdg_protocol::ThreadName = worktree.get_layout().get_thread().parse()?;
+    let project = arguments.project.as_deref().unwrap_or(thread.get_project());
+    let mut tracer = HistoryTracer::new(
+        checkout,
+        AdminClient::new(config, OPTIONAL_REQUEST_TIMEOUT)?,
+        project.to_owned(),
+    );
+    let findings = tracer.trace_positions(file, &committed_text, committed_positions)?;
+    let blame = GitBlame::load(tracer, arguments, &location.path, offset, findings)?;
+    let is_recorded = blame
+        .findings
+        .iter()
+        .any(|finding| !finding.links.is_empty());
+    if is_recorded {
+        blame.print_character(&line)?;
+    }
+    Ok(is_recorded)
+}
+
+fn get_message_key(link: &CharacterLink) -> MessageKey {
+    (link.cause.thread.clone(), link.cause.message)
+}
+
+impl<'a> GitBlame<'a> {
+    fn load(
+        mut tracer: HistoryTracer,
+        arguments: &'a BlameArguments,
+        path: &'a str,
+        start_offset: u64,
+        findings: Vec<Finding>,
+    ) -> Result<Self> {
+        let keys = BTreeSet::from_iter(
+            findings
+                .iter()
+                .flat_map(|finding| &finding.links)
+                .map(get_message_key),
+        );
+        let mut messages = BTreeMap::new();
+        for keys in Vec::from_iter(keys).chunks(MAX_QUERY_MESSAGE_COUNT) {
+            let records = tracer
+                .run_query(&Query::GetMessages(keys.to_vec()))?
+                .messages
+                .into_iter();
+            messages.extend(
+                records.map(|record| ((record.thread.clone(), record.message), record.into())),
+            );
+        }
+        if let Some(warning) = tracer.coverage.format_warning() {
+            eprintln!("warning: {warning}");
+        }
+        Ok(Self {
+            arguments,
+            path,
+            start_offset,
+            findings,
+            messages,
+            coverage: tracer.coverage,
+        })
+    }
+
+    /// Lists the cause of `link`, and then its parents up to the prompt.
+    fn list_messages(&self, link: &CharacterLink) -> Vec<&MessageView> {
+        let find_message = |id| self.messages.get(&(link.cause.thread.clone(), id));
+        let chain = std::iter::successors(find_message(link.cause.message), |message| {
+            find_message(message.parent?)
+        });
+        chain.take(self.messages.len()).collect()
+    }
+
+    /// Returns the offset and the finding of the traced character of `line` that was written last.
+    fn find_newest(&self, line: &Line<'_>) -> (u64, &Finding) {
+        let start = line.offset.max(self.start_offset);
+        let findings = (start..line.offset + line.length)
+            .zip(&self.findings[(start - self.start_offset) as usize..]);
+        let get_age = |finding: &Finding| {
+            std::cmp::Reverse((
+                finding.commit_rank,
+                finding.links.first().map(|link| (link.time_ms, link.depth)),
+            ))
+        };
+        findings
+            .min_by_key(|(_, finding)| get_age(finding))
+            .expect("a line has a character")
+    }
+
+    fn format_url(&self, link: &CharacterLink) -> String {
+        let file = &link.file;
+        let link = Link {
+            thread: Some(&file.thread),
+            version: &file.version,
+            path: Some(&file.path),
+            offset: Some(link.offset),
+            ..Link::default()
+        };
+        link.format_url(&self.arguments.links.web_url)
+    }
+
+    fn format_summary(&self, link: &CharacterLink) -> String {
+        let messages = self.list_messages(link);
+        let prompt = messages
+            .iter()
+            .find(|message| message.role == Role::User)
+            .or(messages.last());
+        format!(
+            "{} {}",
+            link.cause.thread,
+            prompt
+                .map(|message| message.format_summary())
+                .unwrap_or_default()
+        )
+    }
+
+    fn describe_link(&self, link: &CharacterLink) -> Value {
+        let mut value = json!(link.cause);
+        (value["delta"], value["time"]) = (json!(link.delta), json!(link.time_ms));
+        (value["messages"], value["link"]) = (
+            json!(self.list_messages(link)),
+            json!(self.format_url(link)),
+        );
+        value
+    }
+
+    fn print_character(&self, line: &Line<'_>) -> Result<()> {
+        let (offset, finding) = self.find_newest(line);
+        let (link, candidates) = match &finding.links[..] {
+            [link] => (Some(link), &[][..]),
+            links => (None, links),
+        };
+        let column = offset - line.offset + 1;
+        let mut value = json!({
+            "delta": null, "thread": null, "author": null, "certainty": Certainty::Unknown, "messages": [],
+            "recorded": !finding.links.is_empty(),
+            "inferred": link.is_some_and(|link| link.cause.certainty == Certainty::Inferred),
+            "candidates": Vec::from_iter(candidates.iter().map(|link| self.describe_link(link))),
+            "path": self.path, "line": line.number, "column": column, "offset": offset,
+            "commit": finding.commit, "coverage": self.coverage,
+        });
+        if let Some(Value::Object(fields)) = link.map(|link| self.describe_link(link)) {
+            fields
+                .into_iter()
+                .for_each(|(name, field)| value[name] = field);
+        }
+        self.arguments.format.print_result(&value, |printer| {
+            printer.print_styled(
+                Style::Bold,
+                format!("{}:{}:{column}", self.path, line.number),
+            )?;
+            printer.print_line(format!(
+                "    {}",
+                truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH)
+            ))?;
+            printer.print_line(format!(
+                "Commit: {}",
+                finding.commit.as_deref().unwrap_or("not committed")
+            ))?;
+            if let Some(link) = link {
+                return self.print_link(printer, link);
+            }
+            printer.print_line(match candidates {
+                [] => "Cause:  not recorded",
+                _ => "Cause:  unknown; these candidates fit equally well:",
+            })?;
+            candidates.iter().try_for_each(|link| {
+                printer.print_line(format!("    {}", self.format_summary(link)))?;
+                printer.print_line(format!("        {}", self.format_url(link)))
+            })
+        })
+    }
+
+    fn print_link(&self, printer: &mut Printer, link: &CharacterLink) -> io::Result<()> {
+        printer.print_line(format!("Delta:  {}", link.delta))?;
+        printer.print_line(format!("Thread: {}", link.cause.thread))?;
+        printer.print_line(format!("Author: {}", link.cause.get_authorship()))?;
+        printer.print_line(format!("Date:   {}", format_time(link.time_ms)))?;
+        printer.print_line(format!(
+            "Cause:  {}",
+            format!("{:?}", link.cause.certainty).to_lowercase()
+        ))?;
+        printer.print_line(format!("Link:   {}", self.format_url(link)))?;
+        self.list_messages(link)
+            .into_iter()
+            .try_for_each(|message| {
+                printer.print_line("")?;
+                message.print_block(printer, false)
+            })
+    }
+
+    fn print_file(&self, text: &str) -> Result<()> {
+        let describe_finding = |finding: &Finding| match &finding.links[..] {
+            [link] => json!(link.cause),
+            links => {
+                json!({"message": null, "certainty": Certainty::Unknown, "candidates": Vec::from_iter(links.iter().map(|link| &link.cause))})
+            }
+        };
+        let (mut spans, mut offset) = (Vec::new(), 0);
+        for findings in self.findings.chunk_by(|left, right| {
+            left.links
+                .iter()
+                .map(|link| &link.cause)
+                .eq(right.links.iter().map(|link| &link.cause))
+        }) {
+            let mut span = describe_finding(&findings[0]);
+            (span["offset"], span["length"]) = (json!(offset), json!(findings.len()));
+            offset += findings.len();
+            spans.push(span);
+        }
+        let (mut lines, mut rows, mut summaries) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for line in list_lines(text) {
+            let (_, finding) = self.find_newest(&line);
+            let mut value = describe_finding(finding);
+            (value["line"], value["text"], value["commit"]) =
+                (json!(line.number), json!(line.text), json!(finding.commit));
+            lines.push(value);
+            let numbers = String::from_iter(finding.links.iter().map(|link| {
+                let number = summaries.len() + 1;
+                format!(
+                    "[{}] ",
+                    summaries.entry(self.format_summary(link)).or_insert(number)
+                )
+            }));
+            let note = match &finding.links[..] {
+                [] => "not recorded".to_owned(),
+                [link] => format!("{:?}", link.cause.certainty).to_lowercase(),
+                _ => "candidates".to_owned(),
+            };
+            rows.push(format!(
+                "{:20} {:4}) {}",
+                numbers + &note,
+                line.number,
+                line.text
+            ));
+        }
+        let messages = Vec::from_iter(self.messages.values());
+        let value = json!({"path": self.path, "lines": lines, "spans": spans, "messages": messages, "ancestors": [], "coverage": self.coverage});
+        self.arguments.format.print_result(&value, |printer| {
+            rows.iter().try_for_each(|row| printer.print_line(row))?;
+            printer.print_line("")?;
+            let summaries =
+                BTreeMap::from_iter(summaries.iter().map(|(summary, number)| (number, summary)));
+            summaries.iter().try_for_each(|(number, summary)| {
+                printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
+            })
+        })
+    }
+}

@@ -1,0 +1,375 @@
+//! Follows characters through git's history to the threads that wrote them.
+//!
+//! `git blame` names the commit that last changed a line, and the project index names the threads
+//! that fit that commit. A character that the commit did not change continues in its parent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, Query};
+use cdg_server::admin::AdminClient;
+use cdg_worktree::diff::{diff_lines, diff_text};
+
+/// With more ranges of lines than this, the whole file is blamed.
+const MAX_RANGE_COUNT: usize = 256;
+
+pub struct GitCheckout {
+    pub root: PathBuf,
+}
+
+impl GitCheckout {
+    pub fn find_current() -> Result<Self> {
+        let root = Self { root: ".".into() }.run_git(&["rev-parse", "--show-toplevel"])?;
+        Ok(Self {
+            root: root.trim_end_matches('\n').into(),
+        })
+    }
+
+    pub fn run_git(&self, arguments: &[&str]) -> Result<String> {
+        let mut command = Command::new("git");
+        command.args(["--literal-pathspecs", "-c", "core.quotePath=false"]);
+        let output = command
+            .current_dir(&self.root)
+            .args(arguments)
+            .output()
+            .context("cannot run git")?;
+        ensure!(
+            output.status.success(),
+            "`git {}` failed: {}",
+            arguments[0],
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    }
+
+    pub fn read_file(&self, file: &GitFile) -> Result<String> {
+        match &file.commit {
+            Some(commit) => self.run_git(&[
+                "cat-file",
+                "blob",
+                "--end-of-options",
+                &format!("{commit}:{}", file.path),
+            ]),
+            None => std::fs::read_to_string(self.root.join(&file.path))
+                .with_context(|| format!("cannot read {:?} as text", file.path)),
+        }
+    }
+
+    pub fn resolve_commit(&self, revision: &str) -> Result<String> {
+        let commit = self.run_git(&[
+            "rev-parse",
+            "--verify",
+            "--end-of-options",
+            &format!("{revision}^{{commit}}"),
+        ]);
+        Ok(commit
+            .with_context(|| format!("unknown git revision {revision:?}"))?
+            .trim()
+            .to_owned())
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GitFile {
+    /// `None` for the file on disk.
+    pub commit: Option<String>,
+    pub path: String,
+}
+
+/// The indexes of a line, and of a Unicode scalar value in it.
+pub type Position = (usize, usize);
+
+#[derive(Clone, Default)]
+pub struct Finding {
+    /// The commit that added the character, or the oldest one that was examined.
+    pub commit: Option<String>,
+    /// Higher for a later commit.
+    pub commit_rank: usize,
+    /// Empty if the character was not recorded. With several, all fit equally well.
+    pub links: Vec<CharacterLink>,
+}
+
+/// The characters that `git blame` assigns to one commit.
+struct Change {
+    time_s: u64,
+    parent: Option<GitFile>,
+    /// Each with the index of its finding.
+    positions: Vec<(Position, usize)>,
+}
+
+pub struct HistoryTracer {
+    checkout: GitCheckout,
+    client: AdminClient,
+    project: String,
+    pub coverage: Coverage,
+    /// Commits before this Unix time are older than every thread of the project.
+    start_time_s: u64,
+}
+
+impl HistoryTracer {
+    pub fn new(checkout: GitCheckout, client: AdminClient, project: String) -> Self {
+        Self {
+            checkout,
+            client,
+            project,
+            coverage: Coverage::default(),
+            start_time_s: 0,
+        }
+    }
+
+    /// Returns a finding for each of the `positions` in `text`, which is the content of `file`.
+    pub fn trace_positions(
+        &mut self,
+        file: GitFile,
+        text: &str,
+        positions: Vec<Option<Position>>,
+    ) -> Result<Vec<Finding>> {
+        let mut findings = vec![Finding::default(); positions.len()];
+        // Latest commit first, so that each commit is examined once.
+        let mut queue = BTreeMap::new();
+        self.blame_positions(
+            &file,
+            (0..)
+                .zip(positions)
+                .filter_map(|(index, position)| Some((position?, index)))
+                .collect(),
+            &mut queue,
+        )?;
+        let mut commit_rank = usize::MAX;
+        while let Some(((_, file), change)) = queue.pop_last() {
+            commit_rank -= 1;
+            for (_, index) in &change.positions {
+                findings[*index] = Finding {
+                    commit: file.commit.clone(),
+                    commit_rank,
+                    links: Vec::new(),
+                };
+            }
+            let unchanged = self.examine_change(&file, &change, text, &mut findings)?;
+            if let Some(parent) = &change.parent {
+                self.blame_positions(parent, unchanged, &mut queue)?;
+            }
+        }
+        Ok(findings)
+    }
+
+    fn blame_positions(
+        &self,
+        file: &GitFile,
+        positions: Vec<(Position, usize)>,
+        queue: &mut BTreeMap<(u64, GitFile), Change>,
+    ) -> Result<()> {
+        let mut lines = BTreeMap::<usize, Vec<_>>::new();
+        for ((line, column), index) in positions {
+            lines.entry(line + 1).or_default().push((column, index));
+        }
+        let numbers = Vec::from_iter(lines.keys().copied());
+        let ranges = numbers.chunk_by(|left, right| left + 1 == *right);
+        let mut options =
+            Vec::from_iter(ranges.map(|range| format!("-L{},+{}", range[0], range.len())));
+        match options.len() {
+            0 => return Ok(()),
+            1..=MAX_RANGE_COUNT => {}
+            _ => options.clear(),
+        }
+        options.extend((self.start_time_s > 0).then(|| format!("--max-age={}", self.start_time_s)));
+        options.extend(
+            file.commit
+                .iter()
+                .cloned()
+                .chain(["--".into(), file.path.clone()]),
+        );
+        let command = [
+            "blame",
+            "--line-porcelain",
+            "--no-textconv",
+            "--ignore-revs-file=",
+        ]
+        .into_iter();
+        let output = self.checkout.run_git(&Vec::from_iter(
+            command.chain(options.iter().map(String::as_str)),
+        ))?;
+        for entry in Vec::from_iter(output.lines()).split_inclusive(|line| line.starts_with('\t')) {
+            let (file, change, [old_number, number]) =
+                parse_blame_entry(entry).context("cannot parse the output of `git blame`")?;
+            let positions = lines.remove(&number).into_iter().flatten();
+            let positions =
+                Vec::from_iter(positions.map(|(column, index)| ((old_number - 1, column), index)));
+            if !positions.is_empty() {
+                queue
+                    .entry((change.time_s, file))
+                    .or_insert(change)
+                    .positions
+                    .extend(positions);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fills in `findings`, and returns the positions in the parent of the characters that are older.
+    fn examine_change(
+        &mut self,
+        file: &GitFile,
+        change: &Change,
+        later_text: &str,
+        findings: &mut [Finding],
+    ) -> Result<Vec<(Position, usize)>> {
+        if change.time_s < self.start_time_s {
+            return Ok(Vec::new());
+        }
+        let text = self.checkout.read_file(file)?;
+        let old_text = change
+            .parent
+            .as_ref()
+            .map(|parent| self.checkout.read_file(parent))
+            .transpose()?
+            .unwrap_or_default();
+        let [old_lines, lines] =
+            [&old_text, &text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
+        let blamed_lines = BTreeSet::from_iter(change.positions.iter().map(|((line, _), _)| *line));
+        let added_lines = diff_lines(&old_lines, &lines)
+            .into_iter()
+            .flat_map(|hunk| hunk.new)
+            .chain(blamed_lines.clone())
+            .collect();
+        let commit_file = CommitFile {
+            path: &file.path,
+            text: &text,
+            added_lines,
+            time_s: change.time_s,
+            later_text,
+        };
+        let mut records = Vec::new();
+        if file.commit.is_some() {
+            let answer = self.run_query(&commit_file.create_query(&self.project))?;
+            if answer.coverage.missing_shards.is_empty() {
+                self.start_time_s = answer
+                    .project_start_ms
+                    .map_or(change.time_s, |time_ms| time_ms / 1000);
+            }
+            records = answer.files;
+            // Another path counts only if the file may have been renamed from it.
+            let paths = BTreeSet::from_iter(records.iter().map(|record| record.path.to_string()));
+            for path in paths.into_iter().filter(|path| *path != file.path) {
+                let other = GitFile {
+                    path,
+                    ..file.clone()
+                };
+                if self.checkout.read_file(&other).is_ok() {
+                    records.retain(|record| *record.path != *other.path);
+                }
+            }
+        }
+        let alignment = commit_file.align_files(records);
+        let links = BTreeMap::from_iter(
+            blamed_lines
+                .into_iter()
+                .map(|line| (line, alignment.link_line(line))),
+        );
+        let mut unlinked = Vec::new();
+        for &((line, column), index) in &change.positions {
+            // A checkout may have added a carriage return to the line.
+            let column = column.min(links[&line].len().saturating_sub(1));
+            findings[index].links = links[&line].get(column).cloned().unwrap_or_default();
+            unlinked.extend(
+                findings[index]
+                    .links
+                    .is_empty()
+                    .then_some(((line, column), index)),
+            );
+        }
+        Ok(map_to_old_text(&old_text, &text, unlinked))
+    }
+
+    pub fn run_query(&mut self, query: &Query) -> Result<Answer> {
+        let answer = self.client.query_index(query)?;
+        self.coverage
+            .missing_shards
+            .extend(&answer.coverage.missing_shards);
+        self.coverage.pending_thread_count = self
+            .coverage
+            .pending_thread_count
+            .max(answer.coverage.pending_thread_count);
+        Ok(answer)
+    }
+}
+
+/// Also returns the line's numbers in the blamed commit and in the given file.
+fn parse_blame_entry(lines: &[&str]) -> Option<(GitFile, Change, [usize; 2])> {
+    let find_field = |name: &str| lines.iter().find_map(|line| line.strip_prefix(name));
+    let create_file = |(commit, path): (&str, &str)| GitFile {
+        commit: commit
+            .contains(|digit| digit != '0')
+            .then(|| commit.to_owned()),
+        // Git quotes a path with a quote, a backslash or a tab as JSON does.
+        path: serde_json::from_str(path).unwrap_or_else(|_| path.to_owned()),
+    };
+    let mut header = lines.first()?.split(' ');
+    let file = create_file((header.next()?, find_field("filename ")?));
+    let change = Change {
+        time_s: find_field("committer-time ")?.parse().ok()?,
+        parent: find_field("previous ")
+            .and_then(|field| field.split_once(' '))
+            .map(create_file),
+        positions: Vec::new(),
+    };
+    Some((
+        file,
+        change,
+        [header.next()?.parse().ok()?, header.next()?.parse().ok()?],
+    ))
+}
+
+/// Lists the position and the byte offset of each character of `text`.
+pub fn list_positions(text: &str) -> Vec<(Position, usize)> {
+    let mut next = (0, 0);
+    let locate_character = |(offset, character)| {
+        let (line, column) = next;
+        next = if character == '\n' {
+            (line + 1, 0)
+        } else {
+            (line, column + 1)
+        };
+        ((line, column), offset)
+    };
+    text.char_indices().map(locate_character).collect()
+}
+
+/// Drops the `positions` of the characters that `old_text` lacks.
+pub fn map_to_old_text(
+    old_text: &str,
+    text: &str,
+    positions: Vec<(Position, usize)>,
+) -> Vec<(Position, usize)> {
+    if positions.is_empty() {
+        return positions;
+    }
+    let (replacements, old_characters, characters) = (
+        diff_text(old_text, text),
+        list_positions(old_text),
+        list_positions(text),
+    );
+    let map_position = |(position, index)| {
+        let offset = characters[characters
+            .binary_search_by_key(&position, |character| character.0)
+            .ok()?]
+        .1;
+        let old_offset = match replacements
+            [..replacements.partition_point(|replacement| replacement.new.start <= offset)]
+            .last()
+        {
+            Some(replacement) => replacement.old.end + offset.checked_sub(replacement.new.end)?,
+            None => offset,
+        };
+        Some((
+            old_characters[old_characters
+                .binary_search_by_key(&old_offset, |character| character.1)
+                .ok()?]
+            .0,
+            index,
+        ))
+    };
+    positions.into_iter().filter_map(map_position).collect()
+}

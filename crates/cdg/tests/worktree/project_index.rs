@@ -1,0 +1,316 @@
+//! Search, and blame in git clones, through the project index of a real cluster.
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, search_files, wait_until};
+use serde_json::{Value, json};
+
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
+
+const RETRY_SOURCE: &str =
+    "def retry(request):\n    attempt_count = 3\n\n    return send(request, attempt_count)\n";
+
+fn start_project(node_count: usize) -> (Cluster, Checkout) {
+    let (cluster, mut upstream) = (
+        Cluster::start(BINARY, node_count).unwrap(),
+        Checkout::create_repository(),
+    );
+    upstream.endpoint = Some(cluster.get_endpoint().with_variable("CDG_PROJECT", "shop"));
+    (cluster, upstream)
+}
+
+/// In a new clone and thread, an agent puts `text` at the start of `tax.py`. The result is committed.
+fn run_task(upstream: &Checkout, thread: &str, prompt: &str, text: &str) -> Checkout {
+    let checkout = upstream.clone_repository(&thread.replace('/', "-"), "--quiet");
+    checkout.run_cdg(&format!("init --thread {thread}"));
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt(prompt);
+    let first_line = TAX_SOURCE.lines().next().unwrap();
+    agent.run_edit("t1", "tax.py", first_line, &format!("{text}{first_line}"));
+    checkout.run_cdg("sync");
+    checkout.commit_all();
+    checkout
+}
+
+fn squash_task(upstream: &Checkout, task: &Checkout) {
+    upstream.run_git(&format!("fetch {}", task.root.display()));
+    upstream.run_git("merge --squash FETCH_HEAD");
+    upstream.commit_all();
+}
+
+fn wait_until_indexed(checkout: &Checkout) {
+    let complete = json!({"missing_shards": [], "pending_thread_count": 0});
+    let probe = || (checkout.run_json("search")["coverage"] == complete).then_some(());
+    wait_until("the index is complete", 2 * DEFAULT_TIMEOUT, probe).unwrap();
+}
+
+fn list_values(array: &Value, field: &str) -> Vec<String> {
+    array
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|item| item[field].as_str().unwrap().to_owned())
+        .collect()
+}
+
+fn search_prompts(checkout: &Checkout, arguments: &str) -> Vec<String> {
+    list_values(
+        &checkout.run_json(&format!("search {arguments}"))["prompts"],
+        "text",
+    )
+}
+
+#[track_caller]
+fn assert_prompt(checkout: &Checkout, location: &str, prompt: &str, certainty: &str) {
+    let blame = checkout.get_blame(location);
+    let messages = list_values(&blame["messages"], "text");
+    assert_eq!(
+        (
+            messages.last().map(String::as_str),
+            blame["certainty"].as_str()
+        ),
+        (Some(prompt), Some(certainty)),
+        "{blame}"
+    );
+}
+
+#[track_caller]
+fn assert_not_recorded(checkout: &Checkout, location: &str) {
+    let output = checkout.run_cdg(&format!("blame {location}"));
+    assert!(output.contains("not recorded"), "{output}");
+}
+
+#[test]
+fn a_plain_clone_finds_the_prompt_through_a_squash_later_edits_and_a_rename() {
+    let (_cluster, upstream) = start_project(1);
+    // Enough files that the index downloads only the edited one.
+    (0..100).for_each(|index| upstream.write_file(&format!("{index}.txt"), index.to_string()));
+    upstream.commit_all();
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    run_task(
+        &upstream,
+        "shop/decoy",
+        "add another retry",
+        &RETRY_SOURCE.replace('3', "4"),
+    );
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
+    assert_prompt(&upstream, "tax.py:3", "add retry", "exact");
+    for field in ["delta", "author", "relayed_by", "thread", "messages"] {
+        assert_eq!(
+            upstream.get_blame("tax.py:2:5")[field],
+            task.get_blame("tax.py:2:5")[field]
+        );
+    }
+    assert_not_recorded(&upstream, "tax.py:5:1");
+
+    upstream.replace_text("tax.py", "= 3", "= 10");
+    assert_not_recorded(&upstream, "tax.py:2:21");
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
+    upstream.commit_all();
+    upstream.run_git("mv tax.py prix-é.py");
+    upstream.commit_all();
+    let clone = upstream.clone_repository("reader", "--quiet -c core.autocrlf=true");
+    assert_not_recorded(&clone, "prix-é.py:2:21");
+    assert_not_recorded(&clone, "prix-é.py:2");
+    assert_prompt(&clone, "prix-é.py:2:5", "add retry", "exact");
+    assert_prompt(
+        &clone,
+        "tax.py:2:21 --revision HEAD~2",
+        "add retry",
+        "exact",
+    );
+    let listing = clone.run_cdg("blame prix-é.py");
+    assert!(
+        listing.starts_with("[1] exact") && listing.contains("[1] shop/retry"),
+        "{listing}"
+    );
+
+    clone.run_cdg("init --thread shop/next");
+    clone.replace_text("prix-é.py", "def retry", "import os\r\ndef retry");
+    assert_prompt(&clone, "prix-é.py:3:5", "add retry", "exact");
+    assert_eq!(clone.get_blame("prix-é.py:3:21")["author"], "git");
+}
+
+#[test]
+fn a_merge_that_changes_the_file_is_inferred_and_equal_threads_are_candidates() {
+    let (_cluster, upstream) = start_project(1);
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    run_task(
+        &upstream,
+        "shop/changed",
+        "decoy",
+        &RETRY_SOURCE.replace('3', "4"),
+    );
+    run_task(
+        &upstream,
+        "shop/longer",
+        "decoy",
+        &format!("{RETRY_SOURCE}retry(None)\n"),
+    );
+    run_task(&upstream, "shop/twin", "add the same retry", RETRY_SOURCE);
+    upstream.write_file("tax.py", format!("{TAX_SOURCE}# A teammate's line.\n"));
+    upstream.commit_all();
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    let blame = upstream.get_blame("tax.py:1:5");
+    assert_eq!(
+        (&blame["certainty"], &blame["messages"]),
+        (&json!("unknown"), &json!([]))
+    );
+    assert_eq!(
+        list_values(&blame["candidates"], "thread"),
+        ["shop/retry", "shop/twin"]
+    );
+
+    upstream.run_cdg("threads delete shop/twin --yes");
+    assert_prompt(&upstream, "tax.py:1:5", "add retry", "inferred");
+    assert_not_recorded(
+        &upstream,
+        &format!("tax.py:{}", upstream.read_file("tax.py").lines().count()),
+    );
+}
+
+#[test]
+fn unrecorded_text_is_not_linked_to_a_similar_or_a_later_thread() {
+    let (_cluster, upstream) = start_project(1);
+    run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    wait_until_indexed(&upstream);
+    upstream.write_file(
+        "tax.py",
+        format!("def retry(request):\n    raise Timeout\n{TAX_SOURCE}"),
+    );
+    upstream.commit_all();
+    assert_not_recorded(&upstream, "tax.py:1:5");
+
+    upstream.write_file("tax.py", format!("{RETRY_SOURCE}{TAX_SOURCE}"));
+    upstream.run_shell("GIT_COMMITTER_DATE='2020-01-01T00:00:00Z' git commit -qa --amend -m old");
+    assert_not_recorded(&upstream, "tax.py:1:5");
+}
+
+#[test]
+fn search_applies_filters_and_project_roles() {
+    let (cluster, upstream) = start_project(1);
+    run_task(
+        &upstream,
+        "payroll/rates",
+        "Raise the salary limit",
+        "LIMIT = 9\n",
+    );
+    let task = run_task(&upstream, "shop/retry", "Add a retry limit", RETRY_SOURCE);
+    task.run_git("switch -c documentation");
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("Describe it: 重试次数");
+    agent.run_shell("t2", "mkdir docs && echo text > docs/retry.md");
+    task.run_cdg("sync");
+    wait_until_indexed(&upstream);
+    for (arguments, expected) in [
+        (
+            "LIMIT",
+            &["Add a retry limit", "Raise the salary limit"][..],
+        ),
+        ("limit retry", &["Add a retry limit"]),
+        ("次数", &["Describe it: 重试次数"]),
+        ("--path docs/", &["Describe it: 重试次数"]),
+        (
+            "--path tax.py --prefix shop/ --author joelle --since 1d",
+            &["Add a retry limit"],
+        ),
+        ("--author nobody", &[]),
+        ("--until 2020-01-01", &[]),
+        ("?", &[]),
+    ] {
+        assert_eq!(
+            search_prompts(&upstream, arguments),
+            expected,
+            "{arguments}"
+        );
+    }
+    let list_titles = |checkout: &Checkout, arguments: &str| {
+        list_values(
+            &checkout.run_json(&format!("threads {arguments}"))["threads"],
+            "title",
+        )
+    };
+    assert_eq!(
+        list_titles(&upstream, ""),
+        ["Raise the salary limit", "Add a retry limit"]
+    );
+    assert_eq!(
+        list_titles(&upstream, "--search describe"),
+        ["Add a retry limit"]
+    );
+
+    let token = upstream.run_json("token create --user reader --role shop=read")["token"].take();
+    let mut reader = upstream.clone();
+    reader.endpoint = Some(cluster.get_endpoint().with_token(token.as_str().unwrap()));
+    assert_eq!(search_prompts(&reader, "limit"), ["Add a retry limit"]);
+    assert_eq!(
+        list_titles(&reader, "--search limit"),
+        ["Add a retry limit"]
+    );
+    assert!(
+        reader
+            .run_failing("blame tax.py:1 --project payroll")
+            .contains("role")
+    );
+}
+
+#[test]
+fn the_index_obeys_erasures_and_survives_lost_and_damaged_nodes() {
+    let (cluster, upstream) = start_project(3);
+    let task = run_task(
+        &upstream,
+        "shop/retry",
+        "use zq81kx7vw3 to retry",
+        RETRY_SOURCE,
+    );
+    run_task(&upstream, "shop/draft", "drop yh52mq9jd4", "LIMIT = 9\n");
+    let secrets = ["zq81kx7vw3", "yh52mq9jd4"];
+    let wait_for_secret_count = |count: usize| {
+        let has_count = |node| {
+            search_files(
+                &cluster.get_node(node).data_dir.join("index/records-1"),
+                &secrets,
+            )
+            .len()
+                == count
+        };
+        wait_until(
+            "every index has the expected secrets",
+            2 * DEFAULT_TIMEOUT,
+            || (0..3).all(has_count).then_some(()),
+        )
+        .unwrap();
+    };
+    wait_for_secret_count(2);
+    wait_until_indexed(&upstream);
+
+    let host = cluster.find_host("shop/retry").unwrap();
+    cluster.kill_node(host).unwrap();
+    wait_until_indexed(&upstream);
+    assert_eq!(search_prompts(&upstream, secrets[0]).len(), 1);
+    task.run_cdg(&format!("redact --text {}", secrets[0]));
+    upstream.run_cdg("threads delete shop/draft --yes");
+    for secret in secrets {
+        assert_eq!(search_prompts(&upstream, secret), [""; 0]);
+    }
+    cluster.restart_node(host).unwrap();
+    wait_for_secret_count(0);
+
+    for node in 0..3 {
+        cluster.kill_node(node).unwrap();
+        std::fs::write(
+            cluster
+                .get_node(node)
+                .data_dir
+                .join("index/records-1/meta.json"),
+            "{",
+        )
+        .unwrap();
+        cluster.restart_node(node).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    wait_until_indexed(&upstream);
+    assert_eq!(search_prompts(&upstream, "retry").len(), 1);
+    wait_for_secret_count(0);
+}
