@@ -16,6 +16,7 @@ fn a_flipped_bit_is_detected_or_harmless() {
             )]))
             .unwrap();
     }
+    store.flush().unwrap();
     let expected = read_all_runs(&store).unwrap();
     drop(store);
 
