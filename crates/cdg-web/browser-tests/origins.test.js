@@ -107,6 +107,20 @@ testViewer("a bad link shows no earlier origin", async (workspace, tab) => {
   }
 });
 
+testViewer("a link to another branch counts its offset there", async (workspace, tab) => {
+  const call = workspace.startReplica();
+  await call("create_file", { path: "a.txt", text: "XY" });
+  await call("create_branch", { branch: "fork" });
+  await call("edit_file", { path: "a.txt", splices: [[0, 0, "W"]] });
+  await openStore(workspace, tab);
+  await tab.expectText(CODE, ["XY"]);
+  await tab.page.evaluate(
+    (link) => location.assign(link),
+    `#thread=${THREAD}&branch=fork&path=a.txt&offset=0`,
+  );
+  await tab.expectText(SELECTED_CHARACTER, ["W"]);
+});
+
 testViewer("printed links open their thread, branch and file", async (workspace, tab) => {
   await workspace.startThread({ "a.py": "unrelated\n", "z.py": "RATE = 7\n" });
   const root = workspace.directory;

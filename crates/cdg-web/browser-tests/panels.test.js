@@ -137,6 +137,18 @@ testViewer(
   },
 );
 
+testViewer("a conflict of the file tree says what each side did", async (workspace, tab) => {
+  const call = workspace.startReplica();
+  const { version } = await call("create_file", { path: "a.txt", text: "text" });
+  for (const to of ["b.txt", "c.txt"]) await call("rename_file", { path: "a.txt", to, version });
+  await openStore(workspace, tab, "&tab=conflicts");
+  await tab.expectText("#conflicts .badge-conflict", ["rename"]);
+  assert.deepEqual((await tab.listTexts(".side > .summary + p")).sort(), [
+    "Renamed the file to b.txt",
+    "Renamed the file to c.txt",
+  ]);
+});
+
 testViewer("the page follows a rename, and shows whole directory names", async (workspace, tab) => {
   const call = workspace.startReplica();
   const directories = ["billing", "shipping"].map(

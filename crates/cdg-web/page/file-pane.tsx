@@ -103,10 +103,15 @@ export function FilePane({
       ),
     }),
   );
-  const annotations = useLoader(source.file, parameters, async (signal) => ({
-    ...source,
-    ...(await runQuery("list_annotated_ranges", parameters, signal)),
-  }));
+  const annotations = useLoader(
+    source.file,
+    parameters,
+    async (signal) => ({
+      ...source,
+      ...(await runQuery("list_annotated_ranges", parameters, signal)),
+    }),
+    { isBackground: true },
+  );
   useMarks(
     view,
     content,

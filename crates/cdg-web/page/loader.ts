@@ -5,6 +5,8 @@ import type { Results } from "./api";
 import { hasErrorKind, runQuery } from "./requests";
 
 const RETRY_DELAY_MS = 1000;
+const BACKGROUND_BACKOFF_FACTOR = 10;
+const MAX_BACKGROUND_DELAY_MS = 5000;
 
 export type Loaded<Value> = { value?: Value; error?: Error };
 type Load<Value> = (signal: AbortSignal, previous?: Value) => Promise<Value>;
@@ -16,7 +18,10 @@ class Loader<Value> {
   #nextLoad?: Load<Value>;
   #isRunning = false;
 
-  constructor(readonly onChange: (result: Loaded<Value>) => void) {}
+  constructor(
+    readonly onChange: (result: Loaded<Value>) => void,
+    readonly isBackground: boolean,
+  ) {}
 
   async requestLoad(load: Load<Value>) {
     this.#nextLoad = load;
@@ -26,7 +31,7 @@ class Loader<Value> {
     while (this.#nextLoad && !signal.aborted) {
       const currentLoad: Load<Value> = this.#nextLoad;
       this.#nextLoad = undefined;
-      const previous = this.result.value;
+      const [previous, startTime] = [this.result.value, performance.now()];
       this.result = await currentLoad(signal, previous).then(
         (value) => ({ value }),
         (error) => ({ error, value: hasErrorKind(error, "unavailable") ? previous : undefined }),
@@ -35,6 +40,11 @@ class Loader<Value> {
       if (hasErrorKind(this.result.error, "unavailable")) {
         this.#nextLoad ??= currentLoad;
         await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+      } else if (this.isBackground) {
+        const delayMs = (performance.now() - startTime) * BACKGROUND_BACKOFF_FACTOR;
+        await new Promise((resolve) =>
+          setTimeout(resolve, Math.min(delayMs, MAX_BACKGROUND_DELAY_MS)),
+        );
       }
     }
     this.#isRunning = false;
@@ -44,14 +54,19 @@ class Loader<Value> {
 /**
  * Calls `load` when the JSON form of `subject` or `revision` changes, unless `subject` is falsy.
  * A result is never returned for another subject. It stays while a new revision loads.
+ * With `isBackground`, a slow load delays the next revision, so that clicks seldom wait behind one.
  */
 export function useLoader<Value>(
   subject: unknown,
   revision: unknown,
   load: Load<Value>,
+  { isBackground = false } = {},
 ): Loaded<Value> {
   const [, setResult] = useState<Loaded<Value>>();
-  const loader = useMemo(() => new Loader<Value>(setResult), [JSON.stringify(subject)]);
+  const loader = useMemo(
+    () => new Loader<Value>(setResult, isBackground),
+    [JSON.stringify(subject)],
+  );
   useLayoutEffect(() => () => loader.controller.abort(), [loader]);
   useLayoutEffect(() => {
     if (subject) loader.requestLoad(load);

@@ -7,15 +7,18 @@ import { hasErrorKind, runQuery } from "./requests";
 const POLL_INTERVAL_MS = 1000;
 const SILENCE_TIMEOUT_MS = 3000;
 
-export function useStatus(thread: string, branch?: string): { status?: Status; problem?: string } {
-  const [state, setState] = useState<{ status?: Status; problem?: string }>();
+/** `branch` is the previous branch until the first poll of a new one has ended. */
+type BranchStatus = { branch?: string; status?: Status; problem?: string };
+
+export function useStatus(thread: string, branch?: string): BranchStatus {
+  const [state, setState] = useState<BranchStatus>({});
   useLayoutEffect(() => {
     if (branch === undefined) return;
     let [isStopped, lastState] = [false, ""];
     let status: Status | undefined;
     const reportProblem = (problem?: string) => {
       const newState = JSON.stringify([status, problem]);
-      if (!isStopped && newState !== lastState) setState({ status, problem });
+      if (!isStopped && newState !== lastState) setState({ branch, status, problem });
       lastState = newState;
     };
     const pollStatus = async () => {
@@ -46,6 +49,5 @@ export function useStatus(thread: string, branch?: string): { status?: Status; p
       isStopped = true;
     };
   }, [thread, branch]);
-  // The previous branch stays on the page until the status of the new one arrives.
-  return state ?? {};
+  return state;
 }

@@ -1,6 +1,6 @@
 // One thread: its files, the open file, the selection's details, the side panels and the timeline.
 
-import { useLayoutEffect } from "preact/hooks";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { Comments, Conflicts } from "./annotations";
 import type { Scope, Status } from "./api";
 import { BranchGraph } from "./branch-graph";
@@ -26,13 +26,16 @@ export function ThreadPage({ thread, location }: { thread: string; location: Vie
   const implied = useQuery("find_branch", isBranchImplied && link, { thread });
   const branch = isBranchImplied ? implied.value : (location.branch ?? "main");
   useLayoutEffect(() => replaceLocation({ branch }), [branch, location.branch]);
-  const { status, problem } = useStatus(thread, branch);
+  const { branch: polledBranch, status, problem } = useStatus(thread, branch);
+  // A location on another branch waits for its head, so that its offset is not resolved at this one.
+  const shownLocation = useRef(location);
+  if (branch === polledBranch) shownLocation.current = { ...location, branch };
   return (
     <>
       {branch !== undefined && status ? (
         <ThreadView
           thread={thread}
-          location={{ ...location, branch }}
+          location={shownLocation.current}
           status={status}
           isCurrent={!problem}
         />

@@ -288,6 +288,14 @@ fn the_last_reported_users_of_a_delta_are_kept() {
     );
     let restorers = [3, 6].map(|sequence| store.get_restorer(create_id(1, sequence)).unwrap());
     assert_eq!(restorers, [None, Some("eve".into())]);
+    let authorships = [1, 6].map(|sequence| {
+        let authorship = cdg_client::Authorship::read(&store, create_id(1, sequence), "ann".into());
+        authorship.unwrap().to_string()
+    });
+    assert_eq!(
+        authorships,
+        ["ann", "ann (relayed by bob) (restored by eve)"]
+    );
 }
 
 #[test]

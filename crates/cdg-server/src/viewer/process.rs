@@ -54,6 +54,7 @@ impl WorkerProcess {
         socket.set_write_timeout(Some(QUERY_TIMEOUT))?;
         let settings = WorkerSettings {
             config: config.clone(),
+            rotated_secrets: config.rotated_secrets.clone(),
             thread: thread.to_string(),
             store_directory: store_directory.path().to_owned(),
         };

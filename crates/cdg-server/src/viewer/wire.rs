@@ -17,6 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::budget::ByteBudget;
 use crate::config::{Config, MIB};
+use crate::secret::MemberSecrets;
 
 pub(super) const MAX_RESPONSE_BYTES: usize = 256 * MIB;
 /// The exit code of a worker whose thread was deleted.
@@ -25,6 +26,8 @@ pub(super) const THREAD_DELETED_EXIT_CODE: i32 = 3;
 #[derive(Serialize, Deserialize)]
 pub(super) struct WorkerSettings {
     pub config: Config,
+    /// That field of `config`, which its serialized form omits.
+    pub rotated_secrets: Option<MemberSecrets>,
     pub thread: String,
     pub store_directory: PathBuf,
 }

@@ -13,7 +13,8 @@ use crate::config::MIB;
 pub fn run_viewer_worker() -> io::Result<()> {
     let mut line = String::new();
     io::stdin().read_line(&mut line)?;
-    let settings: WorkerSettings = serde_json::from_str(&line)?;
+    let mut settings: WorkerSettings = serde_json::from_str(&line)?;
+    settings.config.rotated_secrets = settings.rotated_secrets.take();
     limit_resources(u64::from(settings.config.limits.viewer_memory_mib.get()) * MIB as u64)?;
 
     // A separate thread reads, so that the worker also ends with its node during a long query.

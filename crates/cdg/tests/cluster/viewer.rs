@@ -190,3 +190,21 @@ fn redaction_reaches_an_open_viewer_and_its_store() {
     wait_for_text(&cluster, THREAD, &"*".repeat(SECRET.len()));
     assert!(search_files(&node.log_file, &[SECRET]).is_empty());
 }
+
+#[test]
+fn viewer_syncs_after_a_rotation_of_the_cluster_secret() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    upload_message(&endpoint, THREAD, "before the rotation");
+    for options in ["--cluster-dir", "--finish --cluster-dir"] {
+        let mut command = create_command(
+            &endpoint,
+            &format!("cluster rotate-secret --timeout 100s {options}"),
+        );
+        run_command(command.arg(cluster.get_data_directory())).unwrap();
+        cluster.stop_node(0).unwrap();
+        cluster.restart_node(0).unwrap();
+        cluster.wait_until_node_ready(0).unwrap();
+    }
+    wait_for_text(&cluster, THREAD, "before the rotation");
+}
