@@ -19,6 +19,7 @@ mod clock;
 pub mod diff;
 mod digest;
 mod disk;
+mod editor;
 mod error;
 mod export;
 mod git;
@@ -46,6 +47,7 @@ pub use automatic::{
 pub use capture::Warning;
 pub use disk::content::encode_mode;
 pub use disk::is_within_path;
+pub use editor::EditorBuffer;
 pub use error::{Error, Result};
 pub use export::export_commit;
 pub use layout::Layout;

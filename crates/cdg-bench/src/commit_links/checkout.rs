@@ -11,9 +11,11 @@ use serde_json::{Value, json};
 use super::ledger::{FileDiff, Hunk, split_lines};
 use crate::report::measure_time;
 
+#[derive(Clone)]
 pub struct Checkout {
     pub root: PathBuf,
     pub program: PathBuf,
+    pub endpoint: Option<cdg_testkit::Endpoint>,
     pub hook_times_ms: Vec<f64>,
 }
 
@@ -54,6 +56,9 @@ impl Checkout {
                 ("GIT_COMMITTER_NAME", "Benchmark"),
                 ("EMAIL", "benchmark@example.com"),
             ]);
+        if let Some(endpoint) = &self.endpoint {
+            endpoint.apply_to(&mut command);
+        }
         command
     }
 

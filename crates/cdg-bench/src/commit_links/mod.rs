@@ -2,6 +2,7 @@
 //! git steps, and then checks the prompt behind every character of the changed files.
 
 mod checkout;
+mod fresh_clone;
 mod ledger;
 
 use std::collections::HashMap;
@@ -47,6 +48,9 @@ pub struct Arguments {
     /// Run `cdg watch` beside the agent
     #[arg(long)]
     watch: bool,
+    /// Blame in a clone without cdg, which has squashed each task. Every task has a decoy thread
+    #[arg(long, conflicts_with_all = ["watch", "tasks_per_thread"])]
+    fresh_clone: bool,
     #[command(flatten)]
     program: ProgramArgument,
 }
@@ -69,6 +73,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     let mut checkout = Checkout {
         root: scratch.join(""),
         program: arguments.program.find_cdg_program()?.canonicalize()?,
+        endpoint: None,
         hook_times_ms: Vec::new(),
     };
     let mut clone = checkout.create_command("git");
@@ -86,6 +91,9 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .next()
         .context("the repository needs at least two commits")?;
     checkout.run_git(&format!("checkout -f -B main {first}^"))?;
+    if arguments.fresh_clone {
+        return check_report(fresh_clone::replay_commits(&mut checkout, commits.lines())?);
+    }
     checkout.run_cdg(&["init", "--thread", "replay/0"])?;
     let mut command = checkout.create_command(&checkout.program);
     command.arg("watch").stdout(Stdio::null());
@@ -99,7 +107,10 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         watcher.kill()?;
         watcher.wait()?;
     }
-    let report = result?;
+    check_report(result?)
+}
+
+fn check_report(report: Value) -> Result<()> {
     let wrong_count = report["characters"]["wrong_count"].clone();
     print_report("commit-links", report)?;
     ensure!(

@@ -49,6 +49,14 @@ impl Cause {
         }
     }
 
+    /// As [`Self::create_unknown`], for a change whose author is certain.
+    pub fn create_exact(author: &str, text: &str, external_id: &str) -> Self {
+        Self {
+            certainty: Certainty::Exact,
+            ..Self::create_unknown(author, text, external_id)
+        }
+    }
+
     pub fn with_candidates(&self, candidates: impl Iterator<Item = DeltaId>) -> Self {
         Self {
             candidates: candidates.collect(),

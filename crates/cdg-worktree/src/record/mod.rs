@@ -40,6 +40,7 @@ use crate::capture::index_editor::IndexEditor;
 use crate::capture::spool::{Observation, SpoolEntry};
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
+use crate::editor::apply_evidence;
 use crate::error::Result;
 use crate::layout::LockKind;
 use crate::origins::OriginSources;
@@ -269,6 +270,12 @@ impl<'a> Recorder<'a> {
         }
         if let Origin::Disk(attribution, _) = origin {
             attribution.assign_causes(&mut updates);
+            apply_evidence(
+                self.capture.get_layout(),
+                self.author,
+                time_ms,
+                &mut updates,
+            );
         }
         let group = ChangeGroup {
             base: &base,

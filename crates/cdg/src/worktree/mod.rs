@@ -11,6 +11,7 @@ mod git_blame;
 mod git_history;
 mod hook;
 mod log;
+mod lsp;
 mod merge;
 mod messages;
 mod output;
@@ -44,6 +45,8 @@ pub enum Command {
     Hook(hook::HookCommand),
     /// Record saves, sync, and write remote changes to disk, until interrupted
     Watch(watch::WatchArguments),
+    /// Serve an editor over the Language Server Protocol: blame on hover, and exact keystrokes
+    Lsp,
     /// Record, upload and download once, and update the files
     Sync(sync::SyncArguments),
     /// Show the thread, unsynced deltas, conflicts and capture warnings
@@ -96,6 +99,7 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Clone(arguments) => setup::run_clone(arguments),
         Command::Hook(command) => hook::run_hook(command),
         Command::Watch(arguments) => watch::run_watch(arguments),
+        Command::Lsp => lsp::run_language_server(),
         Command::Sync(arguments) => sync::run_sync(arguments),
         Command::Status(arguments) => status::run_status(arguments),
         Command::Blame(arguments) => blame::run_blame(arguments),

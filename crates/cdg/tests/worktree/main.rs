@@ -7,6 +7,7 @@ mod hook_faults;
 mod origins;
 
 mod editing;
+mod editors;
 mod fixture;
 mod forks;
 mod git_imports;

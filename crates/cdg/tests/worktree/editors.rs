@@ -1,0 +1,183 @@
+//! `cdg lsp`, with a scripted client and with Neovim.
+
+use std::io::{BufReader, Write};
+use std::process::{Child, ChildStdout, Stdio};
+
+use lsp_server::{Message, Notification, Request};
+use serde_json::{Value, json};
+
+use crate::fixture::{BINARY, Checkout};
+
+struct Editor {
+    process: Child,
+    output: BufReader<ChildStdout>,
+    uri: String,
+}
+
+impl Editor {
+    fn open(checkout: &Checkout, path: &str) -> Self {
+        let mut command = checkout.create_command(BINARY, "lsp");
+        let mut process = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let (output, uri) = (
+            BufReader::new(process.stdout.take().unwrap()),
+            format!("file://{}/{path}", checkout.root.display()),
+        );
+        let mut editor = Self {
+            process,
+            output,
+            uri,
+        };
+        editor.send_request(
+            "initialize",
+            json!({"capabilities": {}, "clientInfo": {"name": "Test"}}),
+        );
+        editor.send_notification("initialized", json!({}));
+        editor.send_notification(
+            "textDocument/didOpen",
+            json!({"textDocument": {"languageId": "", "text": checkout.read_file(path)}}),
+        );
+        editor
+    }
+
+    fn send_notification(&mut self, method: &str, mut parameters: Value) {
+        (
+            parameters["textDocument"]["uri"],
+            parameters["textDocument"]["version"],
+        ) = (json!(self.uri), json!(1));
+        Message::from(Notification::new(method.into(), parameters))
+            .write(self.process.stdin.as_mut().unwrap())
+            .unwrap();
+    }
+
+    fn send_request(&mut self, method: &str, parameters: Value) -> Value {
+        Message::from(Request::new(1.into(), method.into(), parameters))
+            .write(self.process.stdin.as_mut().unwrap())
+            .unwrap();
+        match Message::read(&mut self.output).unwrap() {
+            Some(Message::Response(response)) => response.response_result.unwrap(),
+            message => panic!("expected a response, got {message:?}"),
+        }
+    }
+
+    /// Edits the first line.
+    fn replace_text(&mut self, start: usize, end: usize, text: &str) {
+        let range =
+            json!({"start": {"line": 0, "character": start}, "end": {"line": 0, "character": end}});
+        self.send_notification(
+            "textDocument/didChange",
+            json!({"contentChanges": [{"range": range, "text": text}]}),
+        );
+    }
+
+    fn get_hover(&mut self, character: usize) -> String {
+        let parameters = json!({"textDocument": {"uri": self.uri}, "position": {"line": 0, "character": character}});
+        self.send_request("textDocument/hover", parameters)["contents"]["value"]
+            .as_str()
+            .unwrap_or_default()
+            .to_owned()
+    }
+}
+
+impl Drop for Editor {
+    fn drop(&mut self) {
+        self.process.wait().unwrap();
+    }
+}
+
+#[test]
+fn keystrokes_are_exact_during_a_shell_call_and_a_reload_is_not_typing() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Write ```notes```");
+    agent.run_shell("t1", "echo first > notes.txt");
+    let mut editor = Editor::open(&checkout, "notes.txt");
+    agent.with_shell("t2", "make").run_call(|| {
+        for (start, end, text) in [
+            (0, 0, "🦀"),
+            (2, 2, "x"),
+            (2, 3, ""),
+            (2, 2, "a"),
+            (3, 3, "b"),
+            (4, 4, " "),
+            (6, 8, ""),
+            (6, 6, "ir"),
+        ] {
+            editor.replace_text(start, end, text);
+        }
+        assert_eq!(editor.get_hover(2), "");
+        let hover = editor.get_hover(5);
+        assert!(
+            hover.starts_with("````text")
+                && ["user: Write", "echo first", "](http"]
+                    .iter()
+                    .all(|part| hover.contains(part)),
+            "{hover}"
+        );
+        checkout.write_file("notes.txt", "🦀ab first\n");
+    });
+    let [first, second, kept] =
+        [2, 3, 6].map(|column| checkout.get_blame(&format!("notes.txt:1:{column}")));
+    assert_eq!(
+        [&first["author"], &first["certainty"], &kept["author"]],
+        ["joelle", "exact", "claude"]
+    );
+    assert_ne!(first["delta"], second["delta"]);
+    editor.send_notification("textDocument/didSave", json!({}));
+    assert!(editor.get_hover(2).contains("Typed in Test by joelle."));
+
+    agent.with_shell("t3", "make").run_call(|| {
+        checkout.write_file("notes.txt", "made 🦀ab first\n");
+        editor.replace_text(0, 0, "made ");
+        assert!(editor.get_hover(0).contains("claude"));
+    });
+    assert_eq!(checkout.get_blame("notes.txt:1:1")["author"], "claude");
+}
+
+const NEOVIM_SCRIPT: &str = r#"
+local id = vim.lsp.start_client({ cmd = { vim.env.CDG, "lsp" }, flags = { debounce_text_changes = 0 } })
+vim.lsp.buf_attach_client(0, id)
+assert(vim.wait(60000, function() return (vim.lsp.get_client_by_id(id) or {}).initialized end))
+vim.api.nvim_feedkeys("ggO# é\27", "tx", false)
+vim.cmd("write")
+for line, character in pairs({ [0] = 2, [1] = 7 }) do
+  local parameters = { textDocument = { uri = vim.uri_from_bufnr(0) }, position = { line = line, character = character } }
+  io.stdout:write(vim.lsp.buf_request_sync(0, "textDocument/hover", parameters, 60000)[id].result.contents.value)
+end
+"#;
+
+#[test]
+fn neovim_types_and_hovers() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Raise the rate");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    checkout.write_file("../test.lua", NEOVIM_SCRIPT);
+    let mut command =
+        checkout.create_command("nvim", "--clean --headless -n tax.py -S ../test.lua +qa!");
+    let output = match command.env("CDG", BINARY).output() {
+        // Unlike `eprintln!`, this is not captured by the test harness.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+            return writeln!(std::io::stderr(), "SKIPPED: nvim is not installed").unwrap();
+        }
+        result => result.unwrap(),
+    };
+    let hovers = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        [
+            "Typed in Neovim by joelle.",
+            "user: Raise the rate",
+            "tool: Edit"
+        ]
+        .iter()
+        .all(|part| hovers.contains(part)),
+        "{output:?}"
+    );
+    assert_ne!(
+        checkout.get_blame("tax.py:1:1")["delta"],
+        checkout.get_blame("tax.py:1:3")["delta"]
+    );
+}
