@@ -68,7 +68,7 @@ read them. Everything else is in the first record of the log, which is 0.7 MB af
 ## What went wrong
 
 The simulation (`store::simulation`) passed its first 2,000 seeds, and found these in larger sweeps. Each
-but the last needs a failed write, most of them with its pages evicted.
+but the last two needs a failed write, most of them with its pages evicted.
 
 | Fault | Fix |
 | --- | --- |
@@ -78,6 +78,7 @@ but the last needs a failed write, most of them with its pages evicted.
 | Padding completed a torn record whose terminator was a zero. | The terminator is neither zero nor a possible tag byte. |
 | A paused sealer followed its lost fence into another process's next generation. | It reads the old file once more. |
 | A paused writer wrote redacted text after the erasure had ended. | A file is created before the redaction count is checked, and its name holds that count. |
+| An erasure skipped a garbage file that another collector had locked, and the power then failed. | Collectors take shared locks. |
 
 The simulation missed a livelock that the benchmark showed: one save among 20 writers took 22 s, and another
 428 s. The first guess was that waiters on the write lease formed a convoy; making them passive did not help.

@@ -163,7 +163,8 @@ impl DataFiles {
             let path = self.get_path(id);
             let file = ignore_not_found(self.disk.open(&path, OpenMode::Write));
             if let Some(file) = file.add_context("open", &path)? {
-                let has_writer = !file.try_lock().add_context("lock", &path)?;
+                // With an exclusive lock, another collector would take this one for a writer.
+                let has_writer = !file.try_lock_shared().add_context("lock", &path)?;
                 candidates.push((id, path, has_writer, file));
             }
         }

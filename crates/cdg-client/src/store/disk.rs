@@ -41,6 +41,7 @@ pub(super) trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Takes an advisory lock until the file is closed. Returns false if it is taken.
     fn try_lock(&self) -> io::Result<bool>;
+    fn try_lock_shared(&self) -> io::Result<bool>;
 }
 
 pub(super) struct SystemDisk;
@@ -115,11 +116,19 @@ impl DiskFile for File {
     }
 
     fn try_lock(&self) -> io::Result<bool> {
-        match File::try_lock(self) {
-            Ok(()) => Ok(true),
-            Err(TryLockError::WouldBlock) => Ok(false),
-            Err(TryLockError::Error(error)) => Err(error),
-        }
+        convert_lock_result(File::try_lock(self))
+    }
+
+    fn try_lock_shared(&self) -> io::Result<bool> {
+        convert_lock_result(File::try_lock_shared(self))
+    }
+}
+
+fn convert_lock_result(result: Result<(), TryLockError>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
     }
 }
 

@@ -20,6 +20,7 @@ pub struct Inode {
     pub reported_error_count: u32,
     /// The process and the descriptor that hold the advisory lock.
     pub lock_holder: Option<(usize, u64)>,
+    pub shared_lock_holders: Vec<(usize, u64)>,
 }
 
 impl Inode {

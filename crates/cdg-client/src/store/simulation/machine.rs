@@ -75,6 +75,9 @@ impl MachineState {
         self.kill_counts[process] += 1;
         for inode in &mut self.file_system.inodes {
             inode.lock_holder.take_if(|(holder, _)| *holder == process);
+            inode
+                .shared_lock_holders
+                .retain(|(holder, _)| *holder != process);
         }
     }
 
@@ -333,8 +336,17 @@ impl DiskFile for Descriptor {
     fn try_lock(&self) -> io::Result<bool> {
         let holder = (self.process.index, self.id);
         let inode = &mut self.process.take_step()?.file_system.inodes[self.inode];
-        Ok(*inode.lock_holder.get_or_insert(holder) == holder
-            || self.process.has_bug(PlantedBug::NoFileLock))
+        Ok(inode.shared_lock_holders.is_empty()
+            && *inode.lock_holder.get_or_insert(holder) == holder)
+    }
+
+    fn try_lock_shared(&self) -> io::Result<bool> {
+        let inode = &mut self.process.take_step()?.file_system.inodes[self.inode];
+        let is_free = inode.lock_holder.is_none() || self.process.has_bug(PlantedBug::NoFileLock);
+        inode
+            .shared_lock_holders
+            .extend(is_free.then_some((self.process.index, self.id)));
+        Ok(is_free)
     }
 }
 
@@ -342,5 +354,6 @@ impl Drop for Descriptor {
     fn drop(&mut self) {
         let inode = &mut self.process.machine.state.lock().file_system.inodes[self.inode];
         inode.lock_holder.take_if(|(_, id)| *id == self.id);
+        inode.shared_lock_holders.retain(|(_, id)| *id != self.id);
     }
 }

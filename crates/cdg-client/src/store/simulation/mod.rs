@@ -239,6 +239,11 @@ fn random_faults_lose_no_save() {
 }
 
 #[test]
+fn an_erasure_removes_garbage_that_another_collector_has_locked() {
+    assert!(simulate(293_058, &draw_faults(293_058), None).is_some());
+}
+
+#[test]
 fn each_planted_bug_is_found() {
     use PlantedBug::*;
     for bug in [
