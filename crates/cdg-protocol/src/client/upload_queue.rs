@@ -19,10 +19,15 @@ use crate::wire::{BlobKind, ClientFrame, RunDigest, Upload, Uploaders, is_live_s
 use crate::{DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
 
 /// The decoded size of one read. It holds a typical backlog, which compresses best as a whole.
-const READ_BYTES: usize = 4 << 20;
-/// Stored chunks below this decoded size are encoded again, because they compress poorly.
-const MIN_UNCHANGED_CHUNK_BYTES: usize = 32 << 10;
-/// So are those in which this many runs continue the run before them.
+const READ_BYTES: usize = 8 << 20;
+/// Stored chunks below this decoded size are encoded again, because they compress better together.
+const MIN_UNCHANGED_CHUNK_BYTES: usize = 4 << 20;
+/// The same for the only chunk of a read, and for a read of large chunks.
+const MIN_UNCHANGED_SINGLE_CHUNK_BYTES: usize = 32 << 10;
+/// Encoding this many chunks of this compressed size again would take long, and gain little.
+const MIN_LARGE_CHUNK_COUNT: usize = 8;
+const LARGE_CHUNK_BYTES: usize = 128 << 10;
+/// A chunk is also encoded again if this many of its runs continue the run before them.
 const MIN_JOINABLE_RUN_COUNT: usize = 64;
 /// The decoded size at which a digest takes no further run.
 const DIGEST_BYTES: usize = 2 << 20;
@@ -130,6 +135,13 @@ impl UploadQueue {
                 .iter()
                 .map(|range| (range.actor, range.start)),
         );
+        let is_large = |payload: &&Payload| matches!(payload, Payload::Chunk(chunk) if chunk.as_bytes().len() >= LARGE_CHUNK_BYTES);
+        let large_count = payloads.iter().filter(is_large).count();
+        let min_bytes = if payloads.len() == 1 || large_count >= MIN_LARGE_CHUNK_COUNT {
+            MIN_UNCHANGED_SINGLE_CHUNK_BYTES
+        } else {
+            MIN_UNCHANGED_CHUNK_BYTES
+        };
         let mut loose_runs = Vec::new();
         for payload in payloads {
             let get_start = |actor| {
@@ -138,7 +150,7 @@ impl UploadQueue {
                 })
             };
             if let Payload::Chunk(chunk) = &payload
-                && let Some(summary) = self.summarize_if_unchanged(chunk, get_start)?
+                && let Some(summary) = self.summarize_if_unchanged(chunk, min_bytes, get_start)?
             {
                 self.queue_runs(store, blobs, std::mem::take(&mut loose_runs))?;
                 summary
@@ -166,12 +178,13 @@ impl UploadQueue {
     fn summarize_if_unchanged(
         &self,
         chunk: &Chunk,
+        min_bytes: usize,
         get_start: impl Fn(ActorId) -> u32,
     ) -> Result<Option<RunSummary>, DecodeError> {
         if !chunk.has_transcript() {
             return RunSummary::from_chunk(chunk).map(Some);
         }
-        if chunk.get_decoded_bytes() < MIN_UNCHANGED_CHUNK_BYTES {
+        if chunk.get_decoded_bytes() < min_bytes {
             return Ok(None);
         }
         let headers = chunk.decode_structure()?;

@@ -7,6 +7,7 @@
 //! it each payload only once, so it is used only if it gets several sessions.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, ShardRoute};
@@ -16,6 +17,8 @@ use crate::wire::{Delegation, ServerFrame, Stream};
 const HOST_INDEX: usize = 0;
 /// A thread gets one source for this many sessions, beyond its replicas.
 const SESSIONS_PER_SOURCE: usize = 8;
+/// With this many other sources, the host only supplies them. Its link would limit all their sessions.
+const MIN_SOURCES_WITHOUT_HOST: usize = 7;
 const BALANCE_INTERVAL_MS: u64 = 20;
 /// A move costs a few round trips, so a session keeps its source for at least this long.
 const MIN_ASSIGNMENT_MS: u64 = 200;
@@ -83,6 +86,11 @@ fn list_sources<'a>(
         .collect()
 }
 
+/// Returns the indexes that get sessions, of `source_count` sources including the host.
+fn list_assignable_indexes(source_count: usize) -> Range<usize> {
+    usize::from(source_count > MIN_SOURCES_WITHOUT_HOST)..source_count
+}
+
 impl Host {
     /// Sets the addresses of the other healthy members of the cluster.
     pub fn set_members(&mut self, addresses: Vec<String>) {
@@ -110,8 +118,9 @@ impl Host {
         let addresses = list_sources(route, &self.balancer.members, thread.sessions.len());
         let index = (source.index.filter(|&index| index <= addresses.len())).unwrap_or_else(|| {
             self.balancer.assignment_count += 1;
+            let indexes = list_assignable_indexes(addresses.len() + 1);
             source.assign_index(
-                self.balancer.assignment_count % (addresses.len() + 1),
+                indexes.start + self.balancer.assignment_count % indexes.len(),
                 self.now_ms,
             )
         });
@@ -194,7 +203,7 @@ impl Host {
         stream: Stream,
     ) -> Option<ConnectionId> {
         let from = (0..groups.len()).max_by_key(|&index| groups[index].len())?;
-        let to = (0..groups.len()).min_by_key(|&index| groups[index].len())?;
+        let to = list_assignable_indexes(groups.len()).min_by_key(|&index| groups[index].len())?;
         if groups[from].len() <= groups[to].len() * 3 / 2 + BALANCE_TOLERANCE {
             return None;
         }

@@ -36,9 +36,20 @@ impl<T> FairQueue<T> {
     }
 
     pub fn pop_item(&mut self) -> Option<T> {
+        self.pop_min_item(1, |_| 0)
+    }
+
+    /// Removes the item with the least key among the next thread's `candidate_count` oldest items.
+    pub fn pop_min_item(
+        &mut self,
+        candidate_count: usize,
+        get_key: impl Fn(&T) -> u64,
+    ) -> Option<T> {
         let thread = self.threads.pop_front()?;
         let items = self.items.get_mut(&thread)?;
-        let item = items.pop_front();
+        let index =
+            (0..candidate_count.min(items.len())).min_by_key(|&index| get_key(&items[index]));
+        let item = items.remove(index?);
         if items.is_empty() {
             self.items.remove(&thread);
         } else {

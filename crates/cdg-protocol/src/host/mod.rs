@@ -341,6 +341,7 @@ impl Host {
         self.run_blob_maintenance();
         self.retry_read_requests();
         self.balance_downloads();
+        self.limit_downloads_during_backlog();
         for thread in self.negotiating_threads.clone() {
             self.answer_offers(thread);
         }

@@ -2,8 +2,13 @@
 //!
 //! Replies and live edits are sent at once. Then come small downloads, then the files of large ones,
 //! then their transcripts. The last two share the driver's quota, and are fair between threads.
+//! Within a thread, the session that is furthest behind goes first, so that a storm's downloads end
+//! together. All of them give way to the replication of a backlog of uploads.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
 
 use super::cache::{CacheKey, CacheValue};
 use super::entry::Entry;
@@ -18,6 +23,16 @@ const TURN_BYTES: usize = 256 << 10;
 const TURN_COUNT: usize = 8;
 /// While files are waiting, transcripts get one of this many turns, so that no sync starves.
 const TRANSCRIPT_TURN_INTERVAL: u64 = 32;
+/// One of this many turns is in arrival order, so that new sessions cannot starve an old one.
+const OLDEST_TURN_INTERVAL: u64 = 7;
+/// The other turns choose among this many waiting sessions.
+const MAX_CANDIDATE_COUNT: usize = 256;
+/// Uncommitted writes of this fraction of their limit are a backlog.
+const BACKLOG_DIVISOR: usize = 16;
+/// A backlog counts for this long after it ends, because uploads arrive in bursts.
+const BACKLOG_HOLD_MS: u64 = 100;
+/// The large turns between two ticks during a backlog.
+const BACKLOG_TURN_COUNT: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Priority {
@@ -30,8 +45,8 @@ enum Priority {
 enum Turn {
     /// The session is at its target or out of credit. A later event schedules it again.
     Blocked,
-    /// The session needs a turn of this priority next.
-    Requeue(Priority),
+    /// The session needs a turn of this priority next, at this log offset.
+    Requeue(Priority, u64),
     Read(CacheKey),
     Delegate(Stream),
 }
@@ -40,9 +55,12 @@ enum Turn {
 pub(super) struct Scheduler {
     /// Every download starts here, and moves on if it turns out to be large.
     small: VecDeque<ConnectionId>,
-    files: FairQueue<ConnectionId>,
-    transcripts: FairQueue<ConnectionId>,
+    files: FairQueue<(ConnectionId, u64)>,
+    transcripts: FairQueue<(ConnectionId, u64)>,
     large_turn_count: u64,
+    /// The limit of `large_turn_count` until the next tick. It is `None` without a backlog.
+    max_turn_count: Option<u64>,
+    backlog_end_ms: u64,
     /// `None` if the driver sets no quota.
     quota_bytes: Option<usize>,
     sent_bytes: usize,
@@ -56,6 +74,9 @@ impl Scheduler {
 
     fn has_quota(&self) -> bool {
         self.quota_bytes.is_none_or(|quota| self.sent_bytes < quota)
+            && self
+                .max_turn_count
+                .is_none_or(|count| self.large_turn_count < count)
     }
 
     pub fn is_ready(&self) -> bool {
@@ -73,9 +94,19 @@ impl Scheduler {
         if self.large_turn_count % TRANSCRIPT_TURN_INTERVAL == TRANSCRIPT_TURN_INTERVAL - 1 {
             queues.reverse();
         }
-        let next = queues
-            .into_iter()
-            .find_map(|(queue, priority)| Some((queue.pop_item()?, priority)));
+        // The hash keeps the interval from coinciding with the rotation of threads.
+        let is_oldest_turn = FxBuildHasher
+            .hash_one(self.large_turn_count)
+            .is_multiple_of(OLDEST_TURN_INTERVAL);
+        let candidate_count = if is_oldest_turn {
+            1
+        } else {
+            MAX_CANDIDATE_COUNT
+        };
+        let next = queues.into_iter().find_map(|(queue, priority)| {
+            let (connection, _) = queue.pop_min_item(candidate_count, |&(_, offset)| offset)?;
+            Some((connection, priority))
+        });
         self.large_turn_count += u64::from(next.is_some());
         next
     }
@@ -139,7 +170,7 @@ impl SessionContext<'_> {
                 return Turn::Delegate(stream);
             }
             if needed_priority > priority || *sent_bytes >= TURN_BYTES {
-                return Turn::Requeue(needed_priority);
+                return Turn::Requeue(needed_priority, offset);
             }
             match self.send_next_frame(stream, &entry) {
                 Ok(byte_count) => *sent_bytes += byte_count,
@@ -180,6 +211,16 @@ impl Host {
             download.is_scheduled = false;
             self.schedule_download(connection);
         }
+    }
+
+    /// Leaves the node's link to replication while uploads are waiting for it. Call it in each tick.
+    pub(super) fn limit_downloads_during_backlog(&mut self) {
+        let scheduler = &mut self.scheduler;
+        if self.pending_bytes > self.config.max_pending_bytes / BACKLOG_DIVISOR {
+            scheduler.backlog_end_ms = self.now_ms + BACKLOG_HOLD_MS;
+        }
+        scheduler.max_turn_count = (self.now_ms < scheduler.backlog_end_ms)
+            .then_some(scheduler.large_turn_count + BACKLOG_TURN_COUNT);
     }
 
     pub(super) fn serve_downloads(&mut self) {
@@ -226,13 +267,14 @@ impl Host {
                     context.session.download.read_result = Default::default()
                 }
                 Turn::Blocked => {}
-                Turn::Requeue(Priority::Small) => self.scheduler.small.push_back(connection),
-                Turn::Requeue(Priority::Files) => {
-                    self.scheduler.files.push_item(thread, connection)
+                Turn::Requeue(Priority::Small, _) => self.scheduler.small.push_back(connection),
+                Turn::Requeue(Priority::Files, offset) => {
+                    self.scheduler.files.push_item(thread, (connection, offset))
                 }
-                Turn::Requeue(Priority::Transcripts) => {
-                    self.scheduler.transcripts.push_item(thread, connection)
-                }
+                Turn::Requeue(Priority::Transcripts, offset) => self
+                    .scheduler
+                    .transcripts
+                    .push_item(thread, (connection, offset)),
                 Turn::Read(key) => self.request_read(thread, key, connection),
                 Turn::Delegate(stream) => {
                     self.delegate_download(connection, stream);

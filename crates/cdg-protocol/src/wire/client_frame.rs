@@ -327,11 +327,6 @@ impl ServerDecoder {
         Ok(Some(self.read_fields(&bytes)?))
     }
 
-    /// Returns the total size of the incomplete frame at the start of `input`, once it is known.
-    pub fn get_pending_frame_bytes(&self, input: &[u8]) -> Option<usize> {
-        super::get_frame_bytes(input).filter(|_| self.has_preface)
-    }
-
     /// Returns whether `frame`, with its length prefix, is a request. Requests use no codec state,
     /// so a node can answer them and relay the other frames.
     pub fn is_request(frame: &[u8]) -> bool {

@@ -30,6 +30,8 @@ const BLOCK_BYTES: usize = 16 << 10;
 const MAX_BLOCK_BYTES: usize = BLOCK_BYTES + 1024;
 /// A smaller payload is sent again each time. This is also the cache's overhead for each payload.
 const MIN_PAYLOAD_BYTES: usize = 192;
+/// The number of blocks that a sender recognizes by their address.
+const MAX_KNOWN_BLOCK_COUNT: usize = 4096;
 const QUEUED_PAYLOAD_COUNT: usize = 32;
 /// No new reference is made to an older payload, and it is dropped at twice this age.
 const MAX_PAYLOAD_AGE: Duration = Duration::from_secs(300);
@@ -41,6 +43,35 @@ struct SentPayloads {
     /// The hashes of the payloads from `first_number` on.
     hashes: VecDeque<blake3::Hash>,
     first_number: u64,
+    /// The numbers of recent whole blocks, by address. Sessions share the host's buffers, so this
+    /// saves hashing a block for each of them.
+    known_numbers: HashMap<usize, u64>,
+    /// Those blocks and their numbers. Holding a block keeps its address from being reused.
+    known_blocks: VecDeque<(Bytes, u64)>,
+}
+
+impl SentPayloads {
+    fn find_known_block(&self, payload: &Bytes) -> Option<u64> {
+        let number = *self.known_numbers.get(&payload.as_ptr().addr())?;
+        (payload.len() == BLOCK_BYTES && number >= self.first_number).then_some(number)
+    }
+
+    fn add_known_block(&mut self, payload: Bytes, number: u64) {
+        if payload.len() == BLOCK_BYTES {
+            self.known_numbers.insert(payload.as_ptr().addr(), number);
+            self.known_blocks.push_back((payload, number));
+            self.evict_known_blocks();
+        }
+    }
+
+    fn evict_known_blocks(&mut self) {
+        while let Some((block, number)) = self.known_blocks.front()
+            && (*number < self.first_number || self.known_blocks.len() > MAX_KNOWN_BLOCK_COUNT)
+        {
+            self.known_numbers.remove(&block.as_ptr().addr());
+            self.known_blocks.pop_front();
+        }
+    }
 }
 
 /// The acceptor's end.
@@ -88,6 +119,7 @@ impl PayloadSender {
                     sent.numbers.remove(&hash);
                     sent.first_number += 1;
                 }
+                sent.evict_known_blocks();
             }
         };
         tokio::select! {
@@ -121,6 +153,15 @@ impl PayloadSender {
     }
 
     async fn send_once(&self, payload: Bytes) -> io::Result<u64> {
+        if let Some(number) = self.sent.lock().find_known_block(&payload) {
+            return Ok(number);
+        }
+        let number = self.send_if_hash_is_new(payload.clone()).await?;
+        self.sent.lock().add_known_block(payload, number);
+        Ok(number)
+    }
+
+    async fn send_if_hash_is_new(&self, payload: Bytes) -> io::Result<u64> {
         let hash = blake3::hash(&payload);
         if let Some(&number) = self.sent.lock().numbers.get(&hash) {
             return Ok(number);
