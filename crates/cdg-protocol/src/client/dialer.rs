@@ -28,7 +28,11 @@ const MAX_REDIRECT_COUNT: u32 = 3;
 const MAX_SERVER_COUNT: usize = 64;
 /// A client that only listens lets the others reconnect first, for at most this long.
 const MAX_IDLE_DELAY_MS: u64 = 3000;
-/// A live client dials a hinted host after a random time up to this.
+/// Connections that can wait are opened after a random time up to the *spread*: this minimum, and a
+/// multiple of the host's idle delay, which grows with its number of clients.
+const MIN_SPREAD_MS: u64 = 200;
+const SPREAD_FACTOR: u64 = 24;
+/// Limits the spread when a new connection moves to its host.
 const MAX_HINT_DELAY_MS: u64 = 2000;
 const HINT_RETRY_DELAY_MS: u64 = 300_000;
 const MAX_RETRANSMISSION_WAIT_MS: u64 = 8000;
@@ -84,6 +88,9 @@ pub struct Dialer {
     has_history: bool,
     /// Whether the current connection goes to a node that another one has named after a failure.
     is_reconnecting: bool,
+    /// Whether the current connection was restarted. All clients of its node may then be moving at once.
+    is_restarted: bool,
+    spread_ms: u64,
 }
 
 impl Dialer {
@@ -106,6 +113,8 @@ impl Dialer {
             replacement_ms: None,
             has_history: false,
             is_reconnecting: false,
+            is_restarted: false,
+            spread_ms: MIN_SPREAD_MS,
         }
     }
 
@@ -179,12 +188,16 @@ impl Dialer {
         &mut self,
         transport: &mut Transport,
         current: &Socket,
-        successor: Option<&String>,
+        hint: Option<&FailoverHint>,
         relocation: Relocation,
     ) -> bool {
         let now_ms = transport.now_ms;
         if current.has_answered {
             (self.follows_hints, self.has_history) = (!current.is_only_route(), true);
+        }
+        if let Some(hint) = hint {
+            self.spread_ms = MIN_SPREAD_MS
+                + SPREAD_FACTOR * MAX_IDLE_DELAY_MS.min(hint.max_idle_delay_ms.into());
         }
         self.check_probes(transport);
         self.replacement_ms = self.has_answer().then(|| {
@@ -193,7 +206,11 @@ impl Dialer {
         });
         let mut is_replaced = self.replacement_ms.is_some_and(|time_ms| time_ms <= now_ms);
         if current.is_suspected() || !current.is_connected {
-            self.probe_during_silence(transport, current, successor);
+            self.probe_during_silence(
+                transport,
+                current,
+                hint.and_then(|hint| hint.successor.as_ref()),
+            );
         } else if current.has_answered {
             (self.probe_ms, self.replacement_ms) = (None, None);
             let host = current
@@ -284,10 +301,16 @@ impl Dialer {
         // A reconnecting client waits longer, because a slow handshake may mean that all are reconnecting.
         let delay_ms = FIRST_PROBE_DELAY_MS + 4 * current.round_trip_ms;
         let is_raced = !self.has_history && self.servers.len() > 1;
-        self.probe_ms = current
-            .connected_ms
-            .filter(|_| is_raced)
-            .map(|time_ms| time_ms + delay_ms);
+        self.probe_ms = match self.is_restarted && self.next_address.is_some() {
+            // The node may have given up the session because it is slow.
+            true => self
+                .probe_ms
+                .or_else(|| Some(now_ms + MIN_SPREAD_MS + transport.draw_number(self.spread_ms))),
+            false => current
+                .connected_ms
+                .filter(|_| is_raced)
+                .map(|time_ms| time_ms + delay_ms),
+        };
         if self
             .probe_ms
             .take_if(|probe_ms| *probe_ms <= now_ms)
@@ -325,9 +348,14 @@ impl Dialer {
             return;
         };
         let now_ms = transport.now_ms;
+        let spread_ms = if self.is_restarted {
+            self.spread_ms
+        } else {
+            self.spread_ms.min(MAX_HINT_DELAY_MS)
+        };
         if *self
             .hint_ms
-            .get_or_insert_with(|| now_ms + transport.draw_number(MAX_HINT_DELAY_MS))
+            .get_or_insert_with(|| now_ms + transport.draw_number(spread_ms))
             <= now_ms
         {
             self.hint_ms = Some(now_ms + HINT_RETRY_DELAY_MS);
@@ -415,14 +443,35 @@ impl Dialer {
         self.untrusted_servers.clear();
     }
 
-    /// Closes `socket`, and schedules the next attempt. Returns the error to report, or `None` for a
+    /// Restarts or closes `socket`, and schedules the next attempt. Returns the error to report, or `None` for a
     /// redirect.
     pub fn handle_failure(
         &mut self,
         transport: &mut Transport,
-        socket: Option<Socket>,
+        mut socket: Option<Socket>,
         failure: Failure,
     ) -> Option<SyncError> {
+        self.is_restarted = false;
+        if let Failure::Refused(refusal) = &failure
+            && self.redirect_count < MAX_REDIRECT_COUNT
+            && !self.has_answer()
+            && let Some(socket) =
+                socket.take_if(|socket| socket.is_restartable && socket.error.is_none())
+        {
+            self.close_probes(transport);
+            self.probes.push_back(socket.restart(transport));
+            (
+                self.is_restarted,
+                self.next_address,
+                self.retry_ms,
+                self.idle_delay_ms,
+            ) = (true, None, 0, 0);
+            self.redirect_count += 1;
+            if let Refusal::Redirect { address } = refusal {
+                self.accept_hint(address.clone());
+            }
+            return None;
+        }
         let (retry_ms, error) = self.record_failure(transport, socket, failure);
         // A probe that is in its handshake is ahead of any new connection.
         if !matches!(error, None | Some(SyncError::Unavailable(_)))

@@ -567,10 +567,10 @@ impl SyncClient {
             (true, false) => Relocation::Later,
             (true, true) => Relocation::Now,
         };
-        let successor = session.failover_hint.successor.as_ref();
+        let hint = session.is_open.then_some(&session.failover_hint);
         if self
             .dialer
-            .advance_probes(&mut self.transport, &session.socket, successor, relocation)
+            .advance_probes(&mut self.transport, &session.socket, hint, relocation)
             && let Some(socket) = self.end_session()
         {
             socket.close(&mut self.transport);

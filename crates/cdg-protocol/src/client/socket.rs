@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 
 use super::{ClientOutput, SocketId, SyncError};
 use crate::cursor::mix_bits;
+use crate::wire::negotiation::RESTART_MARKER;
 use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame};
 
 /// The silence after which the client pings, while it expects a reply.
@@ -99,6 +100,8 @@ pub struct Socket {
     /// The host, if the node relays the session and has named it.
     pub host_hint: Option<String>,
     is_site_node: bool,
+    /// Whether the node has offered [`Self::restart`].
+    pub is_restartable: bool,
     /// The error that closed the socket. It is reported after the buffered frames.
     pub error: Option<SyncError>,
     /// The start of the next frame.
@@ -131,6 +134,18 @@ impl Socket {
             socket: id,
             address: address.clone(),
         });
+        Self::start_protocol(transport, id, address)
+    }
+
+    /// Returns the same connection as if it were new.
+    pub fn restart(self, transport: &Transport) -> Self {
+        let mut socket = Self::start_protocol(transport, self.id, self.address);
+        socket.output.insert(0, RESTART_MARKER);
+        (socket.is_connected, socket.connected_ms) = (true, Some(transport.now_ms));
+        socket
+    }
+
+    fn start_protocol(transport: &Transport, id: SocketId, address: String) -> Self {
         let mut socket = Self {
             id,
             address,
@@ -140,6 +155,7 @@ impl Socket {
             has_answered: false,
             host_hint: None,
             is_site_node: false,
+            is_restartable: false,
             error: None,
             input: BytesMut::new(),
             frames: VecDeque::new(),
@@ -178,6 +194,10 @@ impl Socket {
         self.has_new_input = true;
         self.input.extend_from_slice(bytes);
         while self.error.is_none() {
+            if self.input.first() == Some(&RESTART_MARKER) {
+                self.input.advance(1);
+                self.is_restartable = true;
+            }
             match self.decoder.decode_frame(&mut self.input) {
                 Ok(Some(frame)) => self.add_frame(frame),
                 Ok(None) => break,

@@ -1,4 +1,5 @@
-//! How a client learns that the other end of a connection is a node, before it sends its token.
+//! How a client learns that the other end of a connection is a node, before it sends its token,
+//! and how both ends start the protocol again on one connection.
 
 /// The ALPN identifier and the WebSocket subprotocol.
 pub const PROTOCOL_NAME: &str = "cdg";
@@ -7,3 +8,6 @@ pub const RELAY_PROTOCOL_NAME: &str = "cdg-relay";
 /// Replaces ALPN on a plaintext connection.
 pub const GREETING: &[u8] = b"cdg?\r\n";
 pub const GREETING_REPLY: &[u8] = b"cdg!\r\n";
+/// An empty frame. A node sends it before a refusal, to offer that the connection stays open. The
+/// client accepts by sending it too, and both then continue as on a new connection.
+pub const RESTART_MARKER: u8 = 0;

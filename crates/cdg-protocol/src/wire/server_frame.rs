@@ -347,6 +347,13 @@ pub struct ClientDecoder {
 }
 
 impl ClientDecoder {
+    /// Returns the content of `frame`, with its length prefix, if it is a refusal.
+    pub fn decode_refusal(frame: &[u8]) -> Option<Refusal> {
+        let reader = &mut Reader::new(frame);
+        let tag = reader.read_u32().and_then(|_| reader.read_u8());
+        (tag == Ok(tag::REFUSED)).then(|| read_refusal(reader).ok())?
+    }
+
     /// Removes one frame from `input`, or returns `None` if more bytes are needed.
     pub fn decode_frame(
         &mut self,

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::negotiation::{GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME};
+use cdg_protocol::wire::negotiation::{
+    GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME, RESTART_MARKER,
+};
 use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use parking_lot::Mutex;
@@ -156,7 +158,7 @@ impl Connection {
                 (self.context.clone(), self.remote_address, admission.clone());
             tokio::spawn(async move {
                 let _permit = admission.unverified_streams.acquire().await;
-                let connection = context.admit_connection(address, Some(admission.clone()))?;
+                let mut connection = context.admit_connection(address, Some(admission.clone()))?;
                 connection
                     .serve_stream(stream, is_encrypted, Some(payloads))
                     .await
@@ -172,23 +174,37 @@ impl Connection {
     }
 
     async fn serve_stream(
-        &self,
+        &mut self,
         stream: Stream,
         is_encrypted: bool,
         payloads: Option<Arc<PayloadSender>>,
     ) -> io::Result<()> {
-        let (read_half, write_half) = tokio::io::split(stream);
+        let (read_half, mut write_half) = tokio::io::split(stream);
         let mut reader = FrameReader::new(read_half);
-        let mut writer = std::pin::pin!(self.write_frames(write_half, payloads.as_deref()));
-        tokio::select! {
-            biased;
-            result = &mut writer => result?,
-            Err(error) = self.run_session(&mut reader, is_encrypted) => {
-                let ReadError::Refused(refusal) = error else { return Ok(()) };
-                self.refuse_connection(refusal);
-                writer.await?;
+        loop {
+            let is_restarting = {
+                let mut writer =
+                    std::pin::pin!(self.write_frames(&mut write_half, payloads.as_deref()));
+                tokio::select! {
+                    biased;
+                    result = &mut writer => result?,
+                    Err(error) = self.run_session(&mut reader, is_encrypted) => {
+                        let ReadError::Refused(refusal) = error else { return Ok(()) };
+                        self.refuse_connection(refusal);
+                        writer.await?
+                    }
+                }
+            };
+            if !is_restarting
+                || timeout(HANDSHAKE_TIMEOUT, reader.skip_to_restart())
+                    .await?
+                    .is_err()
+            {
+                break;
             }
+            (self.id, self.outbox) = (self.context.slots.allocate_id(), Arc::default());
         }
+        run_with_timeout(LINGER_TIMEOUT, write_half.shutdown()).await?;
         Ok(timeout(LINGER_TIMEOUT, reader.discard_input()).await?)
     }
 
@@ -262,11 +278,14 @@ impl Connection {
         self.outbox.close_with_refusal(refusal);
     }
 
+    /// Returns whether it has offered a restart. It does when only the host has changed, because this
+    /// node can relay to the new one, and the client then needs no handshake.
     async fn write_frames(
         &self,
-        mut stream: WriteHalf<Stream>,
+        stream: &mut WriteHalf<Stream>,
         payloads: Option<&PayloadSender>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
+        let mut is_restarting = false;
         let mut encoder = ServerEncoder::default();
         let mut buffer = WriteBuffer::default();
         while let Some(frames) = self.outbox.take_frames().await {
@@ -274,6 +293,16 @@ impl Connection {
             for frame in frames {
                 match frame {
                     Outgoing::Frame(frame) => {
+                        if let (
+                            ServerFrame::Refused(
+                                Refusal::Redirect { .. } | Refusal::Retry { delay_ms: 0, .. },
+                            ),
+                            None,
+                        ) = (&frame, payloads)
+                        {
+                            buffer.inline.push(RESTART_MARKER);
+                            is_restarting = true;
+                        }
                         encoder.encode_vectored(&frame, &mut buffer.inline, &mut buffer.shared);
                         if payloads.is_some() {
                             share_blob_contents(&frame, &mut buffer);
@@ -283,12 +312,12 @@ impl Connection {
                     Outgoing::WriteNotification(notification) => notifications.push(notification),
                 }
                 if buffer.inline.len() >= MAX_INLINE_BYTES_PER_WRITE {
-                    write_buffer(&mut buffer, &mut stream, payloads).await?;
+                    write_buffer(&mut buffer, stream, payloads).await?;
                 }
             }
-            write_buffer(&mut buffer, &mut stream, payloads).await?;
+            write_buffer(&mut buffer, stream, payloads).await?;
         }
-        run_with_timeout(LINGER_TIMEOUT, stream.shutdown()).await
+        Ok(is_restarting)
     }
 }
 

@@ -78,6 +78,10 @@ struct ConnectionSlots {
 }
 
 impl ConnectionSlots {
+    fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
     fn new(limits: &Limits) -> Self {
         Self {
             admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
@@ -134,7 +138,7 @@ impl ClientContext {
             return None;
         };
         Some(Connection {
-            id: self.slots.next_id.fetch_add(1, Ordering::Relaxed),
+            id: self.slots.allocate_id(),
             remote_address,
             is_admitted,
             context: self.clone(),

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::{BufMut, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use cdg_protocol::Refusal;
+use cdg_protocol::wire::negotiation::RESTART_MARKER;
 use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerFrame, get_frame_bytes};
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -22,6 +23,7 @@ use crate::config::{Limits, MIB};
 use crate::inbox::create_retry_refusal;
 use crate::transport::Stream;
 
+const MAX_LENGTH_PREFIX_BYTES: usize = 5;
 const MIN_READ_BYTES: usize = 1024;
 const MAX_SMALL_FRAME_BYTES: usize = 16 * 1024;
 const SMALL_FRAME_BUDGET_BYTES: usize = 32 * MIB;
@@ -181,6 +183,29 @@ impl FrameReader {
             frames.push(frame);
         }
         Ok((undecoded, frames))
+    }
+
+    /// Discards the frames before the client's restart marker, and starts again.
+    pub async fn skip_to_restart(&mut self) -> Result<(), ReadError> {
+        (self.decoder, self.reservation) = (ServerDecoder::default(), None);
+        let mut remaining_bytes = 0;
+        loop {
+            if remaining_bytes == 0 && self.buffer.first() == Some(&RESTART_MARKER) {
+                self.buffer = BytesMut::from(&self.buffer[1..]);
+                return Ok(());
+            }
+            if remaining_bytes == 0 {
+                remaining_bytes = get_frame_bytes(&self.buffer).unwrap_or(0);
+            }
+            match remaining_bytes.min(self.buffer.len()) {
+                0 if self.buffer.len() > MAX_LENGTH_PREFIX_BYTES => return Err(ReadError::Closed),
+                0 => self.fill_buffer().await?,
+                byte_count => {
+                    self.buffer.advance(byte_count);
+                    remaining_bytes -= byte_count;
+                }
+            }
+        }
     }
 
     /// Reads until the client closes. Closing with unread input would reset the connection, and the

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use cdg_protocol::Refusal;
-use cdg_protocol::wire::get_frame_bytes;
+use cdg_protocol::wire::{ClientDecoder, get_frame_bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinHandle;
 
@@ -38,9 +38,9 @@ impl Relay {
         let (reader, upstream) = tokio::io::split(stream);
         let downstream = tokio::spawn(async move {
             outbox.close_with_refusal(tokio::select! {
-            () = copy_frames(reader, &outbox) => Refusal::Retry { delay_ms: 0, reason: "the host closed the session".into() },
+                        refusal = copy_frames(reader, &outbox) => refusal,
             refusal = host_change => refusal,
-        });
+                    });
         });
         Self {
             upstream,
@@ -54,14 +54,18 @@ impl Relay {
     }
 }
 
-/// Copies whole frames, so that this node's responses can lie between them.
-async fn copy_frames(mut stream: ReadHalf<Stream>, outbox: &Outbox) {
+/// Copies whole frames, so that this node's responses can lie between them. Returns the last one.
+async fn copy_frames(mut stream: ReadHalf<Stream>, outbox: &Outbox) -> Refusal {
     let mut buffer = BytesMut::with_capacity(MIN_READ_BYTES);
     while let Ok(1..) = stream.read_buf(&mut buffer).await {
         let mut end = 0;
         while let Some(length) = get_frame_bytes(&buffer[end..])
             && end + length <= buffer.len()
         {
+            if let Some(refusal) = ClientDecoder::decode_refusal(&buffer[end..end + length]) {
+                outbox.push_encoded(buffer.split_to(end).freeze());
+                return refusal;
+            }
             end += length;
         }
         if end > 0 && outbox.push_encoded(buffer.split_to(end).freeze()) > MAX_QUEUED_BYTES {
@@ -73,5 +77,9 @@ async fn copy_frames(mut stream: ReadHalf<Stream>, outbox: &Outbox) {
         }
         let missing_bytes = get_frame_bytes(&buffer).map_or(0, |length| length - buffer.len());
         buffer.reserve(missing_bytes.max(MIN_READ_BYTES));
+    }
+    Refusal::Retry {
+        delay_ms: 0,
+        reason: "the host closed the session".into(),
     }
 }

@@ -1,13 +1,13 @@
-//! Site nodes, interrupted downloads, and certificates that change while a node runs.
+//! Relayed sessions, site nodes, and certificates that change while a node runs.
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 
 use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, Proxy, reserve_ports, run_command, wait_until};
 
 use crate::support::{
     Client, StandaloneNode, THREAD, create_command, create_token, download_messages, generate_text,
-    list_threads, start_tls_cluster, upload_message,
+    list_threads, start_cluster, start_tls_cluster, upload_message,
 };
 
 #[test]
@@ -100,4 +100,48 @@ fn node_loads_a_renewed_certificate_but_not_half_of_one() {
         endpoint.addresses.truncate(1);
         upload_message(&endpoint, THREAD, name);
     }
+}
+
+#[test]
+fn relayed_session_keeps_its_connection_through_a_change_of_host() {
+    let cluster = start_cluster();
+    let host = cluster.find_host(THREAD).unwrap();
+    let entry = cluster.get_node((host + 1) % 3).address;
+    // The client's only route accepts one connection.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, acceptor) = (
+        listener.local_addr().unwrap().to_string(),
+        listener.try_clone().unwrap(),
+    );
+    std::thread::spawn(move || {
+        let (client, server) = (
+            acceptor.accept().unwrap().0,
+            TcpStream::connect(entry).unwrap(),
+        );
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &client, &mut &server));
+            std::io::copy(&mut &server, &mut &client)
+        })
+    });
+    let mut endpoint = cluster.get_endpoint();
+    let pairs = Vec::from_iter(
+        endpoint
+            .addresses
+            .iter()
+            .map(|node| format!("{node}={address}")),
+    );
+    endpoint.addresses = vec![address];
+    let mut client = Client::start(
+        &endpoint.with_variable("CDG_ADDRESS_MAP", &pairs.join(",")),
+        THREAD,
+    );
+    client.call("connect", serde_json::json!({}));
+    client.append_message("before").sync_thread().unwrap();
+    cluster.pause_node(host);
+    client.append_message("after").sync_thread().unwrap();
+    cluster.resume_node(host);
+    assert_eq!(
+        download_messages(&cluster.get_endpoint(), THREAD),
+        ["before", "after"]
+    );
 }
