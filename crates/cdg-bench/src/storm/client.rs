@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_client::sync::{ServerConfig, SyncDriver, Until};
 use cdg_client::{Listener, Replica, Store};
 use cdg_core::Unit;
 use cdg_graph::{DeltaId, Frontier};
@@ -92,16 +92,17 @@ impl StormClient for LibraryClient {
     }
 
     fn connect(&mut self) -> Result<()> {
-        self.driver.set_live(true);
+        self.driver.set_live_until(Some(Until::Files));
         let (sender, receiver) = mpsc::channel();
         self.acknowledged_times = Some(receiver);
-        self.driver.start_sync(STEP_TIMEOUT, move |result| {
-            _ = sender.send(
-                result
-                    .map(|report| report.acknowledged_ms)
-                    .map_err(Into::into),
-            )
-        });
+        self.driver
+            .start_sync_until(Until::Files, STEP_TIMEOUT, move |result| {
+                _ = sender.send(
+                    result
+                        .map(|report| report.acknowledged_ms)
+                        .map_err(Into::into),
+                )
+            });
         Ok(())
     }
 
