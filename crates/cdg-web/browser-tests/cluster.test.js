@@ -7,7 +7,7 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { CODE, SELECTED_MESSAGE } from "./browser.js";
 import { openStore, testViewer } from "./fixture.js";
-import { THREAD } from "./processes.js";
+import { THREAD, waitUntil } from "./processes.js";
 
 testViewer(
   "a lost quorum, a paused node and a mistyped thread are errors",
@@ -71,9 +71,9 @@ testViewer("a user signs in and out, and finds any thread", async (workspace, ta
 
   await tab.clickElement("#home");
   await tab.clickElement("#threads button");
-  await tab.expectText("#threads a", threads);
+  await tab.expectText("#threads a > :first-child", threads);
   await tab.page.type("#thread-filter", "tASK-30");
-  await tab.expectText("#threads a", threads.slice(200));
+  await tab.expectText("#threads a > :first-child", threads.slice(200));
   await tab.clickElement("#sign-out");
   await tab.expectText("#sign-in h2", ["Sign in"]);
   await tab.openUrl(`${url}#thread=${threads[0]}`);
@@ -120,5 +120,36 @@ testViewer(
     await openStore(workspace, tab, "&path=a.txt&offset=0");
     await tab.expectText(SELECTED_MESSAGE, /^late prompt/);
     await tab.expectText("#transcript-progress", []);
+  },
+);
+
+testViewer(
+  "threads have titles, and a search finds only the prompts that the user may read",
+  async (workspace, tab) => {
+    const { token, nodes } = await workspace.startCluster(1);
+    for (const thread of [THREAD, "payroll/export"]) {
+      const call = workspace.startReplica({ thread, store: join(workspace.store, thread) });
+      await call.appendMessage("user", `Retry in ${thread}`);
+      await call("sync");
+    }
+    const reader = await workspace.runCdg("token", "create", "--user=alice", "--role=shop=read");
+    for (const [userToken, ...threads] of [
+      [token, "payroll/export", THREAD],
+      [reader.token, THREAD],
+    ]) {
+      const expected = threads.map((thread) => `Retry in ${thread}`);
+      // The index follows the uploads with a delay.
+      await waitUntil(async () => {
+        await tab.openUrl(`http://${nodes[0].http_address}/#token=${userToken}`);
+        await tab.expectText("#threads", /shop/);
+        await tab.page.type("#thread-filter", "retry");
+        await tab.expectText("#prompts", /Retry|No prompts/);
+        assert.deepEqual((await tab.listTexts("#prompts .text")).sort(), expected);
+      });
+      await tab.clickElement("#prompts a", THREAD);
+      await tab.expectText(SELECTED_MESSAGE, [`Retry in ${THREAD}`]);
+      await tab.clickElement("#home");
+      await tab.expectText("#threads .muted", expected);
+    }
   },
 );

@@ -91,6 +91,12 @@ export interface FileResult {
   splices?: [offset: number, deleteCount: number, text: string][];
 }
 
+export interface IndexAnswer {
+  titles: [thread: string, title: string][];
+  prompts: (Authorship & { thread: string; message: string; text: string; time: number })[];
+  warning: string | null;
+}
+
 export interface Results {
   get_status: Status;
   find_branch: string;

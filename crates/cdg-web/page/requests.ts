@@ -35,7 +35,7 @@ export function hasErrorKind(error: unknown, kind: string): error is ApiError {
 }
 
 export async function postJson<Result>(
-  endpoint: "user" | "threads" | "query",
+  endpoint: "user" | "threads" | "search" | "query",
   body: object,
   token = localStorage.getItem(TOKEN_KEY) ?? "",
 ): Promise<Result> {

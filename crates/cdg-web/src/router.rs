@@ -37,6 +37,15 @@ pub trait ThreadSource: Send + Sync + 'static {
         limit: usize,
     ) -> Result<Vec<String>, WebError>;
 
+    /// Returns `titles`, `prompts` and a `warning` from the project index, or null without an index.
+    fn search_index(
+        &self,
+        token: Option<&str>,
+        _search: IndexSearch,
+    ) -> Result<serde_json::Value, WebError> {
+        self.get_user(token).map(|_| serde_json::Value::Null)
+    }
+
     /// Checks that `token` may read `thread`, and answers `query`.
     fn run_query(
         &self,
@@ -67,6 +76,15 @@ impl ThreadFilter {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IndexSearch {
+    /// The titles of the threads with these names.
+    Titles(Vec<String>),
+    /// The latest `limit` prompts that have all of `words`.
+    Prompts { words: String, limit: usize },
+}
+
+#[derive(Deserialize)]
 struct QueryRequest {
     thread: String,
     #[serde(flatten)]
@@ -83,6 +101,7 @@ pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
     Router::new()
         .route("/api/user", post(get_user))
         .route("/api/threads", post(list_threads))
+        .route("/api/search", post(search_index))
         .route("/api/query", post(run_query))
         .with_state(Arc::new(viewer))
         .merge(create_asset_router())
@@ -123,6 +142,19 @@ async fn list_threads(
         threads.truncate(THREAD_PAGE_SIZE);
         let result = json!({ "items": threads, "has_more": has_more });
         Ok(JsonResponse::new(&result))
+    })
+    .await
+}
+
+async fn search_index(
+    State(viewer): State<Arc<Viewer>>,
+    headers: HeaderMap,
+    Json(search): Json<IndexSearch>,
+) -> JsonResponse {
+    run_blocking(viewer, headers, move |viewer, token| {
+        Ok(JsonResponse::new(
+            &viewer.source.search_index(token, search)?,
+        ))
     })
     .await
 }

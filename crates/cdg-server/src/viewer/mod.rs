@@ -20,13 +20,14 @@ use cdg_client::ErrorKind;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_protocol::client::SyncError;
 use cdg_protocol::{AccessRole, Identity, Refusal, ThreadName};
-use cdg_web::{JsonResponse, Query, ThreadFilter, ThreadSource, WebError};
+use cdg_web::{IndexSearch, JsonResponse, Query, ThreadFilter, ThreadSource, WebError};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use self::process::WorkerProcess;
 pub use self::worker::run_viewer_worker;
 use crate::ServerError;
+use crate::admin::AdminClient;
 use crate::authenticator::Authenticator;
 use crate::budget::ByteBudget;
 use crate::config::Config;
@@ -108,6 +109,15 @@ impl ClusterThreads {
         grant.map(|grant| grant.identity).map_err(convert_refusal)
     }
 
+    /// With the user's token, the hosts return only the threads that the user may read.
+    fn create_user_config(&self, token: Option<&str>) -> Result<ServerConfig, WebError> {
+        self.authenticate(token)?;
+        Ok(ServerConfig {
+            token: token.unwrap_or_default().to_owned(),
+            ..self.client_config.clone()
+        })
+    }
+
     fn get_or_start_worker(
         &self,
         thread: ThreadName,
@@ -149,12 +159,7 @@ impl ThreadSource for ClusterThreads {
         filter: &ThreadFilter,
         limit: usize,
     ) -> Result<Vec<String>, WebError> {
-        self.authenticate(token)?;
-        // With the user's token, the hosts return only the threads that the user may read.
-        let config = ServerConfig {
-            token: token.unwrap_or_default().to_owned(),
-            ..self.client_config.clone()
-        };
+        let config = self.create_user_config(token)?;
         let threads = RequestClient::new(config, REQUEST_TIMEOUT)
             .and_then(|mut client| {
                 client.filter_threads("", &filter.after, limit, |thread| {
@@ -166,6 +171,35 @@ impl ThreadSource for ClusterThreads {
             .iter()
             .map(|thread| thread.name.to_string())
             .collect())
+    }
+
+    fn search_index(
+        &self,
+        token: Option<&str>,
+        search: IndexSearch,
+    ) -> Result<serde_json::Value, WebError> {
+        let query = match search {
+            IndexSearch::Titles(names) => cdg_index::Query::GetThreads(names),
+            IndexSearch::Prompts { words, limit } => {
+                let filter = cdg_index::Filter {
+                    words,
+                    ..Default::default()
+                };
+                cdg_index::Query::SearchPrompts { filter, limit }
+            }
+        };
+        let answer = AdminClient::new(self.create_user_config(token)?, REQUEST_TIMEOUT)
+            .and_then(|mut client| client.query_index(&query))
+            .map_err(convert_sync_error)?;
+        let titles = answer
+            .threads
+            .iter()
+            .map(|thread| (&thread.name, &thread.title));
+        Ok(serde_json::json!({
+            "titles": Vec::from_iter(titles),
+            "prompts": answer.messages,
+            "warning": answer.coverage.format_warning(),
+        }))
     }
 
     fn run_query(
