@@ -10,8 +10,8 @@ use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::ClientFrame;
 use cdg_replication::ShardId;
 
-/// Clients leave a silent host after 1.5 s, and its election ends after about 2 s. This is also the
-/// delay that an isolated node causes its clients.
+/// The server holds most sessions until their shard has a leader. These are the ones that it has
+/// passed on with an outdated route, as after a pause.
 const MAX_DELAY: Duration = Duration::from_millis(700);
 const MAX_FRAME_COUNT: usize = 8;
 const MAX_OFFERED_ACTOR_COUNT: usize = 64;
