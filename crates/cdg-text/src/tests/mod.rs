@@ -373,3 +373,44 @@ fn forks_of_any_shape_match_the_model() {
 fn random_histories_match_the_model() {
     check_histories(|seed| History::generate(seed, 40));
 }
+
+#[test]
+fn out_of_range_splices_have_one_effect_in_any_grouping() {
+    for seed in 0..500 {
+        let (mut rng, mut splices) = (StdRng::seed_from_u64(seed), Vec::new());
+        for _ in 0..8 {
+            // Typing, forward deletion, backspacing and replacement.
+            let kinds = [(1, 0, "é"), (0, 1, ""), (-1, 1, ""), (0, 2, "abc")];
+            let (step, delete_count, text) = *kinds.choose(&mut rng).unwrap();
+            let start: u32 = rng.random_range(0..16);
+            let offsets = (0..rng.random_range(1..8))
+                .filter_map(|index| start.checked_add_signed(step * index));
+            splices.extend(offsets.map(|offset| (offset, delete_count, text)));
+        }
+        let merge_runs = |run_length: usize| {
+            let (mut graph, mut weave) = (Graph::default(), Weave::new("0123456789"));
+            let mut id = DeltaId::new(ActorId(1), 0);
+            for run in splices.chunks(run_length) {
+                let (mut writer, count) = (SpliceWriter::default(), run.len() as u32);
+                for &(offset, delete_count, text) in run {
+                    writer.push(offset, delete_count, text);
+                }
+                graph.add_run(id, count, &graph.get_frontier()).unwrap();
+                let body = writer.finish();
+                weave
+                    .queue_run(&graph, &SpliceRun { id, count, body })
+                    .unwrap();
+                id = id.advance_by(count);
+            }
+            let clock = graph.get_clock(&graph.get_frontier()).unwrap();
+            (
+                weave.read_text(&graph, clock).unwrap(),
+                weave.list_invalid_deltas(&graph).unwrap(),
+            )
+        };
+        let expected = merge_runs(1);
+        for run_length in [2, 5, splices.len()] {
+            assert_eq!(merge_runs(run_length), expected, "seed {seed}");
+        }
+    }
+}
