@@ -186,7 +186,7 @@ impl Checkout {
         for Hunk { old, new } in &diff.hunks {
             let context = new_lines[new.start.saturating_sub(1)..new.start].concat();
             let [old_string, new_string] = [&old_lines[old.clone()], &new_lines[new.clone()]]
-                .map(|lines| context.clone() + &lines.concat());
+                .map(|lines| context.clone() + lines.concat().as_str());
             let text = [&[header], &new_lines[..new.end], &old_lines[old.end..]]
                 .concat()
                 .concat();

@@ -138,7 +138,7 @@ impl Conversation {
             .code
             .draw_text(code_bytes as usize, &mut self.random)
             .to_owned();
-        let input = draw_lines(&mut self.tool_input, 11.0, &mut self.random) + &code;
+        let input = draw_lines(&mut self.tool_input, 11.0, &mut self.random) + code.as_str();
         let external_id = Alphanumeric.sample_string(&mut self.random, EXTERNAL_ID_LENGTH);
         log.stream_message(
             Role::Tool,
