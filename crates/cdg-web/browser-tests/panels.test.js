@@ -1,7 +1,7 @@
 // The contents of the file list, the code, the conversation, comments and conflicts.
 
 import assert from "node:assert/strict";
-import { CODE, CODE_SCROLLER, SELECTED_CHARACTER, SELECTED_MESSAGE } from "./browser.js";
+import { CODE, CODE_SCROLLER, parseLink, SELECTED_CHARACTER, SELECTED_MESSAGE } from "./browser.js";
 import { openStore, testViewer } from "./fixture.js";
 
 const MARKUP = '<img src=x onerror="alert(1)"><b>&amp;</b>';
@@ -238,4 +238,29 @@ testViewer("large files and transcripts render only a part", async (workspace, t
   await tab.expectText(".message .text", /reply 35$/);
   await tab.clickElement("#conversation button", "latest");
   await tab.expectText(".message .text", /^reply 96\n.*reply 119$/s);
+});
+
+testViewer("a local viewer needs its token for every request", async (workspace, tab) => {
+  await workspace.startReplica()("create_file", { path: "a.rs", text: "/* one\ntwo */" });
+  const url = await workspace.startViewer("--store", workspace.store);
+  const query = { thread: parseLink(url).thread, method: "get_status", branch: "main" };
+  for (const [endpoint, body] of Object.entries({
+    user: {},
+    threads: {},
+    search: { titles: [] },
+    query,
+  })) {
+    const headers = { "Content-Type": "application/json" };
+    const response = await fetch(new URL(`/api/${endpoint}`, url), {
+      method: "POST",
+      headers,
+      body: JSON.stringify(body),
+    });
+    assert.equal(response.status, 401, endpoint);
+  }
+  await tab.openUrl(`${url}0`);
+  await tab.expectText("#refusal", /token is missing or invalid/);
+  await tab.page.type("#token", parseLink(url).token);
+  await tab.page.keyboard.press("Enter");
+  await tab.expectText(`${CODE} span`, ["/* one", "two */"]);
 });
