@@ -4,8 +4,10 @@
 //! files, snapshots, unused data files and the gaps of used ones. Every step can be repeated, so after a
 //! crash the next process to open the store starts again.
 
+use super::disk::ignore_not_found;
 use super::error::{IoContext, Result};
 use super::state::Edit;
+use super::sync_progress::PARTIAL_DOWNLOAD_FILE;
 use super::{Batch, Store};
 
 impl Store {
@@ -45,6 +47,8 @@ impl Store {
             }
             let count = redactions.get_count() + self.get_shared_erasure_count()?;
             self.remove_snapshots()?;
+            let path = self.get_directory().join(PARTIAL_DOWNLOAD_FILE);
+            ignore_not_found(std::fs::remove_file(&path)).add_context("remove", &path)?;
             if self.try_seal_log()? {
                 self.erase_unused_bytes()?;
                 (self.shared.log).commit(|_, _| Ok(Some(vec![Edit::MarkErased(count)])))?;

@@ -17,7 +17,7 @@ use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
 pub(super) const STATE_KEY: &str = "sync/state";
 
-const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
+pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 
 type Result<T> = std::result::Result<T, client::StoreError>;
 

@@ -114,3 +114,15 @@ fn a_redacted_blob_leaves_snapshots_and_the_remains_of_a_crashed_commit() {
     assert!(store.has_blob(blob).unwrap() && store.is_blob_redacted(blob).unwrap());
     assert_eq!(store.read_blob(blob).unwrap(), None);
 }
+
+#[test]
+fn a_redaction_erases_the_pieces_of_an_unfinished_download() {
+    use cdg_protocol::client::ReplicaStore;
+    let (directory, mut store) = create_store();
+    store.replace_partial_download(Some(SECRET.as_bytes()));
+    assert!(contains_bytes(directory.path(), SECRET.as_bytes()));
+    store
+        .commit(create_redaction(&[], &[BlobId([1; 32])]))
+        .unwrap();
+    assert!(!contains_bytes(directory.path(), SECRET.as_bytes()));
+}
