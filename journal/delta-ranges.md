@@ -58,5 +58,6 @@ have named. The host compares uploads with a hash of the text instead.
 | Tests may redact any range of a keystroke | The random test: a range past the end of its delta reaches the next one once they are joined | A range must lie within its delta, as the writers already ensure |
 | Round-robin turns give a storm's sessions equal shares | On separate machines, downloads took 26.8 s at p50 and 36.3 s at p99 | The session that is furthest behind goes first |
 | The bulk pacer leaves replication enough of the link | In that storm, acknowledgements took 4.3 s at p99 | Large downloads nearly stop during a backlog of uploads |
+| The admission window needs no change for pieces | 181 MB in 4.3 s is its minimum rate: the answer to a piece did not release it | It does, and the window is 4 MiB |
 | A stored chunk of 32 KiB compresses well enough | Each replica sent 675 kB for a backlog of 605 kB | A backlog is encoded again as a whole |
 | An offset names an entry until it is sent | 4 of 20,000 simulator seeds: a rewrite divided a requested entry, and only its last part was sent | A request keeps ranges of offsets |

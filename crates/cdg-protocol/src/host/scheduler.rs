@@ -27,8 +27,8 @@ const TRANSCRIPT_TURN_INTERVAL: u64 = 32;
 const OLDEST_TURN_INTERVAL: u64 = 7;
 /// The other turns choose among this many waiting sessions.
 const MAX_CANDIDATE_COUNT: usize = 256;
-/// Uncommitted writes of this fraction of their limit are a backlog.
-const BACKLOG_DIVISOR: usize = 16;
+/// Uncommitted writes of this fraction of their limit are a backlog. One client sends less.
+const BACKLOG_DIVISOR: usize = 40;
 /// A backlog counts for this long after it ends, because uploads arrive in bursts.
 const BACKLOG_HOLD_MS: u64 = 100;
 /// The large turns between two ticks during a backlog.

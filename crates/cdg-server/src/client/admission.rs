@@ -11,9 +11,9 @@ use super::Outbox;
 use crate::budget::ByteBudget;
 use crate::config::MIB;
 
-const MAX_UNANSWERED_BYTES: usize = MIB;
+const MAX_UNANSWERED_BYTES: usize = 4 * MIB;
 /// Frames are admitted at this rate however long commits take, as on a slow disk or a busy machine.
-const MIN_ADMITTED_BYTES_PER_MS: usize = 50_000;
+const MIN_ADMITTED_BYTES_PER_MS: usize = 150_000;
 /// A frame stops counting after this long, because a refused upload has no answer of its own.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -48,13 +48,12 @@ mod tests {
     use super::*;
 
     /// Returns the virtual time that a frame waits behind a full window.
-    async fn measure_delay(earlier_bytes: usize, is_answered: bool) -> Duration {
+    async fn measure_delay(earlier_bytes: usize, answer: Option<ServerFrame>) -> Duration {
         let (window, outbox) = (AdmissionWindow::new(), Outbox::default());
         let start_time = Instant::now();
         window.admit_frame(MAX_UNANSWERED_BYTES, 0, &outbox).await;
-        if is_answered {
-            let result = Ok(Response::Done);
-            outbox.push_frame(ServerFrame::Response { id: 0, result });
+        if let Some(frame) = answer {
+            outbox.push_frame(frame);
         }
         window
             .admit_frame(1, earlier_bytes, &Outbox::default())
@@ -64,11 +63,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn frame_waits_for_an_answer_the_minimum_rate_or_the_timeout() {
-        assert_eq!(measure_delay(100 * MIB, true).await, Duration::ZERO);
+        let result = Ok(Response::Done);
+        for answer in [
+            ServerFrame::Response { id: 0, result },
+            ServerFrame::PieceStored { byte_count: 1 },
+        ] {
+            assert_eq!(measure_delay(100 * MIB, Some(answer)).await, Duration::ZERO);
+        }
         assert_eq!(
-            measure_delay(30 * MIN_ADMITTED_BYTES_PER_MS, false).await,
+            measure_delay(30 * MIN_ADMITTED_BYTES_PER_MS, None).await,
             Duration::from_millis(30)
         );
-        assert_eq!(measure_delay(100 * MIB, false).await, ANSWER_TIMEOUT);
+        assert_eq!(measure_delay(100 * MIB, None).await, ANSWER_TIMEOUT);
     }
 }

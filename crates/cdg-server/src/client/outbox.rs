@@ -52,7 +52,10 @@ impl Outbox {
         if queue.is_closed {
             return false;
         }
-        if let ServerFrame::Acknowledged { .. } | ServerFrame::Response { .. } = frame {
+        if let ServerFrame::Acknowledged { .. }
+        | ServerFrame::PieceStored { .. }
+        | ServerFrame::Response { .. } = frame
+        {
             queue.answer_subscribers.pop_front();
         }
         if let ServerFrame::Response { id, result } = frame {
