@@ -16,7 +16,9 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{Line, LinkArguments, Location, list_lines};
-use super::git_blame::{print_import_blame, run_clone_blame};
+use super::git_blame::{
+    ImportTracer, IndexedMessages, is_from_git, list_message_chain, run_clone_blame,
+};
 use super::git_history::GitCheckout;
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, truncate_text};
@@ -90,6 +92,8 @@ struct TracedText {
 struct Threads {
     worktree: Worktree,
     others: OtherThreads,
+    /// Messages of threads that are not on this disk.
+    indexed_messages: IndexedMessages,
     inputs: Arc<PendingInputs>,
 }
 
@@ -106,32 +110,33 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     let (version, text) = location.read_text(&mut worktree, arguments.revision.as_deref())?;
     let mut threads = Threads {
         inputs: worktree.list_pending_inputs()?.into(),
+        indexed_messages: IndexedMessages::new(),
         others: OtherThreads::new(worktree.get_layout()),
         worktree,
     };
     let path = location.path.as_str();
     let Some(line) = location.find_line(&text)? else {
-        return print_file_blame(&mut threads, &version, path, &text, arguments.format);
+        return print_file_blame(&mut threads, &version, path, &text, &arguments);
     };
     let (offset, length) = location.get_range(&line);
     let traced = TracedText::load(&mut threads.worktree, &version, path, offset, Some(length))?;
     let (offset, insertion, span) =
         traced.find_newest_character(threads.worktree.get_document(), offset, length)?;
-    if *span.origin.author == *cdg_index::IMPORT_AUTHOR {
-        match print_import_blame(
-            &arguments,
-            &mut threads.worktree,
-            &version,
-            &location,
-            &text,
-        ) {
-            Ok(true) => return Ok(()),
-            Ok(false) => {}
-            Err(error) => eprintln!(
-                "warning: cannot trace the text through git: {}",
-                escape_controls(&format!("{error:#}"))
-            ),
+    let is_remote = threads.open_document(span.get_thread())?.is_none();
+    let worktree = &mut threads.worktree;
+    if is_from_git(span) {
+        let print_character = |tracer: ImportTracer<'_>| tracer.print_character(&location, &line);
+        if ImportTracer::run_optional(&arguments, worktree, &version, path, &text, print_character)
+            == Some(true)
+        {
+            return Ok(());
         }
+    } else if is_remote {
+        threads.indexed_messages =
+            ImportTracer::run_optional(&arguments, worktree, &version, path, &text, |tracer| {
+                tracer.fetch_messages([span])
+            })
+            .unwrap_or_default();
     }
     let link = Link {
         thread: Some(&traced.thread),
@@ -223,6 +228,17 @@ impl Threads {
             .map(|replica| replica.get_document()))
     }
 
+    fn list_indexed_messages(&self, span: &TracedSpan) -> Vec<MessageView> {
+        list_message_chain(
+            &self.indexed_messages,
+            span.get_thread(),
+            span.origin.message,
+        )
+        .into_iter()
+        .cloned()
+        .collect()
+    }
+
     fn load_origin(&mut self, span: &TracedSpan) -> Result<CauseView> {
         let (origin, certainty) = (&span.origin, span.origin.certainty);
         let inputs = self.inputs.clone();
@@ -236,7 +252,7 @@ impl Threads {
                 authorship: origin.author.clone().into(),
                 certainty,
                 time: None,
-                messages: Vec::new(),
+                messages: self.list_indexed_messages(span),
                 candidates: Vec::new(),
             },
         })
@@ -352,9 +368,21 @@ fn print_file_blame(
     version: &Frontier,
     path: &str,
     text: &str,
-    format: FormatArguments,
+    arguments: &BlameArguments,
 ) -> Result<()> {
-    let traced = TracedText::load(&mut threads.worktree, version, path, 0, None)?;
+    let format = arguments.format;
+    let mut traced = TracedText::load(&mut threads.worktree, version, path, 0, None)?;
+    let complete_spans =
+        |tracer: ImportTracer<'_>| tracer.complete_spans(&mut traced.origins, &traced.thread);
+    threads.indexed_messages = ImportTracer::run_optional(
+        arguments,
+        &mut threads.worktree,
+        version,
+        path,
+        text,
+        complete_spans,
+    )
+    .unwrap_or_default();
     let (mut lines, mut numbered_spans, mut numbers) = (Vec::new(), Vec::new(), HashMap::new());
     for line in list_lines(text) {
         let (_, insertion, span) = traced.find_newest_character(
@@ -435,6 +463,14 @@ fn describe_spans(
         {
             let chain = MessageView::read_chain(document, &inputs, origin.message)?;
             views.extend(chain.into_iter().map(|view| (view.message, view)));
+        }
+        if !views.contains_key(&origin.message) {
+            views.extend(
+                threads
+                    .list_indexed_messages(span)
+                    .into_iter()
+                    .map(|view| (view.message, view)),
+            );
         }
         descriptions.push(json!({
             "offset": offset, "length": length,

@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use cdg_client::sync::ServerConfig;
 use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
-use cdg_index::{CharacterLink, Coverage, Query};
+use cdg_index::{CharacterLink, Coverage, IMPORT_AUTHOR, Query};
+use cdg_protocol::ThreadName;
 use cdg_server::admin::AdminClient;
 use cdg_web::Link;
-use cdg_worktree::{Worktree, find_project};
+use cdg_worktree::{TracedSpan, Worktree, find_project};
 use serde_json::{Value, json};
 
 use super::arguments::{Line, Location, list_lines};
@@ -21,7 +22,7 @@ use super::git_history::{
     Finding, GitCheckout, GitFile, HistoryTracer, list_positions, map_to_old_text,
 };
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{Printer, Style, format_time, truncate_text};
+use super::output::{Printer, Style, escape_controls, format_time, truncate_text};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// In a thread, blame has an answer without the cluster.
@@ -29,6 +30,7 @@ const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUERY_MESSAGE_COUNT: usize = 64;
 
 type MessageKey = (Arc<str>, DeltaId);
+pub type IndexedMessages = BTreeMap<MessageKey, MessageView>;
 
 /// The findings for consecutive characters of a file.
 struct GitBlame<'a> {
@@ -36,7 +38,7 @@ struct GitBlame<'a> {
     path: &'a str,
     start_offset: u64,
     findings: Vec<Finding>,
-    messages: BTreeMap<MessageKey, MessageView>,
+    messages: IndexedMessages,
     coverage: Coverage,
 }
 
@@ -93,64 +95,195 @@ pub fn run_clone_blame(
     }
 }
 
-/// Prints the blame of `location`, whose text the thread has from git. Returns false, and prints
-/// nothing, if no other thread is known to have written it.
-pub fn print_import_blame(
-    arguments: &BlameArguments,
-    worktree: &mut Worktree,
-    version: &[DeltaId],
-    location: &Location,
-    text: &str,
-) -> Result<bool> {
-    let (checkout, commit) = (
-        GitCheckout::find_current(),
-        worktree.find_last_commit(version)?,
-    );
-    let (Ok(checkout), Some(commit), Some(line), Some(config)) = (
-        checkout,
-        commit,
-        location.find_line(text)?,
-        ServerConfig::find(None)?,
-    ) else {
-        return Ok(false);
-    };
-    let file = GitFile {
-        commit: checkout.resolve_commit(&commit).ok(),
-        path: location.path.clone(),
-    };
-    let (Some(_), Ok(committed_text)) = (&file.commit, checkout.read_file(&file)) else {
-        return Ok(false);
-    };
-    let (offset, length) = location.get_range(&line);
-    let positions = list_positions(text)
-        .into_iter()
-        .skip(offset as usize)
-        .map(|(position, _)| position);
-    let mut committed_positions = vec![None; length as usize];
-    for (position, index) in map_to_old_text(
-        &committed_text,
-        text,
-        positions.zip(0..length as usize).collect(),
-    ) {
-        committed_positions[index] = Some(position);
+/// Continues the blame of a thread's file in the project index.
+pub struct ImportTracer<'a> {
+    arguments: &'a BlameArguments,
+    tracer: HistoryTracer,
+    /// The file in the thread's last commit, if git has it.
+    committed_file: Option<(GitFile, String)>,
+    text: &'a str,
+}
+
+impl<'a> ImportTracer<'a> {
+    /// Returns `None` without a cluster or a git checkout, and after a warning if `run` fails.
+    pub fn run_optional<T>(
+        arguments: &'a BlameArguments,
+        worktree: &mut Worktree,
+        version: &[DeltaId],
+        path: &str,
+        text: &'a str,
+        run: impl FnOnce(Self) -> Result<T>,
+    ) -> Option<T> {
+        let (config, checkout) = (
+            ServerConfig::find(None).ok()??,
+            GitCheckout::find_current().ok()?,
+        );
+        let try_run = || {
+            let commit = worktree.find_last_commit(version)?;
+            let committed_file = commit.and_then(|commit| {
+                let file = GitFile {
+                    commit: Some(checkout.resolve_commit(&commit).ok()?),
+                    path: path.to_owned(),
+                };
+                checkout.read_file(&file).ok().map(|text| (file, text))
+            });
+            let thread: ThreadName = worktree.get_layout().get_thread().parse()?;
+            let project = arguments.project.as_deref().unwrap_or(thread.get_project());
+            let tracer = HistoryTracer::new(
+                checkout,
+                AdminClient::new(config, OPTIONAL_REQUEST_TIMEOUT)?,
+                project.to_owned(),
+            );
+            run(Self {
+                arguments,
+                tracer,
+                committed_file,
+                text,
+            })
+        };
+        let print_warning = |error: &anyhow::Error| {
+            eprintln!(
+                "warning: cannot trace the text to other threads: {}",
+                escape_controls(&format!("{error:#}"))
+            )
+        };
+        try_run().inspect_err(print_warning).ok()
     }
-    let thread: cdg_protocol::ThreadName = worktree.get_layout().get_thread().parse()?;
-    let project = arguments.project.as_deref().unwrap_or(thread.get_project());
-    let mut tracer = HistoryTracer::new(
-        checkout,
-        AdminClient::new(config, OPTIONAL_REQUEST_TIMEOUT)?,
-        project.to_owned(),
-    );
-    let findings = tracer.trace_positions(file, &committed_text, committed_positions)?;
-    let blame = GitBlame::load(tracer, arguments, &location.path, offset, findings)?;
-    let is_recorded = blame
-        .findings
-        .iter()
-        .any(|finding| !finding.links.is_empty());
-    if is_recorded {
-        blame.print_character(&line)?;
+
+    /// Returns a finding for each of the `offsets` in the thread's text.
+    fn trace_offsets(&mut self, offsets: impl Iterator<Item = u64>) -> Result<Vec<Finding>> {
+        let characters = list_positions(self.text);
+        let positions =
+            Vec::from_iter(offsets.map(|offset| characters[offset as usize].0).zip(0..));
+        let Some((file, committed_text)) =
+            self.committed_file.take().filter(|_| !positions.is_empty())
+        else {
+            return Ok(vec![Finding::default(); positions.len()]);
+        };
+        let mut committed_positions = vec![None; positions.len()];
+        for (position, index) in map_to_old_text(&committed_text, self.text, positions) {
+            committed_positions[index] = Some(position);
+        }
+        self.tracer.fetch_start_time()?;
+        self.tracer
+            .trace_positions(file, &committed_text, committed_positions)
     }
-    Ok(is_recorded)
+
+    /// Returns false, and prints nothing, if no thread is known to have written the text at `location`.
+    pub fn print_character(mut self, location: &Location, line: &Line<'_>) -> Result<bool> {
+        let (offset, length) = location.get_range(line);
+        let findings = self.trace_offsets(offset..offset + length)?;
+        if findings.iter().all(|finding| finding.links.is_empty()) {
+            return Ok(false);
+        }
+        GitBlame::load(
+            self.tracer,
+            self.arguments,
+            &location.path,
+            offset,
+            findings,
+        )?
+        .print_character(line)?;
+        Ok(true)
+    }
+
+    /// Gives the `spans` from git the origins that the index knows. Returns the messages behind the
+    /// spans of other threads.
+    pub fn complete_spans(
+        mut self,
+        spans: &mut Vec<TracedSpan>,
+        own_thread: &str,
+    ) -> Result<IndexedMessages> {
+        let list_offsets = |span: &TracedSpan| span.offset..span.offset + span.length;
+        let mut findings = self
+            .trace_offsets(
+                spans
+                    .iter()
+                    .filter(|span| is_from_git(span))
+                    .flat_map(list_offsets),
+            )?
+            .into_iter();
+        for span in std::mem::take(spans) {
+            if !is_from_git(&span) {
+                spans.push(span);
+                continue;
+            }
+            let links = Vec::from_iter(
+                findings
+                    .by_ref()
+                    .take(span.length as usize)
+                    .map(|mut finding| finding.links.pop().filter(|_| finding.links.is_empty())),
+            );
+            let (mut offset, get_delta) = (span.offset, |link: &Option<CharacterLink>| {
+                link.as_ref().map(|link| link.delta)
+            });
+            for links in links.chunk_by(|left, right| get_delta(left) == get_delta(right)) {
+                let (mut origin, length) = (span.origin.clone(), links.len() as u64);
+                if let Some(CharacterLink { cause, delta, .. }) = links[0].clone() {
+                    (origin.thread, origin.character.delta) = (Some(cause.thread), delta);
+                    (origin.message, origin.author, origin.certainty) =
+                        (cause.message, cause.author, cause.certainty);
+                }
+                spans.push(TracedSpan {
+                    offset,
+                    length,
+                    origin,
+                });
+                offset += length;
+            }
+        }
+        let remote_spans = spans
+            .iter()
+            .filter(|span| **span.get_thread() != *own_thread);
+        self.fetch_messages(remote_spans)
+    }
+
+    pub fn fetch_messages<'b>(
+        mut self,
+        spans: impl IntoIterator<Item = &'b TracedSpan>,
+    ) -> Result<IndexedMessages> {
+        let keys = spans
+            .into_iter()
+            .map(|span| (span.get_thread().clone(), span.origin.message));
+        fetch_messages(&mut self.tracer, keys.collect())
+    }
+}
+
+pub fn is_from_git(span: &TracedSpan) -> bool {
+    *span.origin.author == *IMPORT_AUTHOR
+}
+
+/// Also prints a warning if any answer to `tracer` may have been incomplete.
+fn fetch_messages(
+    tracer: &mut HistoryTracer,
+    keys: BTreeSet<MessageKey>,
+) -> Result<IndexedMessages> {
+    let mut messages = BTreeMap::new();
+    for keys in Vec::from_iter(keys).chunks(MAX_QUERY_MESSAGE_COUNT) {
+        let records = tracer
+            .run_query(&Query::GetMessages(keys.to_vec()))?
+            .messages
+            .into_iter();
+        messages
+            .extend(records.map(|record| ((record.thread.clone(), record.message), record.into())));
+    }
+    if let Some(warning) = tracer.coverage.format_warning() {
+        eprintln!("warning: {warning}");
+    }
+    Ok(messages)
+}
+
+/// Lists `message`, and then its parents up to the prompt.
+pub fn list_message_chain<'a>(
+    messages: &'a IndexedMessages,
+    thread: &Arc<str>,
+    message: DeltaId,
+) -> Vec<&'a MessageView> {
+    let find_message = |id| messages.get(&(thread.clone(), id));
+    let chain = std::iter::successors(find_message(message), |message| {
+        find_message(message.parent?)
+    });
+    chain.take(messages.len()).collect()
 }
 
 fn get_message_key(link: &CharacterLink) -> MessageKey {
@@ -171,19 +304,7 @@ impl<'a> GitBlame<'a> {
                 .flat_map(|finding| &finding.links)
                 .map(get_message_key),
         );
-        let mut messages = BTreeMap::new();
-        for keys in Vec::from_iter(keys).chunks(MAX_QUERY_MESSAGE_COUNT) {
-            let records = tracer
-                .run_query(&Query::GetMessages(keys.to_vec()))?
-                .messages
-                .into_iter();
-            messages.extend(
-                records.map(|record| ((record.thread.clone(), record.message), record.into())),
-            );
-        }
-        if let Some(warning) = tracer.coverage.format_warning() {
-            eprintln!("warning: {warning}");
-        }
+        let messages = fetch_messages(&mut tracer, keys)?;
         Ok(Self {
             arguments,
             path,
@@ -194,13 +315,8 @@ impl<'a> GitBlame<'a> {
         })
     }
 
-    /// Lists the cause of `link`, and then its parents up to the prompt.
     fn list_messages(&self, link: &CharacterLink) -> Vec<&MessageView> {
-        let find_message = |id| self.messages.get(&(link.cause.thread.clone(), id));
-        let chain = std::iter::successors(find_message(link.cause.message), |message| {
-            find_message(message.parent?)
-        });
-        chain.take(self.messages.len()).collect()
+        list_message_chain(&self.messages, &link.cause.thread, link.cause.message)
     }
 
     /// Returns the offset and the finding of the traced character of `line` that was written last.

@@ -8,12 +8,15 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use cdg_delta::Certainty;
 use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, Query};
 use cdg_server::admin::AdminClient;
 use cdg_worktree::diff::{diff_lines, diff_text};
 
 /// With more ranges of lines than this, the whole file is blamed.
 const MAX_RANGE_COUNT: usize = 256;
+/// The largest value of git's `--max-age`.
+const MAX_TIME_S: u64 = i32::MAX as u64;
 
 pub struct GitCheckout {
     pub root: PathBuf,
@@ -83,7 +86,7 @@ pub type Position = (usize, usize);
 
 #[derive(Clone, Default)]
 pub struct Finding {
-    /// The commit that added the character, or the oldest one that was examined.
+    /// The commit that added the character, or a later one that changed its line.
     pub commit: Option<String>,
     /// Higher for a later commit.
     pub commit_rank: usize,
@@ -119,6 +122,22 @@ impl HistoryTracer {
         }
     }
 
+    /// Makes even the first `git blame` stop at the start of the project's first thread.
+    pub fn fetch_start_time(&mut self) -> Result<()> {
+        let query = Query::FindFiles {
+            project: self.project.clone(),
+            path: String::new(),
+            content_hash: 0,
+            fingerprints: Vec::new(),
+            until_ms: 0,
+        };
+        self.start_time_s = self
+            .run_query(&query)?
+            .project_start_ms
+            .map_or(MAX_TIME_S, |time_ms| time_ms / 1000);
+        Ok(())
+    }
+
     /// Returns a finding for each of the `positions` in `text`, which is the content of `file`.
     pub fn trace_positions(
         &mut self,
@@ -141,15 +160,23 @@ impl HistoryTracer {
         while let Some(((_, file), change)) = queue.pop_last() {
             commit_rank -= 1;
             for (_, index) in &change.positions {
-                findings[*index] = Finding {
-                    commit: file.commit.clone(),
-                    commit_rank,
-                    links: Vec::new(),
-                };
+                let finding = &mut findings[*index];
+                // Before the start time, `git blame` names only the commit at which it has stopped.
+                if finding.commit.is_none() || change.time_s >= self.start_time_s {
+                    finding.commit.clone_from(&file.commit);
+                }
+                finding.commit_rank = commit_rank;
             }
             let unchanged = self.examine_change(&file, &change, text, &mut findings)?;
             if let Some(parent) = &change.parent {
                 self.blame_positions(parent, unchanged, &mut queue)?;
+            }
+        }
+        // A shard that did not answer may have a thread that fits better.
+        if !self.coverage.missing_shards.is_empty() {
+            let links = findings.iter_mut().flat_map(|finding| &mut finding.links);
+            for link in links.filter(|link| link.cause.certainty == Certainty::Inferred) {
+                link.cause.certainty = Certainty::Unknown;
             }
         }
         Ok(findings)

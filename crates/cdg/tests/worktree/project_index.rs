@@ -129,6 +129,12 @@ fn a_plain_clone_finds_the_prompt_through_a_squash_later_edits_and_a_rename() {
     clone.replace_text("prix-é.py", "def retry", "import os\r\ndef retry");
     assert_prompt(&clone, "prix-é.py:3:5", "add retry", "exact");
     assert_eq!(clone.get_blame("prix-é.py:3:21")["author"], "git");
+    let file = clone.get_blame("prix-é.py");
+    assert_eq!(
+        list_values(&file["lines"], "thread")[..3],
+        ["shop/next", "shop/retry", "shop/retry"]
+    );
+    assert!(list_values(&file["ancestors"], "text").contains(&"add retry".to_owned()));
 }
 
 #[test]
