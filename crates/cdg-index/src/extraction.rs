@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cdg_client::{Authorship, Document, TracedSpan, trace_stored_origins};
 use cdg_core::{HistoryFilter, Message};
-use cdg_delta::{FileId, Operation, Role};
+use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -38,7 +38,7 @@ pub(crate) struct ThreadContent {
     /// The prompts, the causes of splices, and the ancestors of both.
     pub messages: BTreeMap<DeltaId, MessageRecord>,
     pub prompt_terms: BTreeMap<DeltaId, SearchTerms>,
-    /// Each with the time of the first text that earlier versions lack. Older commits cannot need it.
+    /// Each with the time of the earliest commit that it can explain.
     pub files: Vec<(FileRecord, u64)>,
 }
 
@@ -46,14 +46,19 @@ pub(crate) struct ThreadContent {
 struct BranchChanges {
     base: Frontier,
     last_deltas: BTreeMap<ActorId, DeltaId>,
+    /// [`Extractor::checkout_times_s`] as of each file's last change on this branch.
+    checkout_times_s: FxHashMap<FileId, u64>,
 }
 
 struct Extractor<'a> {
     document: &'a mut Document,
     thread: Arc<str>,
     content: ThreadContent,
-    /// For each file, the versions that may have been committed.
-    versions: BTreeMap<FileId, Vec<(Frontier, Arc<str>)>>,
+    /// For each file, the versions that may have been committed, with their paths and checkout times.
+    versions: BTreeMap<FileId, Vec<(Frontier, Arc<str>, u64)>>,
+    /// When git last wrote each file. A later version explains no older commit: it may have pulled
+    /// that commit over a similar change of its own.
+    checkout_times_s: FxHashMap<FileId, u64>,
     paths: FxHashMap<FileId, BTreeSet<Arc<str>>>,
     /// The causes of each file's changes, except those by git.
     causes: FxHashMap<FileId, FxHashSet<DeltaId>>,
@@ -65,6 +70,7 @@ pub(crate) fn extract_thread(document: &mut Document) -> Result<ThreadContent> {
         document,
         content: ThreadContent::default(),
         versions: BTreeMap::new(),
+        checkout_times_s: FxHashMap::default(),
         paths: FxHashMap::default(),
         causes: FxHashMap::default(),
     };
@@ -142,8 +148,14 @@ impl Extractor<'_> {
                     .or_insert_with(|| BranchChanges {
                         base: header.parents.clone(),
                         last_deltas: BTreeMap::new(),
+                        checkout_times_s: FxHashMap::default(),
                     });
                 changes.last_deltas.insert(delta.actor, delta);
+                if let Some(file) = changed_file {
+                    changes
+                        .checkout_times_s
+                        .insert(file, self.update_checkout_time(file, &header));
+                }
             }
             if let Some(file) = changed_file.filter(|_| *header.author != *IMPORT_AUTHOR) {
                 self.causes
@@ -155,6 +167,20 @@ impl Extractor<'_> {
         branches
             .into_values()
             .try_for_each(|changes| self.add_checkpoint(changes))
+    }
+
+    fn update_checkout_time(&mut self, file: FileId, change: &RunHeader) -> u64 {
+        let (time_s, change_time_s) = (
+            self.checkout_times_s.entry(file).or_default(),
+            change.time_ms / 1000,
+        );
+        // A commit of the same second precedes the checkout, unless a known edit follows in that second.
+        if *change.author == *IMPORT_AUTHOR {
+            *time_s = change_time_s + 1;
+        } else if change.certainty != Certainty::Unknown {
+            *time_s = change_time_s.min(*time_s);
+        }
+        *time_s
     }
 
     fn add_checkpoint(&mut self, changes: BranchChanges) -> Result<()> {
@@ -174,10 +200,15 @@ impl Extractor<'_> {
                     .insert(entry.path.clone());
             }
             if let Some(entry) = diff.new.filter(|entry| entry.blob.is_none()) {
-                self.versions
-                    .entry(entry.file)
-                    .or_default()
-                    .push((version.clone(), entry.path));
+                let time_s = changes
+                    .checkout_times_s
+                    .get(&entry.file)
+                    .or(self.checkout_times_s.get(&entry.file));
+                self.versions.entry(entry.file).or_default().push((
+                    version.clone(),
+                    entry.path,
+                    time_s.copied().unwrap_or(0),
+                ));
             }
         }
         Ok(())
@@ -259,7 +290,7 @@ impl Extractor<'_> {
         let versions = self.versions.remove(&file).unwrap_or_default();
         let step = versions.len().div_ceil(MAX_VERSIONS_PER_FILE).max(1);
         let (mut known_deltas, mut time_s) = (FxHashSet::default(), None);
-        for (version, path) in versions.into_iter().rev().step_by(step).rev() {
+        for (version, path, checkout_time_s) in versions.into_iter().rev().step_by(step).rev() {
             let record = self.read_file(file, version, path)?;
             let insertions = record.lines.iter().flat_map(LineRecord::list_insertions);
             let new_insertions =
@@ -269,7 +300,9 @@ impl Extractor<'_> {
                 .min()
                 .or(time_s);
             if let Some(time_s) = time_s.filter(|_| !record.lines.is_empty()) {
-                self.content.files.push((record, time_s * 1000));
+                self.content
+                    .files
+                    .push((record, time_s.max(checkout_time_s).saturating_mul(1000)));
             }
         }
         Ok(())

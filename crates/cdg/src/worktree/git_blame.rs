@@ -88,6 +88,12 @@ pub fn run_clone_blame(
         &text,
         positions.map(|(position, _)| Some(position)).collect(),
     )?;
+    if tracer.is_project_empty {
+        eprintln!(
+            "warning: project {:?} has no indexed threads; --project names another",
+            tracer.project
+        );
+    }
     let blame = GitBlame::load(tracer, arguments, &location.path, offset, findings)?;
     match line {
         Some(line) => blame.print_character(&line),

@@ -105,7 +105,8 @@ struct Change {
 pub struct HistoryTracer {
     checkout: GitCheckout,
     client: AdminClient,
-    project: String,
+    pub project: String,
+    pub is_project_empty: bool,
     pub coverage: Coverage,
     /// Commits before this Unix time are older than every thread of the project.
     start_time_s: u64,
@@ -118,6 +119,7 @@ impl HistoryTracer {
             client,
             project,
             coverage: Coverage::default(),
+            is_project_empty: false,
             start_time_s: 0,
         }
     }
@@ -276,6 +278,7 @@ impl HistoryTracer {
                     .project_start_ms
                     .map_or(change.time_s, |time_ms| time_ms / 1000);
             }
+            self.is_project_empty = answer.project_start_ms.is_none();
             records = answer.files;
             // Another path counts only if the file may have been renamed from it.
             let paths = BTreeSet::from_iter(records.iter().map(|record| record.path.to_string()));

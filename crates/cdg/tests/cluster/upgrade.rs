@@ -6,7 +6,7 @@
 
 use std::process::Command;
 
-use cdg_testkit::{Cluster, run_command};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, run_json_command, wait_until};
 use tempfile::TempDir;
 
 use crate::support::{
@@ -45,6 +45,22 @@ fn nodes_migrate_to_one_cluster_id_even_if_one_is_empty() {
         cluster.get_status(None).unwrap()["timeline"],
         "0000000000000000"
     );
+}
+
+#[test]
+fn the_project_index_covers_released_threads() {
+    let directory = copy_fixture();
+    let cluster = open_cluster(&directory.path().join("cluster"), 4).unwrap();
+    let has_all_prompts = || {
+        let result = run_json_command(
+            cluster
+                .create_command()
+                .args(["search", "second", "--json"]),
+        )
+        .ok()?;
+        (result["prompts"].as_array()?.len() == 5).then_some(())
+    };
+    wait_until("each thread is indexed", DEFAULT_TIMEOUT, has_all_prompts).unwrap();
 }
 
 #[test]

@@ -194,6 +194,23 @@ fn unrecorded_text_is_not_linked_to_a_similar_or_a_later_thread() {
 }
 
 #[test]
+fn a_similar_thread_that_pulls_the_commit_is_no_candidate() {
+    let (_cluster, upstream) = start_project(1);
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let decoy = run_task(
+        &upstream,
+        "shop/decoy",
+        "decoy",
+        &RETRY_SOURCE.replace('3', "4"),
+    );
+    squash_task(&upstream, &task);
+    decoy.run_shell("git fetch -q && git reset -q --hard origin/main");
+    decoy.run_cdg("sync");
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:1:5", "add retry", "exact");
+}
+
+#[test]
 fn search_applies_filters_and_project_roles() {
     let (cluster, upstream) = start_project(1);
     run_task(
