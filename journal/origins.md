@@ -33,8 +33,13 @@ being built:
    changelog's headings, differently from the edits. This and the first change were measured only together.
 3. Nor has a line moved if it stays in its file in the same save.
 
-Each remaining wrong character is linked to a `Write` of the whole file that holds it, while git's diff calls it unchanged. The one in
-psf/requests is one of five equal `@staticmethod` lines; the examples from git/git were in translation files. The benchmark got its `Write`
+Each remaining wrong character was linked to a `Write` of the whole file, while git's default diff calls it unchanged. Exempting every
+such character from the exit status was tried first, and would have hidden a `Write` that takes over a whole file. The ledger was at
+fault: two texts do not say which of several equal lines is new. In psf/requests git keeps the first of five `@staticmethod` lines, and
+cdg the one that still precedes the old function. In two translation files of git/git, another of git's algorithms calls each of the 29
+disputed lines changed. The ledger now accepts any of the four for a `Write`.
+
+The benchmark got its `Write`
 calls after a git/git run with an `Edit` for every hunk had reached only its seventh thread in six minutes: an edit costs several passes
 over its file.
 

@@ -275,6 +275,10 @@ impl Layout {
     pub fn discover(start: &Path) -> Result<Self> {
         let start = resolve_path(start)?;
         for root in start.ancestors() {
+            // The end of an interrupted migration may register a nested worktree that has `start`.
+            if migrate_directory(root)? && root != start {
+                return Self::discover(&start);
+            }
             if let Some(layout) = Self::load(root)? {
                 return Ok(layout);
             }

@@ -1,5 +1,7 @@
 //! Judges, from lines alone, which earlier content a saved file was edited from.
 
+use rustc_hash::FxHashSet;
+
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 
@@ -18,6 +20,24 @@ pub fn is_intermediate([recorded, source, saved]: [&FileContent; 3]) -> bool {
     missing.get_size().min(own.get_size()) > 0
         && missing.get_size() + own.get_size() == measure_distance(Some(recorded), saved)
         && !own.revises(&missing)
+}
+
+/// Returns whether the lines that both have are at most a tenth of the shorter content.
+pub fn is_unrelated(old: &FileContent, new: &FileContent) -> bool {
+    let (old_lines, new_lines) = (list_content_lines(old), list_content_lines(new));
+    let shared_size: usize = new_lines
+        .intersection(&old_lines)
+        .map(|line| line.len())
+        .sum();
+    10 * shared_size <= new.bytes.len().min(old.bytes.len())
+}
+
+pub fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {
+    let text = content.as_text().unwrap_or_default();
+    text.lines()
+        .map(str::trim)
+        .filter(|line| !line.is_empty())
+        .collect()
 }
 
 struct LineDiff {

@@ -90,7 +90,9 @@ impl Config {
 }
 
 /// If `root` has format 1 state, migrates it together with the repository's other directories.
-pub fn migrate_directory(root: &Path) -> Result<()> {
+/// Returns whether it had.
+pub fn migrate_directory(root: &Path) -> Result<bool> {
+    let mut has_migrated = false;
     for state_directory in list_pointer_directories(root) {
         let Some(config) = Config::read(&state_directory)? else {
             continue;
@@ -134,8 +136,9 @@ pub fn migrate_directory(root: &Path) -> Result<()> {
                 .iter()
                 .try_for_each(|root| migrate_fork(root, &repository_directory))?;
         }
+        has_migrated = true;
     }
-    Ok(())
+    Ok(has_migrated)
 }
 
 fn list_recorded_roots(store: &Store) -> Result<Vec<PathBuf>> {
@@ -206,11 +209,14 @@ fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>
         link.read_link()
             .is_ok_and(|target| target.ends_with(&current.id))
     });
+    // The link is in the way of its replacement, so this file stands for it in between.
+    let marker_path = state_directory.join("linked");
     if let Some(link) = &link {
+        write_json_file(&marker_path, &true)?;
         fs::remove_file(link).add_context("remove", link)?;
     }
     // A nested worktree without a link has been removed, or has moved to another thread.
-    if parent.is_none() || link.is_some() {
+    if parent.is_none() || marker_path.exists() {
         directory.register()?;
     }
     let path = state_directory.join(CONFIG_FILE_NAME);

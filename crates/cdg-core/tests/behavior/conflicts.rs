@@ -137,6 +137,31 @@ fn keystrokes_on_one_line_conflict_unless_they_are_seconds_apart() {
 }
 
 #[test]
+fn merge_keeps_one_copy_of_only_the_equal_lines_that_both_insertions_began_with() {
+    let cases: [(Splices<'_>, Splices<'_>, usize); 3] = [
+        (
+            &[(2, 0, "same\n"), (7, 0, "x\n")],
+            &[(2, 0, "same\n"), (2, 0, "y\n")],
+            1,
+        ),
+        (
+            &[(2, 0, "x\n"), (4, 0, "same\n")],
+            &[(2, 0, "y\n"), (4, 0, "same\n")],
+            2,
+        ),
+        (&[(0, 2, "same\n")], &[(2, 2, "same\n")], 2),
+    ];
+    for (target, source, expected_count) in cases {
+        let (mut fixture, conflicts) = merge_edits("a\nb\n", target, source);
+        assert_eq!(
+            fixture.read_text("a").matches("same").count(),
+            expected_count
+        );
+        assert_eq!(conflicts.len(), 1);
+    }
+}
+
+#[test]
 fn merge_keeps_one_copy_of_equal_changes() {
     let cases: [(&str, Splices<'_>, Splices<'_>, &str); 4] = [
         ("f(é)\n", &[(3, 0, ", 80")], &[(3, 0, ", 80")], "f(é, 80)\n"),

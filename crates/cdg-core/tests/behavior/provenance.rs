@@ -103,7 +103,7 @@ fn prompt_lists_the_deletions_renames_and_binaries_of_its_descendants() {
     assert_eq!(
         paths[&call],
         ["b", "c"]
-            .map(|path| (path.into(), cdg_delta::Certainty::Exact))
+            .map(|path| (path.into(), Certainty::Inferred))
             .into()
     );
 }

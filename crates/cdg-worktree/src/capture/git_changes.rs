@@ -13,7 +13,7 @@ use super::scanning::DiskState;
 use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
-use crate::lineage::measure_distance;
+use crate::lineage::{is_unrelated, measure_distance};
 
 /// How many of git's contents for a path are compared with an edited file.
 const MAX_SOURCE_COUNT: usize = 12;
@@ -106,10 +106,16 @@ pub fn extract_git_change(
         .map(|file| (&file.path, &file.content))
         .collect();
     changes.retain(|change| contents.get(&change.path) != Some(&&change.content));
-    let remaining_paths = changes.iter().map(|change| change.path.clone());
-    let mut edited_paths =
-        BTreeSet::from_iter(remaining_paths.filter(|path| contents.contains_key(path)));
-    edited_paths.retain(|path| !checked_out_entries.contains_key(path));
+    let edits = changes.iter().filter(|change| {
+        let source = contents
+            .get(&change.path)
+            .and_then(|source| source.as_ref());
+        !checked_out_entries.contains_key(&change.path)
+            && source
+                .zip(change.content.as_ref())
+                .is_some_and(|(source, saved)| !is_unrelated(source, saved))
+    });
+    let edited_paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
     let change = GitChange {
         commit: new.head.clone().unwrap_or_default(),
         previous_commit: old.head.clone(),
@@ -210,7 +216,7 @@ impl<'a> Evidence<'a> {
             };
             if has_content(&self.checked_out_entries)
                 || has_content(&self.merged_entries)
-                || (!self.committed_entries.contains_key(path) && is_restored())
+                || (!has_content(&self.committed_entries) && is_restored())
             {
                 files.push(change.clone());
             } else {
@@ -218,13 +224,29 @@ impl<'a> Evidence<'a> {
             }
         }
         let known_objects = self.list_known_objects(&undecided)?;
+        let created = undecided
+            .iter()
+            .filter(|(change, _)| self.has_new_state && created_paths.contains(&change.path));
+        let created_files: HashMap<_, _> = created
+            .filter_map(|(change, object)| Some((object.clone()?, *change)))
+            .collect();
         let mut edits = Vec::new();
         for (change, object) in undecided {
             if object
                 .zip(known_objects.get(&change.path))
                 .is_some_and(|(object, known)| known.contains(&object))
+                || self.is_conflict_result(change)?
             {
                 files.push(change.clone());
+            } else if let Some(moved) = self
+                .get_written_object(&change.path)
+                .and_then(|object| created_files.get(object))
+            {
+                // The file was renamed after git wrote it.
+                files.push(FileChange {
+                    path: change.path.clone(),
+                    content: moved.content.clone(),
+                });
             } else if self.has_new_state && change.content.is_some() {
                 edits.push(change);
             }
@@ -236,6 +258,24 @@ impl<'a> Evidence<'a> {
                 && entry.and_then(get_object) == self.compute_object(file).as_ref()
         });
         Ok((files, matches_head))
+    }
+
+    /// Returns the content that git would write to `path`, unless it is an edit that was just committed.
+    fn get_written_object(&self, path: &str) -> Option<&String> {
+        let object = get_object(self.head_entries.get(path)?)?;
+        (self.committed_entries.get(path).and_then(get_object) != Some(object)).then_some(object)
+    }
+
+    /// A rebase leaves no tree of the conflict that applying its stash causes.
+    fn is_conflict_result(&self, change: &FileChange) -> Result<bool> {
+        let text = change
+            .content
+            .as_ref()
+            .and_then(|content| content.as_text());
+        Ok(self.has_reset
+            && text.is_some_and(|text| text.contains("\n>>>>>>> "))
+            && self.repository.has_run_since_write(&change.path)
+            && self.repository.is_unmerged(&change.path)?)
     }
 
     /// Returns, for each of `edits`, the closest content that git had for its path before the edit.
@@ -295,7 +335,12 @@ impl<'a> Evidence<'a> {
                 .iter()
                 .zip(saved_contents)
                 .zip(self.repository.read_files(&entries)?);
-            let mut ranked = Vec::from_iter(contents.filter(|(_, content)| content.is_some()));
+            let mut ranked = Vec::from_iter(contents.filter(|((entry, saved), content)| {
+                content.as_ref().is_some_and(|content| {
+                    self.checked_out_entries.contains_key(&entry.path)
+                        || !is_unrelated(content, saved)
+                })
+            }));
             ranked.sort_by_cached_key(|((entry, saved), content)| {
                 (&entry.path, measure_distance(content.as_ref(), saved))
             });
@@ -313,7 +358,7 @@ impl<'a> Evidence<'a> {
         Ok(sources)
     }
 
-    /// Searches the recent commits and the stashes. For a path that was just committed, it searches
+    /// Searches the recent commits and the stashes. For content that was just committed, it searches
     /// only other branches, which is where a squash merge takes content from.
     fn list_known_objects(
         &self,
@@ -322,9 +367,13 @@ impl<'a> Evidence<'a> {
         let written = changes.iter().filter(|(change, object)| {
             object.is_some() && self.repository.has_run_since_write(&change.path)
         });
-        let (committed_paths, other_paths): (Vec<_>, Vec<_>) = written
-            .map(|(change, _)| change.path.as_str())
-            .partition(|path| self.committed_entries.contains_key(*path));
+        let (mut committed_paths, mut other_paths) = (Vec::new(), Vec::new());
+        for (FileChange { path, .. }, object) in written {
+            match self.committed_entries.get(path).and_then(get_object) == object.as_ref() {
+                true => committed_paths.push(path.as_str()),
+                false => other_paths.push(path.as_str()),
+            }
+        }
         let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
         let mut objects = self
             .repository

@@ -116,6 +116,9 @@ impl Capture {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         let EventKind::ToolEnd(call) = &event.kind else {
             let state = self.scan_disk(&scope, None)?;
+            event
+                .unsettled_paths
+                .extend(state.unsettled_paths.iter().cloned());
             return self.save_disk_state(state, Some(|| database.append_event(id, event, text)));
         };
         let (state, call_key) = (

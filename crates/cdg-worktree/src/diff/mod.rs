@@ -286,7 +286,9 @@ mod tests {
             ("  x\n", "    x\n", &[(2, 0, "  ")]),
             ("😀 = 7", "😀 = 9", &[(4, 1, "9")]),
             ("👍🏽", "👍🏿", &[(0, 2, "👍🏿")]),
-            ("one two\n", "three four\n", &[(0, 7, "three four")]),
+            (" one two\n", " three four\n", &[(1, 7, "three four")]),
+            ("one two\n", "three four\n", &[(0, 8, "three four\n")]),
+            ("a = 1\nb\n", "a = 2\n", &[(4, 1, "2"), (6, 2, "")]),
             ("f(a, b)", "f(\n a,\n b)", &[(2, 0, "\n "), (6, 0, "\n")]),
             ("same", "same", &[]),
         ];

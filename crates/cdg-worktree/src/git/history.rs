@@ -245,6 +245,12 @@ impl Repository {
         self.query(&["rev-parse", "--quiet", "--verify", "AUTO_MERGE^{tree}"])
     }
 
+    pub(crate) fn is_unmerged(&self, path: &str) -> Result<bool> {
+        Ok(!self
+            .run(&["ls-files", "--unmerged", "--", path], b"")?
+            .is_empty())
+    }
+
     /// Lists the entries of `to` that differ from `from`, removals included.
     pub(crate) fn diff_commits(&self, from: Option<&str>, to: &str) -> Result<Vec<TreeEntry>> {
         let Some(from) = from else {

@@ -57,6 +57,9 @@ pub struct HookEvent {
     /// The hook could not scan, so a later entry may hold changes that precede the event.
     #[serde(default)]
     pub is_unscanned: bool,
+    /// The files that were being written, so that the scan left them out.
+    #[serde(default)]
+    pub unsettled_paths: Vec<String>,
     /// The IDs of the session's background tasks that are still running, if the agent lists them.
     pub running_tasks: Option<Vec<String>>,
 }
@@ -152,6 +155,7 @@ impl HookEvent {
             transcript: self.transcript.clone(),
             kind: EventKind::Stop,
             is_unscanned: false,
+            unsettled_paths: Vec::new(),
             running_tasks: None,
         }
     }

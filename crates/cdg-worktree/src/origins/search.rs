@@ -224,6 +224,12 @@ impl Search<'_> {
             (LineEvent::Deleted, LineStatus::Changed | LineStatus::Explained) if is_recent => {
                 MIN_MOVED_SIZE
             }
+            // A merge can reorder the lines that git took out of the file.
+            (LineEvent::Shelved, LineStatus::Changed | LineStatus::CheckedOut)
+                if is_recent && source.path == self.path =>
+            {
+                MIN_MOVED_SIZE
+            }
             (LineEvent::Deleted, _)
             | (LineEvent::Shelved, LineStatus::Changed | LineStatus::CheckedOut) => {
                 MIN_DISTANT_SIZE

@@ -11,7 +11,7 @@ use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
-use super::renames::{is_unrelated, match_renames};
+use super::renames::match_renames;
 use super::{Recorder, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
@@ -19,7 +19,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
-use crate::lineage::{is_intermediate, measure_distance};
+use crate::lineage::{is_intermediate, is_unrelated, measure_distance};
 
 const CHECKPOINT_KEY: &str = "checkpoint";
 /// For this long after a remote change, the next save may be based on the text before it.

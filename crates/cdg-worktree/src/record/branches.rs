@@ -23,6 +23,8 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::lineage::{is_intermediate, measure_distance};
 
+const MAX_SEPARATE_TIP_COUNT: usize = 8;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {
     /// `None` until the directory has joined the thread.
@@ -368,7 +370,7 @@ impl Recorder<'_> {
                     recorded.is_some_and(|recorded| is_intermediate([&recorded, source, saved]))
                 }
             };
-            if !is_written {
+            if !is_written && change.edited_paths.contains(&path) {
                 files.remove(&path);
             }
         }
@@ -509,14 +511,37 @@ impl Recorder<'_> {
             .map(|base| self.restrict_to_branch(base))
             .collect::<Result<Vec<_>>>()?;
         let local_version = self.join_versions(bases.iter().chain([&base]));
-        if let Some(version) = self.state.branches.pinned_version.clone() {
-            return Ok(Some(self.join_versions([&version, &local_version])));
+        let Some(pinned_version) = self.state.branches.pinned_version.clone() else {
+            return self.reconcile_changes(&head, &local_version).map(Some);
+        };
+        let version = self.join_versions([&pinned_version, &local_version]);
+        if version == pinned_version || version == local_version {
+            return Ok(Some(version));
         }
-        // Deletes the second copy of a change that was made both here and elsewhere.
-        let (_, target) = self.replica.write_at(Some(&head), |transaction| {
-            transaction.reconcile_changes(&local_version)
-        })?;
-        Ok(Some(target))
+        self.create_deferred_branch()?;
+        self.reconcile_changes(&version, &local_version)?;
+        Ok(Some(self.replica.get_head()?))
+    }
+
+    /// Deletes from `version` the second copy of a change that two directories made. The one that
+    /// uploaded it later may have left the branch, so a few received tips are merged one at a time.
+    fn reconcile_changes(
+        &mut self,
+        version: &Frontier,
+        local_version: &Frontier,
+    ) -> Result<Frontier> {
+        let mut merged = local_version.clone();
+        for tips in version.chunks(if version.len() <= MAX_SEPARATE_TIP_COUNT {
+            1
+        } else {
+            version.len()
+        }) {
+            let union = self.join_versions([&merged, &tips.iter().copied().collect()]);
+            (_, merged) = self.replica.write_at(Some(&union), |transaction| {
+                transaction.reconcile_changes(&merged)
+            })?;
+        }
+        Ok(merged)
     }
 
     /// If another directory's git has changed this branch, returns the version before that.

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::content::FileContent;
 use crate::disk::{fold_name, split_path};
+use crate::lineage::list_content_lines;
 
 /// Git's default threshold.
 const MIN_SIMILARITY_PERCENT: usize = 50;
@@ -38,16 +39,6 @@ pub fn match_renames(removed: &[&NamedFile], created: &[&NamedFile]) -> Vec<(usi
     matcher.match_equal_keys(|(_, content)| Some(&content.bytes).filter(|bytes| !bytes.is_empty()));
     matcher.match_similar_lines();
     matcher.pairs
-}
-
-/// Returns whether the lines that both have are at most a tenth of the shorter content.
-pub fn is_unrelated(old: &FileContent, new: &FileContent) -> bool {
-    let (old_lines, new_lines) = (list_content_lines(old), list_content_lines(new));
-    let shared_size: usize = new_lines
-        .intersection(&old_lines)
-        .map(|line| line.len())
-        .sum();
-    10 * shared_size <= new.bytes.len().min(old.bytes.len())
 }
 
 /// A file becomes `None` when it is paired.
@@ -125,12 +116,4 @@ impl<'a> Matcher<'a> {
 fn list_distinct_lines(file: Option<&NamedFile>) -> FxHashSet<&str> {
     file.map(|(_, content)| list_content_lines(content))
         .unwrap_or_default()
-}
-
-fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {
-    let text = content.as_text().unwrap_or_default();
-    text.lines()
-        .map(str::trim)
-        .filter(|line| !line.is_empty())
-        .collect()
 }

@@ -334,3 +334,34 @@ fn log_and_show_mark_certainty_and_follow_a_late_parent() {
         "{shown}"
     );
 }
+
+#[test]
+fn a_save_that_a_hook_could_not_scan_is_not_linked_to_its_shell_call() {
+    let checkout = Checkout::create_thread();
+    let mut file = std::fs::File::create(checkout.root.join("tax.py")).unwrap();
+    writeln!(file, "typed").unwrap();
+    let agent = checkout.start_agent("claude");
+    agent.with_shell("t1", "ls").run_call(|| drop(file));
+    checkout.assert_ambiguous("tax.py:1:1", 1);
+
+    let call = agent.with_shell("t2", "serve > output.txt");
+    call.send_event("PreToolUse");
+    let _output = std::fs::File::create(checkout.root.join("output.txt")).unwrap();
+    call.send_event("PostToolUse");
+    checkout.append_text("tax.py", "later\n");
+    checkout.assert_ambiguous("tax.py:2:1", 1);
+}
+
+#[test]
+fn an_edit_to_a_file_that_stays_open_past_the_turn_links_to_its_call() {
+    let checkout = Checkout::create_thread();
+    let file = std::fs::File::options()
+        .append(true)
+        .open(checkout.root.join("tax.py"))
+        .unwrap();
+    let agent = checkout.start_agent("claude");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent.send_event("Stop");
+    drop(file);
+    checkout.assert_cause("tax.py:1:8", "exact", "new_string: 9");
+}

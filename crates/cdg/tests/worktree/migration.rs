@@ -76,6 +76,19 @@ fn every_directory_and_thread_is_migrated_whichever_is_used_first() {
 }
 
 #[test]
+fn a_migration_that_stopped_after_removing_the_link_of_a_nested_worktree_is_completed() {
+    let checkout = unpack_checkout();
+    checkout.run_shell("link=.git/worktrees/task/cdg; touch $link/linked; rm $link");
+    assert_eq!(
+        checkout
+            .get_sibling("shop/.claude/worktrees/task")
+            .get_branch(),
+        "task"
+    );
+    assert_migrated(&checkout);
+}
+
+#[test]
 fn an_interrupted_migration_is_completed() {
     let checkout = unpack_checkout();
     let count_directories = || {

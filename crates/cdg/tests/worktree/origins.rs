@@ -207,3 +207,32 @@ fn a_copy_of_text_that_was_deleted_and_restored_is_new() {
         ["tool: Bash", "user: Rearrange it"]
     );
 }
+
+#[test]
+fn a_line_keeps_its_call_in_the_conflict_of_an_autostash() {
+    let upstream = Checkout::create_repository();
+    let checkout = upstream.clone_repository("clone", "");
+    checkout.init_thread();
+    checkout.start_agent("claude").run_edit(
+        "t1",
+        "tax.py",
+        "RATE",
+        "# The rate is a percentage of the price.\nRATE",
+    );
+    checkout.replace_text("tax.py", "RATE = 7\n", "");
+    upstream.replace_text("tax.py", "RATE", "LIMIT = 1\nRATE");
+    upstream.commit_all();
+    checkout.run_git("pull -q --rebase --autostash");
+    assert_eq!(checkout.get_blame("tax.py:1:1")["author"], "git");
+    assert_eq!(checkout.list_causes("tax.py:5:1"), ["tool: Edit"]);
+}
+
+#[test]
+fn a_rename_whose_old_path_is_reused_after_a_git_command_keeps_the_causes() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "RATE", "A = 1\nRATE");
+    checkout.run_shell("git switch -q main; mv tax.py old.py; echo 'import old' > tax.py");
+    assert_eq!(checkout.list_causes("old.py:1:1"), ["tool: Edit"]);
+}

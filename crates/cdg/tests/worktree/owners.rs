@@ -7,7 +7,8 @@ use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
 use crate::syncing::start_host;
 
 /// Each runs in a checkout that has an uncommitted edit and a new file from the thread.
-const GIT_COMMANDS: [&str; 18] = [
+const GIT_COMMANDS: [&str; 19] = [
+    "git commit -qam edit; git checkout -q origin/main -- tax.py",
     "git stash -q; echo later >> tax.py",
     "git restore tax.py; echo later >> tax.py",
     "git clean -qfd",
@@ -415,5 +416,64 @@ fn concurrent_pulls_leave_each_checkout_with_one_copy_and_its_own_edit() {
         assert_eq!(checkout.list_causes("tax.py:2:9"), ["tool: Edit"]);
         assert_eq!(checkout.run_cdg("conflicts"), "");
         assert_eq!(checkout.run_json("status")["unacknowledged_count"], 0);
+    }
+}
+
+#[test]
+fn an_edit_that_a_checkout_and_its_copy_both_record_appears_once() {
+    let (_cluster, origin) = create_origin();
+    for (index, (command, expected)) in [
+        ("git reset -q --hard", "agent\nfirst\n"),
+        ("echo later >> notes.txt", "agent\nfirst\nlater\n"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let [owner, _] = create_pair(&origin, &index.to_string());
+        owner
+            .start_agent("claude")
+            .run_edit("t1", "notes.txt", "\n", "\nagent\n");
+        owner.run_shell(&format!("cp -a . ../copy-{index}; {command}"));
+        let checkouts = [owner.get_sibling(&format!("copy-{index}")), owner];
+        sync_all(&checkouts);
+        assert_eq!(checkouts[0].run_shell("sort notes.txt"), expected);
+    }
+}
+
+#[test]
+fn a_new_file_at_the_path_of_a_renamed_one_is_no_save_of_older_text() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].append_text("tax.py", "remote\n");
+    sync_all(&checkouts);
+    checkouts[0].run_shell("mv tax.py old.py; echo 'import old' > tax.py");
+    let expected = read_files(&checkouts[0]);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), [expected.as_str(); 2]);
+}
+
+#[test]
+fn a_change_that_two_departed_guests_made_reaches_the_owner_once() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "tax");
+    guest.run_shell("echo shared >> notes.txt; cp -a . ../copy");
+    for checkout in [guest.get_sibling("copy"), guest] {
+        checkout.run_cdg("status");
+        checkout.run_git("reset -q --hard");
+        checkout.run_cdg("sync");
+    }
+    owner.run_cdg("sync");
+    assert_eq!(owner.read_file("notes.txt"), "first\nshared\n");
+}
+
+#[test]
+fn a_rename_does_not_hide_that_git_restored_the_file() {
+    let (_cluster, origin) = create_origin();
+    for (index, suffix) in ["", "; echo 'import old' > tax.py"].iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1].run_shell(&format!("git restore tax.py; mv tax.py old.py{suffix}"));
+        let expected = checkouts.each_ref().map(read_files);
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), expected);
     }
 }

@@ -5,9 +5,10 @@
 //! only a part of that, and of changes with equal deletions the one with the lowest inserting delta
 //! comes first. No replica deletes the first copy.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Graph};
 
 use super::replacements::Replacement;
 use crate::Result;
@@ -16,6 +17,8 @@ use crate::query::lines::Lines;
 /// In repetitive text, equal changes can be recorded at different lines. Up to this many groups of
 /// changed lines are therefore compared together.
 const MAX_GROUP_COUNT: usize = 64;
+/// How many of each side's first insertions at one position are compared.
+const MAX_INSERTION_COUNT: usize = 32;
 
 /// A difference between one side and the merged text.
 struct Difference {
@@ -63,15 +66,71 @@ fn group_differences(merged: &Lines<'_>, start: u32, differences: &[Difference])
     groups
 }
 
+/// The ranges of the merged text that each delta inserted.
+pub(super) type Insertions = BTreeMap<DeltaId, Vec<Range<u32>>>;
+
+/// Two sides that insert different text at one position may have begun with the same lines, as a
+/// directory and its copy do. Returns the sorted ranges of one side's copies of those.
+/// With `has_deletion`, the positions may have differed, so copies must also have equal causal depths.
+fn find_first_duplicates(
+    merged: &Lines<'_>,
+    graph: &Graph,
+    sides: [Insertions; 2],
+    has_deletion: bool,
+) -> Vec<Range<u32>> {
+    let mut sides = sides.map(|insertions| {
+        let mut insertions = Vec::from_iter(insertions);
+        insertions.sort_by_cached_key(|(delta, _)| graph.get_depth(*delta));
+        insertions.truncate(MAX_INSERTION_COUNT);
+        insertions
+    });
+    let is_line_start = |offset: u32| offset == 0 || merged.get_text(offset - 1..offset) == "\n";
+    let read_lines = |ranges: &[Range<u32>]| match ranges {
+        [range] if is_line_start(range.start) && is_line_start(range.end) => {
+            Some(merged.get_text(range.clone())).filter(|text| text.contains(char::is_alphanumeric))
+        }
+        // Text that was inserted into a copy would lose its context.
+        _ => None,
+    };
+    let mut pairs = Vec::new();
+    for left in sides[0].clone() {
+        let is_first = |side: usize, delta: DeltaId| {
+            sides[side]
+                .iter()
+                .all(|(other, _)| *other == delta || !graph.is_ancestor(*other, delta))
+        };
+        if let Some(text) = read_lines(&left.1)
+            && let Some(right) = sides[1]
+                .iter()
+                .find(|right| read_lines(&right.1) == Some(text))
+            && is_first(0, left.0)
+            && is_first(1, right.0)
+            && (!has_deletion || graph.get_depth(left.0) == graph.get_depth(right.0))
+        {
+            let pair = [left, right.clone()];
+            sides
+                .iter_mut()
+                .for_each(|side| side.retain(|insertion| !pair.contains(insertion)));
+            pairs.push(pair);
+        }
+    }
+    let find_lowest_delta = |side: usize| pairs.iter().map(|pair| pair[side].0).min();
+    let deleted_side = usize::from(find_lowest_delta(0) < find_lowest_delta(1));
+    let mut ranges = Vec::from_iter(pairs.iter().flat_map(|pair| pair[deleted_side].1.clone()));
+    ranges.sort_by_key(|range| range.start);
+    ranges
+}
+
 /// Lists the sorted ranges to delete from `merged`. `replacements` turn its lines from the offset
 /// `start` on into each of `sides`.
-/// `find_lowest_delta` returns the lowest delta that inserted a range of `merged`.
+/// `list_insertions` splits a range of `merged` by the deltas that inserted it.
 pub(super) fn find_duplicates(
     merged: &Lines<'_>,
     start: u32,
     sides: [&str; 2],
     replacements: [&[Replacement]; 2],
-    mut find_lowest_delta: impl FnMut(Range<u32>) -> Result<Option<DeltaId>>,
+    graph: &Graph,
+    mut list_insertions: impl FnMut(Range<u32>) -> Result<Insertions>,
 ) -> Result<Vec<Range<u32>>> {
     let mut differences = Vec::new();
     for (side, replacements) in replacements.into_iter().enumerate() {
@@ -108,8 +167,11 @@ pub(super) fn find_duplicates(
             let mut is_complete = [true; 2];
             for difference in window {
                 is_complete[difference.side] &= difference.delete_count == 0;
-                lowest_deltas[1 - difference.side]
-                    .extend(find_lowest_delta(difference.range.clone())?);
+                lowest_deltas[1 - difference.side].extend(
+                    list_insertions(difference.range.clone())?
+                        .into_keys()
+                        .next(),
+                );
             }
             let kept_side = (0..2)
                 .filter(|&side| is_complete[side])
@@ -118,6 +180,36 @@ pub(super) fn find_duplicates(
                 Some(difference.side) == kept_side && !difference.range.is_empty()
             });
             duplicates.extend(copies.map(|difference| difference.range.clone()));
+        } else {
+            let group = &differences[first.difference_indexes.clone()];
+            for adjacent in group
+                .chunk_by(|left, right| left.range.end >= right.range.start)
+                .filter(|adjacent| adjacent.len() > 1)
+            {
+                let mut insertions = [Insertions::new(), Insertions::new()];
+                for difference in adjacent {
+                    for (delta, ranges) in list_insertions(difference.range.clone())? {
+                        insertions[difference.side]
+                            .entry(delta)
+                            .or_default()
+                            .extend(ranges);
+                    }
+                }
+                let has_deletion = |side| {
+                    adjacent
+                        .iter()
+                        .any(|difference| difference.side == side && difference.delete_count > 0)
+                };
+                // Equal replacements of two adjacent lines are two changes.
+                if !(has_deletion(0) && has_deletion(1)) {
+                    duplicates.extend(find_first_duplicates(
+                        merged,
+                        graph,
+                        insertions,
+                        has_deletion(0) || has_deletion(1),
+                    ));
+                }
+            }
         }
         remaining = &remaining[last_index.unwrap_or(0) + 1..];
     }

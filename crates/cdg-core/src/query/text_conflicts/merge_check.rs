@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use cdg_graph::{Clock, DeltaId, Frontier};
+use cdg_graph::{Clock, Frontier};
 
-use super::duplicates::find_duplicates;
+use super::duplicates::{Insertions, find_duplicates};
 use super::edit_map::EditMap;
 use super::overlaps::{Overlap, find_nearest_effects, list_merge_edits};
 use super::replacements::{
@@ -83,12 +83,22 @@ impl FileReader<'_> {
                 window.start,
                 [&target, &source],
                 replacements,
+                graph,
                 |range| {
-                    let mut ids = Vec::<DeltaId>::new();
+                    let (mut insertions, mut end) = (Insertions::new(), range.start);
                     if !range.is_empty() {
-                        weave.visit_spans(graph, clock, range, |span| ids.extend(span.origin))?;
+                        weave.visit_spans(graph, clock, range, |span| {
+                            end += span.length;
+                            if let Some(delta) = span.origin {
+                                insertions
+                                    .entry(delta)
+                                    .or_default()
+                                    .push(end - span.length..end);
+                            }
+                        })?;
                     }
-                    Ok(ids.into_iter().min())
+                    insertions.values_mut().for_each(join_ranges);
+                    Ok(insertions)
                 },
             )?;
             let start = window.start - deleted_count;

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use regex::bytes::Regex;
 
-use super::compile_pattern;
+use super::{compile_pattern, find_literals};
 
 /// Every name of a secret contains one of these.
 const NAME_LITERALS: [&str; 7] = [
@@ -47,9 +47,13 @@ pub fn find_secret_values(text: &str, lowercase: &str) -> Vec<Range<usize>> {
     let is_name_byte = |byte: &&u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
     let bytes = text.as_bytes();
     let mut ranges = Vec::new();
+    let offsets = find_literals(lowercase, &NAME_LITERALS);
     for literal in NAME_LITERALS {
         let mut end = 0;
-        for offset in memchr::memmem::find_iter(lowercase.as_bytes(), literal) {
+        for &offset in offsets
+            .iter()
+            .filter(|&&offset| lowercase[offset..].starts_with(literal))
+        {
             if offset >= end {
                 let start = offset
                     - bytes[..offset]

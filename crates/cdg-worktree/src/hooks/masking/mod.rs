@@ -8,8 +8,8 @@ use std::sync::OnceLock;
 use regex::bytes::{Regex, RegexBuilder};
 
 const PLACEHOLDER: &str = "[masked]";
-/// From this length, compiling every pattern is faster than searching for their literals first.
-const MIN_UNFILTERED_BYTES: usize = 4 << 20;
+/// From this length, compiling one search for many literals is faster than searching for each.
+const MIN_COMBINED_SEARCH_BYTES: usize = 1 << 20;
 /// Replaces the word `VALUE` in a pattern: one shell argument that is not a variable.
 const VALUE: &str = r#"(?:'([^'\n]+)'|"([^"$\n][^"\n]*)"|([^\s"'$-][^\s"']*))"#;
 
@@ -106,11 +106,20 @@ const RULES: &[(&[&str], &str)] = &[
 pub fn mask_credentials(text: &str) -> Cow<'_, str> {
     static REGEXES: [OnceLock<Regex>; RULES.len()] = [const { OnceLock::new() }; RULES.len()];
     let lowercase = text.to_ascii_lowercase();
-    let contains_literal =
-        |literal: &&str| memchr::memmem::find(lowercase.as_bytes(), literal.as_bytes()).is_some();
+    let literals = Vec::from_iter(
+        RULES
+            .iter()
+            .flat_map(|(literals, _)| literals.iter().copied()),
+    );
+    let offsets = find_literals(&lowercase, &literals);
+    let contains_literal = |literal: &&str| {
+        offsets
+            .iter()
+            .any(|&offset| lowercase[offset..].starts_with(literal))
+    };
     let mut ranges = assignments::find_secret_values(text, &lowercase);
     for ((literals, pattern), regex) in RULES.iter().zip(&REGEXES) {
-        if text.len() >= MIN_UNFILTERED_BYTES || literals.iter().any(contains_literal) {
+        if literals.iter().any(contains_literal) {
             let regex = regex.get_or_init(|| compile_pattern(&pattern.replace("VALUE", VALUE)));
             let matches = regex.captures_iter(text.as_bytes());
             ranges
@@ -132,6 +141,27 @@ pub fn mask_credentials(text: &str) -> Cow<'_, str> {
     }
     masked.push_str(&text[offset..]);
     masked.into()
+}
+
+/// Lists the offsets in `text` at which one of `literals` starts, in ascending order.
+fn find_literals(text: &str, literals: &[&str]) -> Vec<usize> {
+    let bytes = text.as_bytes();
+    if bytes.len() < MIN_COMBINED_SEARCH_BYTES {
+        let mut offsets = Vec::from_iter(
+            literals
+                .iter()
+                .flat_map(|literal| memchr::memmem::find_iter(bytes, literal)),
+        );
+        offsets.sort_unstable();
+        return offsets;
+    }
+    let regex =
+        compile_pattern(&Vec::from_iter(literals.iter().copied().map(regex::escape)).join("|"));
+    // Literals can overlap.
+    let matches = std::iter::successors(regex.find(bytes), |last| {
+        regex.find_at(bytes, last.start() + 1)
+    });
+    matches.map(|found| found.start()).collect()
 }
 
 fn compile_pattern(pattern: &str) -> Regex {
@@ -221,7 +251,7 @@ mod tests {
                 assert_eq!(mask_credentials(&text), template.replace('%', PLACEHOLDER));
             }
         }
-        let padding = "\n".repeat(MIN_UNFILTERED_BYTES);
+        let padding = "\n".repeat(MIN_COMBINED_SEARCH_BYTES);
         let text = templates.join("\n") + &padding;
         assert!(mask_credentials(&text.replace('%', "x")) == text.replace('%', PLACEHOLDER));
     }

@@ -21,7 +21,7 @@ pub enum Execution {
     /// It is running, or waiting for the user's permission.
     Open,
     /// It has no closing hook: it was denied, interrupted or left running. Or it is a
-    /// shell call that ended before the scan.
+    /// shell call, and the scan covers time before or after it.
     Doubtful,
     /// An edit call that had ended. The agent's other hooks may have been running.
     Finished,
@@ -64,10 +64,6 @@ fn follow_call<'a>(
             has_completed: false,
             ..
         } => Execution::Doubtful,
-        // The scan after its end has also found later changes.
-        CallPhase::Unscanned { .. } if open.call.effect == ToolEffect::WritesAnyPath => {
-            Execution::Doubtful
-        }
         CallPhase::Background | CallPhase::Unscanned { .. } => Execution::Confirmed,
         CallPhase::Finishing { .. } => Execution::Finished,
     };
@@ -94,18 +90,32 @@ impl Recorder<'_> {
         entry: &SpoolEntry,
         later: &[SpoolEntry],
     ) -> Result<Vec<Candidate>> {
+        let changed_paths = self
+            .capture
+            .get_database()
+            .list_changed_paths(entry.sequence)?;
         let mut candidates = Vec::new();
         for open in &self.state.sessions.open_calls {
             if open.call.effect == ToolEffect::SpawnsSubagent || open.is_expired(entry.time_ms) {
                 continue;
             }
-            let (execution, paths) = follow_call(open, entry.time_ms, later);
+            let (mut execution, paths) = follow_call(open, entry.time_ms, later);
+            let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
+            let has_earlier_change = open.is_start_unscanned
+                || open
+                    .unsettled_paths
+                    .iter()
+                    .any(|path| changed_paths.binary_search(path).is_ok());
+            if is_shell && (has_earlier_change || matches!(open.phase, CallPhase::Unscanned { .. }))
+            {
+                execution = Execution::Doubtful;
+            }
 
             candidates.push(Candidate {
                 message: open.message,
                 agent: open.conversation.agent,
                 execution,
-                is_shell: open.call.effect == ToolEffect::WritesAnyPath,
+                is_shell,
                 paths: paths.to_vec(),
                 input: self.capture.get_database().read_call_input(open.nonce)?,
             });

@@ -120,6 +120,8 @@ impl SessionWriter<'_, '_> {
             },
             message,
             start_time_ms: entry.time_ms,
+            is_start_unscanned: event.is_unscanned,
+            unsettled_paths: event.unsettled_paths.clone(),
             nonce: event.get_scope().map(|_| entry.nonce),
             phase: CallPhase::Running,
             input: if is_final {
@@ -193,7 +195,9 @@ impl SessionWriter<'_, '_> {
         self.update_calls(|_, open| {
             let ends_turn = event.ends_turn(&open.conversation, open.turn.as_deref());
             let is_over = match open.phase {
-                CallPhase::Unscanned { .. } => return Ok(!event.is_fully_scanned()),
+                CallPhase::Unscanned { .. } => {
+                    return Ok(!event.is_fully_scanned() || !event.unsettled_paths.is_empty());
+                }
                 CallPhase::Finishing { .. } => {
                     return Ok(!ends_turn && open.conversation != event.conversation);
                 }

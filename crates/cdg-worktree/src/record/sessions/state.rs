@@ -48,6 +48,12 @@ pub struct OpenCall {
     pub call: ToolCall,
     pub message: DeltaId,
     pub start_time_ms: u64,
+    /// The opening hook could not scan, so the next scan may find changes that precede the call.
+    #[serde(default)]
+    pub is_start_unscanned: bool,
+    /// The same for single files.
+    #[serde(default)]
+    pub unsettled_paths: Vec<String>,
     /// The spool entry that holds the call's input. It is retained while the call is open.
     pub nonce: Option<i64>,
     #[serde(default)]

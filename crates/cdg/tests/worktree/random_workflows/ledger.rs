@@ -105,7 +105,12 @@ impl Ledger {
     }
 
     pub fn create_line(&mut self, author: &str) -> String {
-        let line = format!("{author} {:024x}", self.random.random::<u128>() >> 32);
+        // Lines share no word, so that replacing one by another is no edit within a line.
+        let line = format!(
+            "{author}_{:08x} {:016x}",
+            self.random.random::<u32>(),
+            self.random.random::<u64>()
+        );
         self.lines.insert(line.clone());
         line
     }
@@ -118,15 +123,14 @@ impl Ledger {
                 self.lines.contains(line) || is_conflict_marker(line),
                 "garbled: {line:?}"
             );
-            let is_edit = line.starts_with("agent")
-                || line.starts_with("person")
-                || self.changed_items.contains(line);
             let count = count - usize::from(expectation.removed_lines.contains(line));
             match expectation.counts.get(line) {
                 _ if count == 0 => {}
                 Some(0) => panic!("deletion lost: {line}"),
                 Some(&expected_count) => assert!(count <= expected_count, "doubled: {line}"),
-                None if is_edit => assert!(count == 1, "doubled: {line}"),
+                None if !line.starts_with("upstream") && !is_conflict_marker(line) => {
+                    assert!(count == 1, "doubled: {line}")
+                }
                 None => panic!("carried by another checkout's git: {line}"),
             }
         }
