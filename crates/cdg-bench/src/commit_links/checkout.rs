@@ -103,28 +103,36 @@ impl Checkout {
                 other_paths.push(path.to_owned());
                 continue;
             };
-            let arguments = [
-                "diff-tree",
-                "-U0",
-                "--text",
-                &format!("{commit}^"),
-                commit,
-                "--",
-                path,
-            ];
-            let patch = read_output(self.create_command("git").args(arguments))?;
-            let hunks = String::from_utf8_lossy(&patch)
-                .lines()
-                .filter_map(parse_hunk)
-                .collect();
-            diffs.push(FileDiff {
+            let mut diff = FileDiff {
                 path: path.to_owned(),
                 old_text,
                 new_text,
-                hunks,
-            });
+                hunks: self.read_hunks(commit, path, "myers")?,
+                alternative_hunks: Vec::new(),
+            };
+            if diff.is_written_whole() && diff.old_text.is_some() {
+                for algorithm in ["minimal", "patience", "histogram"] {
+                    diff.alternative_hunks
+                        .push(self.read_hunks(commit, path, algorithm)?);
+                }
+            }
+            diffs.push(diff);
         }
         Ok((diffs, other_paths))
+    }
+
+    fn read_hunks(&self, commit: &str, path: &str, algorithm: &str) -> Result<Vec<Hunk>> {
+        let arguments =
+            format!("diff-tree -U0 --text --diff-algorithm={algorithm} {commit}^ {commit} --");
+        let patch = read_output(
+            self.create_command("git")
+                .args(arguments.split(' '))
+                .arg(path),
+        )?;
+        Ok(String::from_utf8_lossy(&patch)
+            .lines()
+            .filter_map(parse_hunk)
+            .collect())
     }
 
     pub fn send_hook(&mut self, event: &str, mut payload: Value) -> Result<()> {

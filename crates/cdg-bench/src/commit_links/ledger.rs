@@ -20,6 +20,8 @@ pub struct FileDiff {
     pub old_text: Option<String>,
     pub new_text: Option<String>,
     pub hunks: Vec<Hunk>,
+    /// A `Write` does not say which lines it keeps, so the result of each of git's algorithms is right.
+    pub alternative_hunks: Vec<Vec<Hunk>>,
 }
 
 #[derive(Clone)]
@@ -35,6 +37,10 @@ pub struct Ledger {
 }
 
 impl FileDiff {
+    fn list_alignments(&self) -> impl Iterator<Item = &Vec<Hunk>> {
+        self.alternative_hunks.iter().chain([&self.hunks])
+    }
+
     pub fn is_written_whole(&self) -> bool {
         self.old_text.is_none() || self.hunks.len() > MAX_EDIT_COUNT
     }
@@ -86,7 +92,11 @@ impl Ledger {
                     .map(|line| Line::new(line, |_| [None].into()))
                     .collect()
             });
-            for line in diff.hunks.iter().flat_map(|hunk| &lines[hunk.old.clone()]) {
+            for line in diff
+                .list_alignments()
+                .flatten()
+                .flat_map(|hunk| &lines[hunk.old.clone()])
+            {
                 for ((_, token), authors) in list_tokens(&line.text).into_iter().zip(&line.authors)
                 {
                     removed_tokens.entry(token).or_default().extend(authors);
@@ -98,29 +108,49 @@ impl Ledger {
             earlier.chain([Some(task)]).collect()
         };
         for diff in diffs {
-            let (mut lines, new_lines) = (
+            let (old_lines, new_lines) = (
                 self.files.remove(&diff.path).unwrap_or_default(),
                 split_lines(&diff.new_text),
             );
-            for Hunk { old, new } in &diff.hunks {
-                let replaced = new.start..new.start + old.len();
-                if new.is_empty() {
-                    merge_equal_neighbors(&mut lines, &replaced);
+            let apply_hunks = |hunks: &Vec<Hunk>| {
+                let mut lines = old_lines.clone();
+                for Hunk { old, new } in hunks {
+                    let replaced = new.start..new.start + old.len();
+                    if new.is_empty() {
+                        merge_equal_neighbors(&mut lines, &replaced);
+                    }
+                    lines.splice(
+                        replaced,
+                        new_lines[new.clone()]
+                            .iter()
+                            .map(|line| Line::new(line, find_authors)),
+                    );
+                    if old.is_empty() {
+                        merge_equal_neighbors(&mut lines, new);
+                    }
                 }
-                lines.splice(
-                    replaced,
-                    new_lines[new.clone()]
-                        .iter()
-                        .map(|line| Line::new(line, find_authors)),
-                );
-                if old.is_empty() {
-                    merge_equal_neighbors(&mut lines, new);
-                }
-            }
-            self.files
-                .extend(diff.new_text.as_ref().map(|_| (diff.path.clone(), lines)));
+                lines
+            };
+            let lines = diff
+                .list_alignments()
+                .map(apply_hunks)
+                .reduce(merge_authors);
+            self.files.extend(
+                diff.new_text
+                    .as_ref()
+                    .and(lines)
+                    .map(|lines| (diff.path.clone(), lines)),
+            );
         }
     }
+}
+
+fn merge_authors(mut lines: Vec<Line>, others: Vec<Line>) -> Vec<Line> {
+    let tokens = lines.iter_mut().flat_map(|line| &mut line.authors);
+    tokens
+        .zip(others.into_iter().flat_map(|line| line.authors))
+        .for_each(|(authors, others)| authors.extend(others));
+    lines
 }
 
 /// Where an inserted or deleted `block` can slide, the two texts do not say which of two equal lines changed.

@@ -128,7 +128,9 @@ impl Workflow {
         }
     }
 
+    /// The deletion is a save of its own. With another edit, that of a remote line is a stale buffer.
     fn cut_line(&mut self, index: usize) -> Option<String> {
+        self.checkouts[index].run_cdg("status");
         let (path, text) = self.choose_file(index);
         let line = text.split_inclusive('\n').choose(&mut self.random)?;
         let files = read_files(&self.checkouts[index]);
@@ -152,6 +154,7 @@ impl Workflow {
     pub(super) fn delete_line(&mut self, index: usize) {
         let line = self.cut_line(index);
         self.ledger.deleted_lines.extend(line);
+        self.checkouts[index].run_cdg("status");
     }
 
     pub(super) fn move_line(&mut self, index: usize) {

@@ -22,6 +22,8 @@ pub struct Ledger {
     pub changed_items: BTreeSet<String>,
     /// The lines that a person saved during a shell call, which may be their inferred cause.
     pub ambiguous_lines: BTreeSet<String>,
+    /// The lines that a checkout and its copy may both have recorded. A conflict may keep both.
+    pub copied_lines: BTreeSet<String>,
 }
 
 /// What cdg must preserve in one checkout.
@@ -31,6 +33,8 @@ pub struct Expectation {
     counts: BTreeMap<String, usize>,
     /// The lines of files that git has removed here. A concurrent edit brings such a file back.
     removed_lines: BTreeSet<String>,
+    /// The lines that were written here since the last sync.
+    pub unsynced_lines: Vec<String>,
 }
 
 /// Repeats until two reads agree, because a watcher may be writing.
@@ -70,6 +74,7 @@ impl Expectation {
         Self {
             counts,
             removed_lines: BTreeSet::new(),
+            unsynced_lines: Vec::new(),
         }
     }
 
@@ -85,6 +90,7 @@ impl Expectation {
 
     pub fn add_line(&mut self, line: &str) {
         self.counts.insert(line.to_owned(), 1);
+        self.unsynced_lines.push(line.to_owned());
     }
 
     pub fn remove_line(&mut self, line: &str) {
@@ -101,6 +107,7 @@ impl Ledger {
             deleted_lines: BTreeSet::new(),
             changed_items: BTreeSet::new(),
             ambiguous_lines: BTreeSet::new(),
+            copied_lines: BTreeSet::new(),
         }
     }
 
@@ -126,6 +133,9 @@ impl Ledger {
             let count = count - usize::from(expectation.removed_lines.contains(line));
             match expectation.counts.get(line) {
                 _ if count == 0 => {}
+                _ if count == 2
+                    && self.copied_lines.contains(line)
+                    && checkout.run_cdg("conflicts").contains(line) => {}
                 Some(0) => panic!("deletion lost: {line}"),
                 Some(&expected_count) => assert!(count <= expected_count, "doubled: {line}"),
                 None if !line.starts_with("upstream") && !is_conflict_marker(line) => {
@@ -141,6 +151,7 @@ impl Ledger {
             );
         }
         expectation.counts.extend(actual);
+        expectation.unsynced_lines.clear();
     }
 
     /// Checks that the thread holds the files on disk, and that each line leads to its own prompt.
@@ -183,10 +194,14 @@ impl Ledger {
 
 /// Searches every message, version and blob of the thread.
 pub fn check_secrets(checkout: &Checkout) {
+    let store = checkout.run_json("status")["store"].take();
     let output = checkout
         .create_command(
             BINARY,
-            &format!("redact --text {SECRET} --dry-run --thread-only"),
+            &format!(
+                "redact --text {SECRET} --dry-run --thread-only --store {}",
+                store.as_str().unwrap()
+            ),
         )
         .output()
         .unwrap();

@@ -188,6 +188,9 @@ impl Workflow {
             self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
             self.checkouts
                 .push(self.checkouts[index].get_sibling(&name));
+            self.ledger
+                .copied_lines
+                .extend(self.expectations[index].unsynced_lines.clone());
             self.expectations.push(self.expectations[index].clone());
         }
     }
