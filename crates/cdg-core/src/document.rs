@@ -164,11 +164,6 @@ impl<S: Source> Document<S> {
         self.index.redactions.ids.len() + self.foreign_erasure_count
     }
 
-    /// Returns the number of distinct blobs that the known redactions name.
-    pub fn get_redacted_blob_count(&self) -> usize {
-        self.index.redactions.blobs.len()
-    }
-
     /// Returns the commit name of the last import in `version`.
     pub fn get_import_commit(&mut self, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
         let clock = self.get_clock(version)?;
@@ -203,24 +198,6 @@ impl<S: Source> Document<S> {
         records.retain(|(id, _)| self.index.graph.includes(clock, *id));
         records.sort_by_cached_key(|(id, _)| self.index.get_order_key(*id));
         Ok(records)
-    }
-
-    /// Lists the deltas that are in `to` but not in `from`, as each actor's first ID and count.
-    pub fn list_new_ranges(
-        &mut self,
-        from: &[DeltaId],
-        to: &[DeltaId],
-    ) -> Result<Vec<(DeltaId, u32)>> {
-        let (from, to) = (self.get_clock(from)?, self.get_clock(to)?);
-        let mut ranges = Vec::new();
-        self.index
-            .graph
-            .diff_clocks(from, to, |actor, sequence, end| {
-                if sequence < end {
-                    ranges.push((DeltaId { actor, sequence }, end - sequence));
-                }
-            });
-        Ok(ranges)
     }
 
     pub(crate) fn get_clock(&mut self, version: &[DeltaId]) -> Result<Clock> {

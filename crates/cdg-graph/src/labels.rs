@@ -59,16 +59,26 @@ pub struct ActorSet {
 impl ActorSet {
     pub(crate) fn insert(&mut self, actor: u32) {
         let index = actor as usize / RADIX;
-        self.masks.resize(self.masks.len().max(index + 1), 0);
+        self.masks
+            .resize(self.masks.len().max((index + 1).next_multiple_of(RADIX)), 0);
         self.masks[index] |= 1 << get_slot(actor, 0);
     }
 
+    /// Returns the slots that may have one of the actors, in the node at `height` from `first_actor` on.
     #[inline]
-    fn get_mask(&self, first_actor: u32) -> u16 {
-        self.masks
-            .get(first_actor as usize / RADIX)
-            .copied()
-            .unwrap_or(0)
+    fn get_mask(&self, first_actor: u32, height: u32) -> u16 {
+        let masks = self
+            .masks
+            .get(first_actor as usize / RADIX..)
+            .unwrap_or_default();
+        match (height, masks.first_chunk::<RADIX>()) {
+            (0, _) => masks.first().copied().unwrap_or(0),
+            (1, Some(masks)) => {
+                (0..RADIX).fold(0, |mask, slot| mask | u16::from(masks[slot] != 0) << slot)
+            }
+            (_, Some(_)) => u16::MAX,
+            (_, None) => 0,
+        }
     }
 }
 
@@ -215,9 +225,7 @@ impl LabelArena {
         visit: &mut impl FnMut(u32, u32, u32),
     ) {
         let height = from.get_height().max(to.get_height());
-        let filter_mask = filter
-            .filter(|_| height == 0)
-            .map_or(u16::MAX, |set| set.get_mask(first_actor));
+        let filter_mask = filter.map_or(u16::MAX, |set| set.get_mask(first_actor, height));
         if filter_mask == 0 {
             return;
         }

@@ -172,14 +172,25 @@ impl<S: Source> Document<S> {
             (byte_count / cached.replay_cost, cached.file)
         }));
         files.sort_unstable();
-        let files = files.into_iter().take(max_count);
-        let mut weaves = Vec::from_iter(files.filter_map(|(_, file)| self.weaves.remove(file)));
-        let result = self.save_weaves(&mut weaves).map(|()| weaves.len());
-        // A weave that is loaded from its snapshot takes far less memory.
-        if result.is_err() {
-            self.cache_weaves(weaves);
+        files.truncate(max_count);
+        let (mut weaves, mut byte_count, mut saved_count) = (Vec::new(), 0, 0);
+        while let Some((_, file)) = files.pop() {
+            weaves.extend(
+                self.weaves
+                    .remove(file)
+                    .inspect(|cached| byte_count += cached.get_memory_bytes()),
+            );
+            if byte_count < self.get_group_bytes() && !files.is_empty() {
+                continue;
+            }
+            if let Err(error) = self.save_weaves(&mut weaves) {
+                self.cache_weaves(weaves);
+                return Err(error);
+            }
+            // A weave that is loaded from its snapshot takes far less memory.
+            (saved_count, byte_count) = (saved_count + weaves.drain(..).count(), 0);
         }
-        result
+        Ok(saved_count)
     }
 
     /// Merges every file whose replay costs at least [`Options::snapshot_interval`] deltas, on any

@@ -145,11 +145,7 @@ impl<S: Source> Document<S> {
             }
             let mut weaves = Vec::from_iter((start..).zip(weaves));
             weaves.sort_by_cached_key(|(_, cached)| std::cmp::Reverse(cached.get_memory_bytes()));
-            // With one thread, each file reuses the memory that the previous one has freed.
-            let max_bytes = match self.options.is_parallel && rayon::current_num_threads() > 1 {
-                true => self.options.get_step_bytes(),
-                false => MIN_PARALLEL_BYTES,
-            };
+            let max_bytes = self.get_group_bytes();
             while !weaves.is_empty() {
                 let mut byte_count = 0;
                 let fitting = weaves.iter().rev().take_while(|(_, cached)| {
@@ -165,7 +161,16 @@ impl<S: Source> Document<S> {
         Ok(true)
     }
 
-    pub(super) fn is_parallel_group(&self, group: &[(usize, Box<CachedWeave>)]) -> bool {
+    /// Returns the size of the weaves that are merged at one time. With one thread, each file reuses the
+    /// memory that the previous one has freed.
+    pub(super) fn get_group_bytes(&self) -> usize {
+        match self.options.is_parallel && rayon::current_num_threads() > 1 {
+            true => self.options.get_step_bytes(),
+            false => MIN_PARALLEL_BYTES,
+        }
+    }
+
+    fn is_parallel_group(&self, group: &[(usize, Box<CachedWeave>)]) -> bool {
         let sizes = group
             .iter()
             .map(|(_, cached)| cached.weave.get_total_bytes());

@@ -1,6 +1,6 @@
 //! Large concurrent forks through `cdg rpc`, with every read compared with an independent model.
 //!
-//! The files of a fault run are too small for overlays, bulk merges and snapshots with many blocks.
+//! The files of a fault run are too small for bulk merges and snapshots with many blocks.
 //! Here one thread issues all requests, so the model knows each replica's exact state.
 
 mod model;
@@ -28,7 +28,7 @@ use crate::history::{get_string, list_elements};
 const THREAD: &str = "faults/merges";
 const PATHS: [&str; 2] = ["busy.txt", "other.txt"];
 const REPLICA_COUNT: usize = 6;
-/// Snapshots and overlays start at 1,024 deltas. Only a much larger download is prepared early.
+/// Snapshots start at 1,024 deltas. Only a much larger download is prepared early.
 const MAX_SPLICE_COUNTS: [usize; 6] = [200, 2000, 2000, 2000, 2000, 12_000];
 const TURN_COUNT: usize = 40;
 

@@ -91,17 +91,19 @@ impl Layer {
         view.follows_last_patch = changed_stretch_count == 1
             && !self.patches.is_empty()
             && counts.last() == stretches.last().map(|stretch| &stretch.length);
-        view.patches
-            .retain(|&patch| counts[(first_stretch + patch) as usize] > 0);
-        view.patches.sort_unstable();
-        view.patches.dedup();
-        let patches = view
-            .patches
-            .iter()
-            .map(|&patch| &self.patches[patch as usize]);
-        view.change_count = patches
-            .map(|patch| 1 + patch.subtrees.len() + patch.deletions.len())
-            .sum();
+        let count_changes = |&patch: &u32| {
+            let patch = &self.patches[patch as usize];
+            1 + patch.subtrees.len() + patch.deletions.len()
+        };
+        if view.follows_last_patch {
+            view.change_count += view.patches.last().map_or(0, count_changes);
+        } else {
+            view.patches
+                .retain(|&patch| counts[(first_stretch + patch) as usize] > 0);
+            view.patches.sort_unstable();
+            view.patches.dedup();
+            view.change_count = view.patches.iter().map(count_changes).sum();
+        }
         view.total_cost += view.change_count
             / if view.follows_last_patch {
                 VIEW_UPDATE_SPEEDUP
@@ -142,20 +144,32 @@ impl Layer {
         let mut old_ranges = std::mem::replace(&mut view.ranges, Vec::with_capacity(capacity));
         let (mut index, mut offset) = (0, 0);
         // Passes the old characters before `end`, and appends them to `ranges` if that is set.
-        let mut advance_to = |end: u32, mut ranges: Option<&mut Vec<ViewRange>>| {
-            while offset < end
-                && let Some(range) = old_ranges.get_mut(index)
-            {
-                let length = range.length.min(end - offset);
-                if let Some(ranges) = &mut ranges {
-                    ranges.push(ViewRange { length, ..*range });
-                }
-                (range.start, range.length, offset) = (
-                    range.start + u64::from(length),
-                    range.length - length,
-                    offset + length,
-                );
-                index += usize::from(range.length == 0);
+        let mut advance_to = |end: u32, ranges: Option<&mut Vec<ViewRange>>| {
+            let (start, mut remaining) = (index, end.saturating_sub(offset));
+            offset += remaining;
+            index += old_ranges[start..]
+                .iter()
+                .map_while(|range| {
+                    remaining
+                        .checked_sub(range.length)
+                        .map(|length| remaining = length)
+                })
+                .count();
+            let prefix = old_ranges
+                .get_mut(index)
+                .filter(|_| remaining > 0)
+                .map(|range| {
+                    let prefix = ViewRange {
+                        length: remaining,
+                        ..*range
+                    };
+                    range.start += u64::from(remaining);
+                    range.length -= remaining;
+                    prefix
+                });
+            if let Some(ranges) = ranges {
+                ranges.extend_from_slice(&old_ranges[start..index]);
+                ranges.extend(prefix);
             }
         };
         let mut subtrees = new_subtrees.iter();
