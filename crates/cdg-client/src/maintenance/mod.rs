@@ -19,6 +19,7 @@ const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Fewer downloaded deltas between two calls are live edits, not a download.
 const MIN_DOWNLOAD_DELTA_COUNT: u64 = 10_000;
+const MIN_LARGE_DOWNLOAD_DELTA_COUNT: u64 = 500_000;
 /// The longest time for which the snapshots after a download wait for the process to be idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// While requests arrive, saving a snapshot is followed by a pause this many times as long.
@@ -86,7 +87,7 @@ impl Maintenance {
             Duration::ZERO
         } else if self.is_request_pending() {
             WORKER_POLL_INTERVAL
-        } else if self.has_downloaded_within(CHECK_INTERVAL) {
+        } else if self.is_downloading() {
             DOWNLOAD_POLL_INTERVAL
         } else {
             (self.next_check_time).saturating_duration_since(Instant::now())
@@ -114,7 +115,15 @@ impl Maintenance {
         replica.save_snapshots()
     }
 
-    fn has_downloaded_within(&self, duration: Duration) -> bool {
+    /// A pass that starts in a pause of a large download would merge most files twice.
+    fn is_downloading(&self) -> bool {
+        let is_large =
+            self.downloaded_count >= self.covered_download_count + MIN_LARGE_DOWNLOAD_DELTA_COUNT;
+        let duration = if is_large {
+            IDLE_TIMEOUT
+        } else {
+            CHECK_INTERVAL
+        };
         (self.download_time).is_some_and(|time| time.elapsed() < duration)
     }
 
@@ -144,7 +153,7 @@ impl Maintenance {
         } else if self.has_merges_to_prepare {
             let is_merged_elsewhere = replica.get_store().is_lease_held(LeaseKind::Merge);
             self.has_merges_to_prepare = !is_merged_elsewhere && replica.prepare_merges()?;
-        } else if now >= self.next_check_time && !self.has_downloaded_within(CHECK_INTERVAL) {
+        } else if now >= self.next_check_time && !self.is_downloading() {
             self.next_check_time = now + CHECK_INTERVAL;
             if self.worker.is_none() && !replica.get_store().is_read_only() {
                 self.start_due_job(replica, driver.is_some(), is_idle)?;
