@@ -24,6 +24,22 @@ const BALANCE_INTERVAL_MS: u64 = 20;
 const MIN_ASSIGNMENT_MS: u64 = 200;
 /// Sessions move while one source has 1.5 times the downloads of another, plus this many.
 const BALANCE_TOLERANCE: usize = 2;
+/// A thread with this many sessions holds its transcripts while it is *busy*: while the following
+/// fraction of them lack files, or its uncommitted writes exceed the following fraction of their limit.
+const MIN_HOLD_SESSION_COUNT: usize = 16;
+const BUSY_SESSION_DIVISOR: usize = 4;
+const BUSY_PENDING_DIVISOR: usize = 256;
+/// A hold outlasts the gaps between uploads by this long.
+const HOLD_RELEASE_DELAY_MS: u64 = 100;
+/// Slow clients cannot hold the others' transcripts for longer.
+const MAX_HOLD_MS: u64 = 5000;
+
+/// Keeps a storm's transcripts off every node's link until most sessions have the files.
+#[derive(Default)]
+pub(super) struct TranscriptHold {
+    pub is_active: bool,
+    busy_ms: Range<u64>,
+}
 
 #[derive(Default)]
 pub(super) struct Balancer {
@@ -157,11 +173,41 @@ impl Host {
         for thread in std::mem::take(&mut self.balancer.threads) {
             for stream in [Stream::Entries, Stream::Transcripts] {
                 let mut groups = self.group_downloads_by_source(thread, stream);
+                if stream == Stream::Entries {
+                    self.update_transcript_hold(thread, groups.iter().map(Vec::len).sum());
+                }
                 if groups.iter().any(|group| !group.is_empty()) {
                     self.balancer.threads.insert(thread);
                     while self.move_download(&mut groups, stream).is_some() {}
                     break;
                 }
+            }
+        }
+    }
+
+    /// `lagging_count` is the number of the thread's sessions that lack files.
+    fn update_transcript_hold(&mut self, id: ThreadId, lagging_count: usize) {
+        let Some(thread) = self.threads.get_mut(id) else {
+            return;
+        };
+        let (now_ms, session_count) = (self.now_ms, thread.sessions.len());
+        let hold = &mut thread.transcript_hold;
+        if session_count >= MIN_HOLD_SESSION_COUNT
+            && (lagging_count > session_count / BUSY_SESSION_DIVISOR
+                || thread.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR)
+        {
+            if !hold.busy_ms.contains(&now_ms) {
+                hold.busy_ms.start = now_ms;
+            }
+            hold.busy_ms.end = now_ms + HOLD_RELEASE_DELAY_MS;
+        }
+        let is_active = now_ms < hold.busy_ms.end.min(hold.busy_ms.start + MAX_HOLD_MS);
+        let was_active = std::mem::replace(&mut hold.is_active, is_active);
+        if is_active {
+            self.balancer.threads.insert(id);
+        } else if was_active {
+            for connection in thread.sessions.clone() {
+                self.schedule_download(connection);
             }
         }
     }

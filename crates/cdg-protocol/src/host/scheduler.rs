@@ -24,15 +24,15 @@ const TURN_COUNT: usize = 8;
 /// While files are waiting, transcripts get one of this many turns, so that no sync starves.
 const TRANSCRIPT_TURN_INTERVAL: u64 = 32;
 /// One of this many turns is in arrival order, so that new sessions cannot starve an old one.
-const OLDEST_TURN_INTERVAL: u64 = 7;
+const OLDEST_TURN_INTERVAL: u64 = 3;
 /// The other turns choose among this many waiting sessions.
 const MAX_CANDIDATE_COUNT: usize = 256;
 /// Uncommitted writes of this fraction of their limit are a backlog. One client sends less.
 const BACKLOG_DIVISOR: usize = 40;
 /// A backlog counts for this long after it ends, because uploads arrive in bursts.
 const BACKLOG_HOLD_MS: u64 = 100;
-/// The large turns between two ticks during a backlog.
-const BACKLOG_TURN_COUNT: u64 = 2;
+/// What large downloads may send between two ticks during a backlog.
+const BACKLOG_QUOTA_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Priority {
@@ -58,8 +58,8 @@ pub(super) struct Scheduler {
     files: FairQueue<(ConnectionId, u64)>,
     transcripts: FairQueue<(ConnectionId, u64)>,
     large_turn_count: u64,
-    /// The limit of `large_turn_count` until the next tick. It is `None` without a backlog.
-    max_turn_count: Option<u64>,
+    /// What is left of [`BACKLOG_QUOTA_BYTES`]. It is `None` without a backlog.
+    backlog_quota_bytes: Option<usize>,
     backlog_end_ms: u64,
     /// `None` if the driver sets no quota.
     quota_bytes: Option<usize>,
@@ -74,9 +74,7 @@ impl Scheduler {
 
     fn has_quota(&self) -> bool {
         self.quota_bytes.is_none_or(|quota| self.sent_bytes < quota)
-            && self
-                .max_turn_count
-                .is_none_or(|count| self.large_turn_count < count)
+            && self.backlog_quota_bytes != Some(0)
     }
 
     pub fn is_ready(&self) -> bool {
@@ -91,14 +89,16 @@ impl Scheduler {
             (&mut self.files, Priority::Files),
             (&mut self.transcripts, Priority::Transcripts),
         ];
-        if self.large_turn_count % TRANSCRIPT_TURN_INTERVAL == TRANSCRIPT_TURN_INTERVAL - 1 {
+        let is_transcript_turn =
+            self.large_turn_count % TRANSCRIPT_TURN_INTERVAL == TRANSCRIPT_TURN_INTERVAL - 1;
+        if is_transcript_turn {
             queues.reverse();
         }
         // The hash keeps the interval from coinciding with the rotation of threads.
         let is_oldest_turn = FxBuildHasher
             .hash_one(self.large_turn_count)
             .is_multiple_of(OLDEST_TURN_INTERVAL);
-        let candidate_count = if is_oldest_turn {
+        let candidate_count = if is_oldest_turn || is_transcript_turn {
             1
         } else {
             MAX_CANDIDATE_COUNT
@@ -166,6 +166,10 @@ impl SessionContext<'_> {
                 Err(key) => return Turn::Read(key),
             };
             let (needed_priority, is_fan_out) = self.classify_download(stream, &entry);
+            if is_fan_out && stream == Stream::Transcripts && self.thread.transcript_hold.is_active
+            {
+                return Turn::Blocked;
+            }
             if is_fan_out && may_delegate {
                 return Turn::Delegate(stream);
             }
@@ -219,8 +223,8 @@ impl Host {
         if self.pending_bytes > self.config.max_pending_bytes / BACKLOG_DIVISOR {
             scheduler.backlog_end_ms = self.now_ms + BACKLOG_HOLD_MS;
         }
-        scheduler.max_turn_count = (self.now_ms < scheduler.backlog_end_ms)
-            .then_some(scheduler.large_turn_count + BACKLOG_TURN_COUNT);
+        scheduler.backlog_quota_bytes =
+            (self.now_ms < scheduler.backlog_end_ms).then_some(BACKLOG_QUOTA_BYTES);
     }
 
     pub(super) fn serve_downloads(&mut self) {
@@ -233,12 +237,25 @@ impl Host {
                 .max(TURN_BYTES / TURN_COUNT);
         }
         for _ in 0..TURN_COUNT {
-            if let Some((connection, priority)) = self.scheduler.pop_large_download() {
+            if let Some((connection, priority)) = self.scheduler.pop_large_download()
+                && (priority == Priority::Files || self.leave_transcript_queue(connection))
+            {
                 let sent_bytes =
                     self.serve_turn(connection, priority) / self.estimate_copy_count(connection);
                 self.scheduler.sent_bytes = self.scheduler.sent_bytes.saturating_add(sent_bytes);
+                if let Some(quota) = &mut self.scheduler.backlog_quota_bytes {
+                    *quota = quota.saturating_sub(sent_bytes);
+                }
             }
         }
+    }
+
+    /// Returns whether the session takes its turn, because it is not scheduled for another.
+    fn leave_transcript_queue(&mut self, connection: ConnectionId) -> bool {
+        self.find_session(connection).is_some_and(|context| {
+            context.session.download.is_in_transcript_queue = false;
+            !context.session.download.is_scheduled
+        })
     }
 
     /// Returns about how many clients receive each byte that leaves this node for `connection`. A
@@ -261,7 +278,10 @@ impl Host {
                 context.run_turn(priority, may_delegate, &mut sent_bytes),
             );
             context.report_skipped_transcripts();
-            context.session.download.is_scheduled = !matches!(turn, Turn::Blocked);
+            context.session.download.is_scheduled = !matches!(
+                turn,
+                Turn::Blocked | Turn::Requeue(Priority::Transcripts, _)
+            );
             match turn {
                 Turn::Blocked if context.select_stream().is_none() => {
                     context.session.download.read_result = Default::default()
@@ -271,10 +291,16 @@ impl Host {
                 Turn::Requeue(Priority::Files, offset) => {
                     self.scheduler.files.push_item(thread, (connection, offset))
                 }
-                Turn::Requeue(Priority::Transcripts, offset) => self
-                    .scheduler
-                    .transcripts
-                    .push_item(thread, (connection, offset)),
+                Turn::Requeue(Priority::Transcripts, offset) => {
+                    if !std::mem::replace(
+                        &mut context.session.download.is_in_transcript_queue,
+                        true,
+                    ) {
+                        self.scheduler
+                            .transcripts
+                            .push_item(thread, (connection, offset));
+                    }
+                }
                 Turn::Read(key) => self.request_read(thread, key, connection),
                 Turn::Delegate(stream) => {
                     self.delegate_download(connection, stream);

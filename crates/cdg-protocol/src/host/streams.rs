@@ -50,6 +50,8 @@ pub(super) struct DownloadState {
     pub is_subscribed: bool,
     /// Whether the session is in a queue of the scheduler, or waits for a read.
     pub is_scheduled: bool,
+    /// The queue for transcripts counts apart, so that new files need not wait for that turn.
+    pub is_in_transcript_queue: bool,
     /// Whether a request for deltas is unanswered, and the offsets of its entries once they are known.
     pub has_request: bool,
     /// These are ranges because a rewrite may divide an entry before it is sent.

@@ -6,6 +6,7 @@ use super::ConnectionId;
 use super::cache::CacheKey;
 use super::catalog::CatalogRecord;
 use super::commit::PendingWrite;
+use super::delegation::TranscriptHold;
 use super::fingerprints::FingerprintSet;
 use super::index::LogIndex;
 use super::jobs::Continuation;
@@ -37,6 +38,7 @@ pub struct Thread {
     pub pending: VecDeque<PendingWrite>,
     /// The size of the proposed writes and of the uploads that wait to be proposed.
     pub pending_bytes: usize,
+    pub transcript_hold: TranscriptHold,
     pub rewrite: RewriteState,
     pub sessions: BTreeSet<ConnectionId>,
     pub subscribers: BTreeSet<ConnectionId>,
@@ -65,6 +67,7 @@ impl Thread {
             state_hashes: BTreeMap::new(),
             pending: VecDeque::new(),
             pending_bytes: 0,
+            transcript_hold: TranscriptHold::default(),
             rewrite: RewriteState::default(),
             sessions: BTreeSet::new(),
             subscribers: BTreeSet::new(),

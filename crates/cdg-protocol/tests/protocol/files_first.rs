@@ -199,3 +199,50 @@ fn chunk_without_its_transcript_may_straddle_the_restored_log() {
     world.assert_convergence();
     assert!(world.list_host_runs() == messages);
 }
+
+#[test]
+fn new_files_do_not_wait_for_the_turn_of_their_sessions_transcripts() {
+    let mut world = World::new();
+    sync_messages(&mut world, 20);
+    let reader = add_ready_replica(&mut world);
+    world.nodes[0].host.replace_bulk_quota(0);
+    world.set_live_until(reader, Some(Until::Files));
+    world.advance_time(50);
+    world.save_run(AUTHOR, Writer::new(2).write_message("new"));
+    world.sync_replica(AUTHOR).unwrap();
+    world.wait_until(|world| world.replicas[reader].store.get_delta_count() == 21);
+    assert!(count_pending(&world, reader) > 0);
+}
+
+#[test]
+fn no_node_sends_transcripts_for_a_while_if_many_sessions_lack_files() {
+    let mut world = World::new();
+    sync_messages(&mut world, 20);
+    world.nodes[0].host.replace_bulk_quota(0);
+    world.nodes[1].host.replace_bulk_quota(0);
+    world.nodes[2].host.replace_bulk_quota(0);
+    let readers = [(); 24].map(|()| world.add_replica());
+    for reader in readers {
+        world.set_live_until(reader, Some(Until::Files));
+    }
+    world.advance_time(50);
+    world.nodes[1].host.replace_bulk_quota(usize::MAX);
+    world.advance_time(100);
+    let has_files = |&reader: &usize| world.replicas[reader].store.get_delta_count() == 20;
+    let ready = Vec::from_iter(readers.into_iter().filter(has_files));
+    assert!(
+        !ready.is_empty()
+            && ready
+                .iter()
+                .all(|&reader| count_pending(&world, reader) == 20)
+    );
+    for node in &mut world.nodes {
+        node.host.replace_bulk_quota(usize::MAX);
+    }
+    world.advance_time(1000);
+    assert!(
+        readers
+            .iter()
+            .all(|&reader| count_pending(&world, reader) == 0)
+    );
+}
