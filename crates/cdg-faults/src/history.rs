@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// A longer `text` is recorded as its hash. The workload's files stay shorter.
+/// A longer `text` is recorded as its hash, or as that many placeholders if it is erased. The
+/// workload's files stay shorter.
 const MAX_TEXT_BYTES: usize = 8192;
 
 pub type StoreId = u64;
@@ -160,7 +161,13 @@ fn hash_long_texts(value: &mut Value) {
     if let Some(Value::String(text)) = value.get_mut("text")
         && text.len() > MAX_TEXT_BYTES
     {
-        *text = blake3::hash(text.as_bytes()).to_string();
+        let hash = blake3::hash(text.as_bytes()).to_string();
+        let is_erased = text.bytes().all(|byte| byte == b'*');
+        *text = if is_erased {
+            "*".repeat(hash.len())
+        } else {
+            hash
+        };
     }
     if let Some(Value::Array(messages)) = value.get_mut("messages") {
         messages.iter_mut().for_each(hash_long_texts);

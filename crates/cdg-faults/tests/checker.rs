@@ -453,6 +453,54 @@ fn rejects_unexpected_errors() {
 }
 
 #[test]
+fn accepts_pending_text_only_after_a_sync_of_files() {
+    let mut status = create_status(SECOND_EDIT, 4);
+    status["pending_transcript_bytes"] = json!(1);
+    let create_histories = || {
+        [
+            (
+                create_edit_history().set_error("messages", "unavailable"),
+                Promise::Availability,
+            ),
+            (
+                create_edit_history().set_result("second status", "", status.clone()),
+                Promise::AcknowledgedDeltasArrive,
+            ),
+        ]
+    };
+    for (history, promise) in create_histories() {
+        history.assert_violates(promise);
+    }
+    for (history, _) in create_histories() {
+        history
+            .set_field("download", "/call/params", json!({"until": "files"}))
+            .assert_accepted();
+    }
+}
+
+#[test]
+fn rejects_a_retry_that_writes_again() {
+    let create_retried = |id| {
+        let mut history = create_edit_history().truncate_after(SECOND_EDIT);
+        let call = &mut history.0.last_mut().unwrap().1["call"];
+        call["params"]["request_id"] = json!("1");
+        let params = call["params"].clone();
+        history.add_call("", WRITER, "edit_file", params, json!({"version": [id]}));
+        history
+    };
+    create_retried(SECOND_EDIT).assert_accepted();
+    create_retried("a-00000004").assert_violates(Promise::CausalDelivery);
+}
+
+#[test]
+fn rejects_a_writer_that_lacks_the_uploader_after_its_sync() {
+    let message = json!({"message": MESSAGE, "text": "key", "relayed_by": "ann"});
+    create_edit_history()
+        .set_result("messages", "/messages/0", message)
+        .assert_violates(Promise::Convergence);
+}
+
+#[test]
 fn rejects_redacted_data_that_remains() {
     create_history()
         .set_result("erased messages", "/messages/0/text", json!("key"))

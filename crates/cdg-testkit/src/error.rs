@@ -28,8 +28,8 @@ pub enum Error {
     },
     #[error("cdg rpc returned error {kind}: {message}")]
     Rpc { kind: String, message: String },
-    #[error("cdg rpc (pid {pid}) closed its standard output")]
-    RpcClosed { pid: u32 },
+    #[error("cdg rpc (pid {pid}) closed its standard output: {status}")]
+    RpcClosed { pid: u32, status: String },
     #[error("no range of {count} free ports found")]
     NoFreePorts { count: u16 },
 }

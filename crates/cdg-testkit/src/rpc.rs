@@ -142,6 +142,14 @@ impl RpcProcess {
         })
     }
 
+    fn describe_exit_status(&mut self) -> String {
+        // `wait` would drop stdin, on which a later request must fail.
+        let stdin = self.child.stdin.take();
+        let status = self.child.wait();
+        self.child.stdin = stdin;
+        status.map_or_else(|error| error.to_string(), |status| status.to_string())
+    }
+
     fn receive_line(&mut self, timeout: Duration) -> Result<()> {
         let line = self
             .output_lines
@@ -153,6 +161,7 @@ impl RpcProcess {
                 },
                 RecvTimeoutError::Disconnected => Error::RpcClosed {
                     pid: self.child.id(),
+                    status: self.describe_exit_status(),
                 },
             })?;
         let message: Value = serde_json::from_str(&line)?;

@@ -42,6 +42,8 @@ pub(super) struct Graph<'a> {
     /// The IDs that any read reported, which identify the writes whose responses were lost.
     character_ids: HashMap<char, &'a str>,
     message_ids: HashMap<&'a str, &'a str>,
+    /// The first result of each request ID.
+    pub request_results: HashMap<&'a str, &'a Value>,
 }
 
 /// Repeats each span of a `blame_file` result once for each of its characters.
@@ -64,6 +66,9 @@ impl<'a> Graph<'a> {
             else {
                 continue;
             };
+            if let Some(request_id) = params["request_id"].as_str() {
+                graph.request_results.entry(request_id).or_insert(result);
+            }
             for (path, text) in list_file_texts(result) {
                 texts.insert((&params["version"], path), text);
             }
@@ -100,6 +105,13 @@ impl<'a> Graph<'a> {
         let Some(id) = self.find_write_id(call) else {
             return Ok(None);
         };
+        let is_retry = call.params.get("request_id").is_some_and(|request_id| {
+            (self.indexes.get(id))
+                .is_some_and(|&index| self.writes[index].call.params["request_id"] == *request_id)
+        });
+        if is_retry {
+            return Ok(None);
+        }
         // A merge is the first write of its process, and has a record for each file that it checked.
         let sequence = id
             .split_once('-')
@@ -130,6 +142,12 @@ impl<'a> Graph<'a> {
     }
 
     fn find_write_id(&self, call: &'a Call) -> Option<&'a str> {
+        if let Some(result) = self
+            .request_results
+            .get(get_string(&call.params["request_id"]))
+        {
+            return Some(get_string(&result["version"][0]));
+        }
         match &call.outcome {
             Outcome::Result(result) => Some(get_string(&result["version"][0])),
             Outcome::Error { .. } => None,

@@ -31,7 +31,7 @@ pub enum Promise {
     Convergence,
     /// Blame names the delta that inserted each character, and its cause.
     Provenance,
-    /// Local calls never fail, and a sync fails only by its timeout.
+    /// Local calls fail only if they need pending text, and a sync fails only by its timeout.
     Availability,
     Erasure,
     Authorization,
@@ -90,6 +90,11 @@ impl Summary {
                 self.add_count("calls", 1);
                 match &call.outcome {
                     Outcome::Result(_) if call.method == "sync" => self.add_count("syncs", 1),
+                    Outcome::Result(result)
+                        if result["pending_transcript_bytes"].as_u64() > Some(0) =>
+                    {
+                        self.add_count("statuses_with_pending_text", 1)
+                    }
                     Outcome::Result(_) => {}
                     Outcome::Error { kind, .. } => self.add_count(&format!("{kind}_errors"), 1),
                     Outcome::Unknown => self.add_count("interrupted_calls", 1),

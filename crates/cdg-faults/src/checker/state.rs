@@ -32,7 +32,7 @@ pub(super) struct StateChecker<'a> {
     texts: HashMap<FileVersion<'a>, Vec<char>>,
     /// The first answer to each read, and its store.
     answers: HashMap<(&'a str, &'a Value, ErasedMessages<'a>), (&'a Value, StoreId)>,
-    /// The `relayed_by` of each message in the stores that downloaded it.
+    /// The `relayed_by` of each message in the stores that have downloaded or uploaded it.
     uploaders: HashMap<&'a str, &'a Value>,
     pub comparison_count: usize,
 }
@@ -48,7 +48,7 @@ fn get_file_version<'a>(params: &'a Value, path: &'a str) -> FileVersion<'a> {
 }
 
 impl<'a> StateChecker<'a> {
-    /// The writer's store cannot know who will upload `message`, but all others must agree.
+    /// Requires all stores to name the same uploader of `message`.
     pub fn compare_uploader(&mut self, message: &'a Value) -> CheckResult {
         let (id, uploader) = (get_string(&message["message"]), &message["relayed_by"]);
         let expected = *self.uploaders.entry(id).or_insert(uploader);
@@ -296,7 +296,7 @@ pub(super) fn check_listed_texts<'a>(
     Ok(erased)
 }
 
-/// Removes what depends on the uploads that a store has seen, and not on its deltas.
+/// Removes `relayed_by`, which a message lacks until its upload. `compare_uploader` checks it.
 fn remove_uploaders(result: &Value) -> Value {
     let mut result = result.clone();
     let messages = result.get_mut("messages").and_then(Value::as_array_mut);
@@ -305,7 +305,7 @@ fn remove_uploaders(result: &Value) -> Value {
         .flatten()
         .filter_map(Value::as_object_mut)
     {
-        message.retain(|field, _| field != "relayed_by" && field != "restored_by");
+        message.remove("relayed_by");
     }
     result
 }

@@ -19,6 +19,10 @@ struct Store {
     saved: WriteSet,
     /// Acknowledged to anyone before a successful sync of this store began.
     synced: WriteSet,
+    /// Saved in this store before a successful sync of it.
+    uploaded: WriteSet,
+    /// Whether it has requested files first since its last complete sync.
+    may_lack_text: bool,
     /// When the store was created, or when its last successful sync began. Its acknowledgements and
     /// downloads say nothing about a cluster that was restored later.
     contact_time_us: u64,
@@ -54,6 +58,7 @@ struct Process<'a> {
     store: StoreId,
     access: Access,
     branch: &'a str,
+    has_requested_files_first: bool,
     inventory: Inventory<'a>,
     /// The version and the erasures of the last `list_messages`.
     last_listing: Option<(&'a Value, ErasedMessages<'a>)>,
@@ -77,6 +82,8 @@ pub(super) struct StoreChecker<'a> {
     /// Maps a message ID to the write that redacts it.
     redactions: HashMap<&'a str, usize>,
     restore_time_us: u64,
+    /// Whether a store lacked text at a restore, and so can upload messages without it.
+    may_cluster_lack_text: bool,
     inventory_count: usize,
 }
 
@@ -89,6 +96,7 @@ impl<'a> StoreChecker<'a> {
     }
 
     pub fn start_event(&mut self, event: &'a Event) -> CheckResult {
+        self.record_delivery(event);
         match &event.action {
             // Another replica can receive a write before its call returns.
             Action::Call(call) if call.method != "sync" => self.add_write(call)?,
@@ -102,6 +110,7 @@ impl<'a> StoreChecker<'a> {
     }
 
     pub fn end_event(&mut self, event: &'a Event) -> CheckResult {
+        self.record_delivery(event);
         let required = self.required.remove(&event.start_us).unwrap_or_default();
         match &event.action {
             &Action::StartProcess {
@@ -120,6 +129,7 @@ impl<'a> StoreChecker<'a> {
                         store,
                         access,
                         branch: "main",
+                        has_requested_files_first: false,
                         inventory,
                         last_listing: None,
                         last_hash: None,
@@ -137,6 +147,7 @@ impl<'a> StoreChecker<'a> {
             Action::BackUp => self.backed_up = required,
             Action::Restore => {
                 self.restore_time_us = event.end_us;
+                self.may_cluster_lack_text |= self.stores.values().any(|store| store.may_lack_text);
                 self.acknowledged = self.backed_up.clone();
                 self.required
                     .values_mut()
@@ -169,6 +180,20 @@ impl<'a> StoreChecker<'a> {
         summary.add_count("exact_delta_counts", self.inventory_count);
         summary.add_count("comparisons_between_stores", self.state.comparison_count);
         self.state.check_character_order()
+    }
+
+    /// A process that has once requested files first may store them without text at any time.
+    fn record_delivery(&mut self, event: &Event) {
+        if let Action::Call(call) = &event.action {
+            let process = self.get_process(call);
+            process.has_requested_files_first |= call.params["until"] == "files";
+            let may_lack_text = process.has_requested_files_first;
+            self.get_store(call).may_lack_text |= may_lack_text;
+        }
+    }
+
+    fn may_lack_text(&mut self, call: &Call) -> bool {
+        self.may_cluster_lack_text || self.get_store(call).may_lack_text
     }
 
     /// A store does not fsync a download until the next save or sync. Damage to that part of its log
@@ -221,7 +246,10 @@ impl<'a> StoreChecker<'a> {
             self.get_process(call).access != Access::Revoked,
             "a sync with a revoked token succeeded"
         );
+        let may_lack_text = self.get_process(call).has_requested_files_first;
         let store = self.get_store(call);
+        store.may_lack_text = may_lack_text;
+        store.uploaded = store.saved.clone();
         store.synced.union_with(required);
         store.contact_time_us = start_us;
         // No call overlaps a sync of the same store, so the store held all of these before it.
@@ -244,7 +272,10 @@ impl<'a> StoreChecker<'a> {
     fn check_error(&mut self, call: &Call, kind: &str, message: &str) -> CheckResult {
         let is_expected = match kind {
             _ if self.get_store(call).is_damaged => true,
-            "unavailable" => call.method == "sync",
+            "unavailable" => match call.method.as_str() {
+                "list_messages" | "get_state_hash" => self.may_lack_text(call),
+                method => method == "sync",
+            },
             "unauthorized" => {
                 call.method == "sync" && self.get_process(call).access != Access::Write
             }
@@ -273,6 +304,14 @@ impl<'a> StoreChecker<'a> {
     }
 
     fn check_result(&mut self, call: &'a Call, result: &'a Value) -> CheckResult {
+        let request_id = get_string(&call.params["request_id"]);
+        if let Some(&expected) = self.graph.request_results.get(request_id) {
+            require!(
+                CausalDelivery,
+                result == expected,
+                "request {request_id} returned {expected} and then {result}"
+            );
+        }
         if call.method == "verify" {
             let is_valid = result["has_state_mismatch"] == false
                 && list_elements(&result["invalid_deltas"]).is_empty();
@@ -387,6 +426,12 @@ impl<'a> StoreChecker<'a> {
             result["hash_mismatch_count"] == 0,
             "the host reported a state hash mismatch"
         );
+        let pending_bytes = result["pending_transcript_bytes"].as_u64().unwrap_or(0);
+        require!(
+            AcknowledgedDeltasArrive,
+            pending_bytes == 0 || self.may_lack_text(call),
+            "{pending_bytes} bytes of text are pending after a complete sync"
+        );
         let next_inventory = Inventory {
             delta_count: Some(delta_count),
             ..Inventory::default()
@@ -453,10 +498,11 @@ impl<'a> StoreChecker<'a> {
     }
 
     fn compare_uploaders(&mut self, call: &Call, result: &'a Value) -> CheckResult {
-        let local = self.get_store(call).local.clone();
-        let local_ids = BTreeSet::from_iter(local.ones().map(|index| self.graph.writes[index].id));
+        let store = &self.stores[&self.processes[&call.process].store];
+        let unsynced = store.local.difference(&store.uploaded);
+        let unsynced_ids = BTreeSet::from_iter(unsynced.map(|index| self.graph.writes[index].id));
         (list_elements(&result["messages"]).iter())
-            .filter(|message| !local_ids.contains(get_string(&message["message"])))
+            .filter(|message| !unsynced_ids.contains(get_string(&message["message"])))
             .try_for_each(|message| self.state.compare_uploader(message))
     }
 

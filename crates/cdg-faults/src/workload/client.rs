@@ -16,8 +16,12 @@ use crate::files::{copy_directory, flip_random_bit, remove_directory};
 use crate::history::{Access, Action, StoreId, get_string};
 
 const SYNC_TIMEOUTS_MS: [u64; 4] = [5, 200, 1000, 3000];
-/// Sizes that take the chunk encoding, the store's pack file and downloads from followers.
+/// Sizes that take the chunk encoding, the store's data files and downloads from followers.
 const LARGE_MESSAGE_LENGTHS: [usize; 4] = [20_000, 20_000, 150_000, 2_000_000];
+/// The text of the longest secret arrives after the files.
+const SECRET_LENGTHS: [usize; 3] = [20, 20, 9000];
+/// The longest time between the start of a sync and a fault of its process.
+const MAX_SYNC_DELAY_US: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -28,7 +32,9 @@ enum Step {
     AddComment,
     RunSubagent,
     Sync,
+    SyncFiles,
     Connect,
+    ConnectFiles,
     Disconnect,
     ReadHead,
     ReadOldVersion,
@@ -40,6 +46,9 @@ enum Step {
     KillClientDuringWrite,
     KillClientDuringSync,
     PauseClient,
+    InterruptTranscripts,
+    KillDownloader,
+    PauseDownloader,
     CutClientNetwork,
     BlockClientResponses,
     ReconnectNetwork,
@@ -51,7 +60,7 @@ enum Step {
     FlipStoreBit,
 }
 
-const STEP_WEIGHTS: [(Step, u32); 28] = {
+const STEP_WEIGHTS: [(Step, u32); 33] = {
     use Step::*;
     [
         (EditFile, 50),
@@ -61,7 +70,9 @@ const STEP_WEIGHTS: [(Step, u32); 28] = {
         (AddComment, 2),
         (RunSubagent, 3),
         (Sync, 30),
+        (SyncFiles, 4),
         (Connect, 8),
+        (ConnectFiles, 2),
         (Disconnect, 2),
         (ReadHead, 4),
         (ReadOldVersion, 4),
@@ -73,6 +84,9 @@ const STEP_WEIGHTS: [(Step, u32); 28] = {
         (KillClientDuringWrite, 3),
         (KillClientDuringSync, 2),
         (PauseClient, 1),
+        (InterruptTranscripts, 3),
+        (KillDownloader, 1),
+        (PauseDownloader, 1),
         (CutClientNetwork, 1),
         (BlockClientResponses, 1),
         (ReconnectNetwork, 25),
@@ -138,7 +152,12 @@ impl<'a> Client<'a> {
             AddComment => replica.add_comment(random)?,
             RunSubagent => self.run_subagent(&mut replica)?,
             Sync => drop(try_sync(&mut replica, random)?),
+            SyncFiles => {
+                try_sync_files(&mut replica)?;
+                replica.get_head()?;
+            }
             Connect => drop(replica.call("connect", json!({}))?),
+            ConnectFiles => drop(replica.call("connect", json!({"until": "files"}))?),
             Disconnect => drop(replica.call("disconnect", json!({}))?),
             ReadHead => self.old_heads.push(replica.read_head_state()?),
             ReadOldVersion => {
@@ -148,14 +167,30 @@ impl<'a> Client<'a> {
             ListHeads => drop(replica.list_heads()?),
             VerifyStore => replica.verify_store()?,
             AppendSecret => {
-                let text = format!("#{}", generate_text(random, 20));
+                let length = SECRET_LENGTHS[random.random_range(0..SECRET_LENGTHS.len())];
+                let text = format!("#{}", generate_text(random, length));
                 self.secret = Some((replica.append_message(&text)?, text));
             }
             Redact => return self.redact_secret(replica),
-            KillClientDuringWrite | KillClientDuringSync => {
-                self.kill_during_call(step, &mut replica)?;
+            KillClientDuringWrite => return self.interrupt_and_retry_write(replica, "main"),
+            KillClientDuringSync => {
+                let delay = draw_delay(random, MAX_SYNC_DELAY_US);
+                self.record_fault(step, replica.store);
+                replica.kill_during_call("sync", json!({}), |_| std::thread::sleep(delay))?;
                 replica = self.open_store(kill_process(replica))?;
                 replica.read_head_state()?;
+            }
+            InterruptTranscripts | KillDownloader | PauseDownloader => {
+                let mut store = kill_process(replica);
+                // A new store has a large download.
+                if random.random() {
+                    store = self.inject_store_fault(WipeStore, store)?;
+                }
+                self.record_fault(step, store);
+                return match step {
+                    InterruptTranscripts => self.interrupt_transcripts(store),
+                    _ => self.interrupt_shared_download(step, store),
+                };
             }
             PauseClient => {
                 let duration = Duration::from_millis(random.random_range(0..2500));
@@ -197,10 +232,6 @@ impl<'a> Client<'a> {
                     false => drop(replica),
                 }
                 let next_store = self.inject_store_fault(step, store)?;
-                if next_store != store {
-                    self.old_heads.clear();
-                    self.secret = None;
-                }
                 return self.open_store(next_store);
             }
         }
@@ -236,6 +267,10 @@ impl<'a> Client<'a> {
             }
             Step::FlipStoreBit => return self.use_damaged_copy(store).map(|()| store),
             _ => {}
+        }
+        if next_store != store {
+            self.old_heads.clear();
+            self.secret = None;
         }
         self.record_fault(step, store);
         Ok(next_store)
@@ -299,35 +334,87 @@ impl<'a> Client<'a> {
                 .append_message(&generate_text(&mut self.random, length))
                 .map(drop);
         }
-        self.kill_during_call(Step::KillClientDuringWrite, &mut subagent)?;
-        kill_process(subagent);
+        kill_process(self.interrupt_and_retry_write(subagent, &branch)?);
         // A new process is disconnected, so its head is a parent of the merge.
         *parent = self.open_store(parent.store)?;
         parent.switch_branch(&branch)?;
-        parent.read_head_state()?;
         parent.switch_branch("main")?;
         parent
             .call("merge_branch", json!({"branch": branch, "cause": cause}))
             .map(drop)
     }
 
-    fn kill_during_call(&mut self, step: Step, replica: &mut Replica) -> Result<()> {
-        self.record_fault(step, replica.store);
+    /// Kills `replica` during a write to its `branch`, and repeats the request in a new process.
+    fn interrupt_and_retry_write(
+        &mut self,
+        mut replica: Replica<'a>,
+        branch: &str,
+    ) -> Result<Replica<'a>> {
+        self.record_fault(Step::KillClientDuringWrite, replica.store);
         let random = &mut self.random;
-        let (method, params, max_delay_us) = match step {
-            Step::KillClientDuringSync => ("sync", json!({}), 20_000),
-            _ if random.random_bool(0.2) => (
+        let (method, mut params) = match random.random_bool(0.2) {
+            true => (
                 "append_message",
                 replica.prepare_message(&generate_text(random, 12))?,
-                1000,
             ),
-            _ => ("edit_file", replica.prepare_edit(random, None)?, 1000),
+            false => ("edit_file", replica.prepare_edit(random, None)?),
         };
-        replica.kill_during_call(
-            method,
-            params,
-            Duration::from_micros(random.random_range(0..max_delay_us)),
-        )
+        params["request_id"] = self.workload.create_id().to_string().into();
+        let delay = draw_delay(random, 1000);
+        replica.kill_during_call(method, params.clone(), |_| std::thread::sleep(delay))?;
+        let mut replica = self.open_store(kill_process(replica))?;
+        replica.switch_branch(branch)?;
+        replica.read_head_state()?;
+        replica.call(method, params)?;
+        replica.get_head()?;
+        Ok(replica)
+    }
+
+    /// Kills a process on `store`, or cuts its network, as soon as it has the files.
+    fn interrupt_transcripts(&mut self, store: StoreId) -> Result<Replica<'a>> {
+        let mut replica = self.open_store(store)?;
+        try_sync_files(&mut replica)?;
+        if self.random.random() {
+            self.network.set_state(LinkState::Refusing);
+        } else {
+            kill_process(replica);
+            // The copy keeps its text pending during later redactions and restores.
+            self.inject_store_fault(Step::CopyStore, store)?;
+            replica = self.open_store(store)?;
+        }
+        replica.read_head_state()?;
+        Ok(replica)
+    }
+
+    /// Kills or pauses a process that downloads for `store`, while a second one syncs it too.
+    fn interrupt_shared_download(&mut self, step: Step, store: StoreId) -> Result<Replica<'a>> {
+        let (mut first, mut second) = (self.open_store(store)?, self.open_store(store)?);
+        first.get_head()?;
+        second.get_head()?;
+        let until = ["files", "complete"].choose(&mut self.random);
+        let params = json!({"until": until, "timeout_ms": 3000});
+        let delays = [(); 2].map(|()| draw_delay(&mut self.random, MAX_SYNC_DELAY_US));
+        let mut result = Ok(Value::Null);
+        let mut sync_second = |pid, signal| {
+            std::thread::sleep(delays[0]);
+            result = second.call_with_interference("sync", json!({"timeout_ms": 3000}), |_| {
+                std::thread::sleep(delays[1]);
+                send_signal(pid, signal);
+            });
+        };
+        if step == Step::KillDownloader {
+            first.kill_during_call("sync", params, |pid| sync_second(pid, Signal::Kill))?;
+        } else {
+            let result = first.call_with_interference("sync", params, |pid| {
+                sync_second(pid, Signal::Stop);
+                send_signal(pid, Signal::Continue);
+            });
+            allow_error("unavailable", result)?;
+        }
+        kill_process(first);
+        allow_error("unavailable", result)?;
+        second.read_head_state()?;
+        Ok(second)
     }
 
     fn redact_secret(&mut self, replica: Replica<'a>) -> Result<Replica<'a>> {
@@ -377,6 +464,15 @@ fn try_sync(replica: &mut Replica, random: &mut StdRng) -> Result<bool> {
     let timeout =
         Duration::from_millis(SYNC_TIMEOUTS_MS[random.random_range(0..SYNC_TIMEOUTS_MS.len())]);
     Ok(allow_error("unavailable", replica.sync_thread(timeout))?.is_some())
+}
+
+fn try_sync_files(replica: &mut Replica) -> Result<()> {
+    let params = json!({"until": "files", "timeout_ms": 3000});
+    allow_error("unavailable", replica.call("sync", params)).map(drop)
+}
+
+fn draw_delay(random: &mut StdRng, max_delay_us: u64) -> Duration {
+    Duration::from_micros(random.random_range(0..max_delay_us))
 }
 
 /// Uploads from a series of new stores, so that only the cluster holds the acknowledged deltas.

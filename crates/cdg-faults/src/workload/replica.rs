@@ -14,6 +14,9 @@ use crate::history::{
     Access, Action, Call, Outcome, ProcessId, StoreId, get_string, list_elements,
 };
 
+/// The timeout of a read that fetches pending message text.
+const FETCH_TIMEOUT_MS: u64 = 300;
+
 pub(super) struct Replica<'a> {
     pub workload: &'a Workload<'a>,
     pub thread: &'a Thread,
@@ -85,11 +88,17 @@ impl<'a> Replica<'a> {
         self.record_result(start_us, method, params, result)
     }
 
-    /// Sends SIGKILL `delay` after the request. A response that was already written still counts.
-    pub fn kill_during_call(&mut self, method: &str, params: Value, delay: Duration) -> Result<()> {
+    /// Sends the request, runs `interfere` with the PID, and sends SIGKILL. A response that was
+    /// already written still counts.
+    pub fn kill_during_call(
+        &mut self,
+        method: &str,
+        params: Value,
+        interfere: impl FnOnce(u32),
+    ) -> Result<()> {
         let start_us = self.workload.recorder.create_timestamp();
         let request = self.process.send_request(method, params.clone())?;
-        std::thread::sleep(delay);
+        interfere(self.process.get_pid());
         send_signal(self.process.get_pid(), Signal::Kill);
         match self.process.wait_for_response(request) {
             Err(Error::RpcClosed { .. }) => {
@@ -143,16 +152,16 @@ impl<'a> Replica<'a> {
         for (path, _) in self.read_files(version)? {
             self.call("blame_file", json!({"path": path, "version": version}))?;
         }
-        for method in [
-            "list_messages",
-            "list_comments",
-            "list_conflicts",
-            "get_state_hash",
-        ] {
+        for method in ["list_comments", "list_conflicts"] {
             self.call(method, json!({"version": version}))?;
         }
         // Equal messages before and after the hash show that no redaction arrived in between.
-        self.call("list_messages", json!({"version": version}))?;
+        for method in ["list_messages", "get_state_hash", "list_messages"] {
+            let params = json!({"version": version, "timeout_ms": FETCH_TIMEOUT_MS});
+            if allow_error("unavailable", self.call(method, params))?.is_none() {
+                break;
+            }
+        }
         Ok(())
     }
 
