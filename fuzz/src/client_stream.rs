@@ -18,7 +18,7 @@ fn create_open_frame() -> ClientFrame {
 /// Returns the receipt of the blobs of `header`, under the default key.
 fn compute_receipt(header: &RunHeader) -> BlobReceipt {
     let (kind, ids) = (BlobKind::from_header(header), header.list_blobs().iter());
-    ids.map(|&id| BlobReceipt::compute(&[0; 32], "a", kind, id))
+    ids.map(|&id| BlobReceipt::compute(&[[0; 32]; 2], "a", kind, id))
         .collect()
 }
 

@@ -205,7 +205,7 @@ impl Config {
         replication.zones = zones.collect();
         replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
-        config.host.receipt_key = self.cluster_secret.derive_receipt_key();
+        config.host.receipt_keys = self.get_member_secrets().derive_receipt_keys();
         config.host.start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         for (size_mib, size_bytes) in [
             (self.limits.backlog_mib, &mut config.host.max_pending_bytes),

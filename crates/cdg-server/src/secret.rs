@@ -1,5 +1,6 @@
 //! The cluster secret, token secrets and the values derived from them.
 
+use cdg_protocol::wire::ReceiptKeys;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterId;
@@ -21,10 +22,6 @@ impl ClusterSecret {
     pub(crate) fn derive_format1_cluster_id(&self) -> ClusterId {
         let key = blake3::derive_key("cdg cluster id v1", &self.0);
         ClusterId(*key.first_chunk().expect("the key has 32 bytes"))
-    }
-
-    pub(crate) fn derive_receipt_key(&self) -> [u8; 32] {
-        blake3::derive_key("cdg blob receipt v1", &self.0)
     }
 }
 
@@ -59,13 +56,21 @@ impl MemberSecrets {
             .collect()
     }
 
-    /// Both keys are equal outside a rotation.
     pub(crate) fn derive_handshake_keys(&self) -> [[u8; 32]; 2] {
+        self.derive_keys("cdg peer handshake v1")
+    }
+
+    pub(crate) fn derive_receipt_keys(&self) -> ReceiptKeys {
+        self.derive_keys("cdg blob receipt v1")
+    }
+
+    /// Both keys are equal outside a rotation.
+    fn derive_keys(&self, context: &str) -> [[u8; 32]; 2] {
         [
             &self.secret,
             self.previous_secret.as_ref().unwrap_or(&self.secret),
         ]
-        .map(|secret| blake3::derive_key("cdg peer handshake v1", &secret.0))
+        .map(|secret| blake3::derive_key(context, &secret.0))
     }
 }
 

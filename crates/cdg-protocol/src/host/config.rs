@@ -1,10 +1,12 @@
 //! The host's limits and counters.
 
+use crate::wire::ReceiptKeys;
+
 #[derive(Clone)]
 pub struct HostConfig {
     pub shard_count: u32,
-    /// Authenticates blob receipts. It is secret, and equal on all nodes of a cluster.
-    pub receipt_key: [u8; 32],
+    /// The secret keys that authenticate blob receipts.
+    pub receipt_keys: ReceiptKeys,
     /// The Unix time at which the monotonic time of [`super::Host::handle_tick`] was 0.
     pub start_unix_ms: u64,
     /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
@@ -45,7 +47,7 @@ impl Default for HostConfig {
     fn default() -> Self {
         Self {
             shard_count: 256,
-            receipt_key: [0; 32],
+            receipt_keys: ReceiptKeys::default(),
             start_unix_ms: 0,
             max_pending_bytes: 128 << 20,
             thread_cache_bytes: 128 << 20,
@@ -70,7 +72,7 @@ impl HostConfig {
     pub fn new_tiny(shard_count: u32) -> Self {
         Self {
             shard_count,
-            receipt_key: [0; 32],
+            receipt_keys: ReceiptKeys::default(),
             start_unix_ms: 0,
             max_pending_bytes: 8 << 10,
             thread_cache_bytes: 2 << 10,

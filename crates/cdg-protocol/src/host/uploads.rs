@@ -406,7 +406,7 @@ impl Host {
             *record = record.to_restored(&context.identity.user);
         }
         let (key, project) = (
-            &context.config.receipt_key,
+            &context.config.receipt_keys,
             context.thread.name.get_project(),
         );
         let blobs = list_blobs(&upload.summary);
@@ -414,7 +414,8 @@ impl Host {
             .iter()
             .map(|&(kind, id)| BlobReceipt::compute(key, project, kind, id));
         let candidate = Candidate {
-            has_blob_receipt: blobs.is_empty() || proofs.blob_receipt == receipts.collect(),
+            has_blob_receipt: blobs.is_empty()
+                || proofs.blob_receipt.has_equal_code(receipts.collect()),
             item,
             former_uploaders,
             ..Candidate::new(upload)

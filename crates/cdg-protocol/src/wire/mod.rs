@@ -31,7 +31,7 @@ pub use download::{
     Delegation, Delivery, DownloadPosition, ItemContent, ItemHeader, PartialItem, Stream,
 };
 pub use framing::get_frame_bytes;
-pub use receipt::{BlobKind, BlobReceipt};
+pub use receipt::{BlobKind, BlobReceipt, ReceiptKeys};
 pub use request::{Request, Response, ThreadSummary};
 pub use server_frame::{ClientDecoder, FailoverHint, ServerEncoder, ServerFrame, SessionInfo};
 pub use upload::{ContentHash, Upload, ValidUpload, compute_content_hash};

@@ -349,7 +349,7 @@ impl Host {
             shard,
             shard_count: self.config.shard_count,
             project,
-            receipt_key: self.config.receipt_key,
+            receipt_keys: self.config.receipt_keys,
             timeline: cluster.timeline,
         });
         let run = move |reader: &mut dyn ShardReader| {

@@ -25,6 +25,7 @@ use crate::wire::blobs::{
 };
 use crate::wire::{
     BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult, MAX_PIECE_BYTES,
+    ReceiptKeys,
 };
 
 pub const UNFINISHED_BOUNDS: (&[u8], &[u8]) = (b"A", b"B");
@@ -57,7 +58,7 @@ pub struct BlobScope {
     pub shard: ShardId,
     pub shard_count: u32,
     pub project: Arc<str>,
-    pub receipt_key: [u8; 32],
+    pub receipt_keys: ReceiptKeys,
     pub timeline: u64,
 }
 
@@ -99,7 +100,7 @@ impl BlobScope {
     }
 
     fn compute_receipt(&self, kind: BlobKind, id: BlobId) -> BlobReceipt {
-        BlobReceipt::compute(&self.receipt_key, &self.project, kind, id)
+        BlobReceipt::compute(&self.receipt_keys, &self.project, kind, id)
     }
 }
 
@@ -305,7 +306,9 @@ impl BlobStorage<'_> {
         let receipts = files
             .iter()
             .map(|&file| self.scope.compute_receipt(BlobKind::File, file));
-        if !record.is_final() || !(files.is_empty() || files_receipt == receipts.collect()) {
+        if !record.is_final()
+            || !(files.is_empty() || files_receipt.has_equal_code(receipts.collect()))
+        {
             return Ok(MISSING);
         }
         self.batch.put(
