@@ -143,11 +143,14 @@ fn copy_generation(
     }
     // A blob that is erased after the logs were copied lacks the deltas that replace its text. So
     // the logs are compared again, until a pass finds no erased blob that the one before it did not.
+    let mut unchanged_page_count = usize::MAX;
     loop {
         writer.copy_shards(shard_count)?;
+        unchanged_page_count = unchanged_page_count.min(writer.report.unchanged_page_count);
         if mem::replace(&mut erased_blob_count, count_erased_blobs(&writer.shards))
             == erased_blob_count
         {
+            writer.report.unchanged_page_count = unchanged_page_count;
             writer.report.page_count = writer.shards.iter().map(Vec::len).sum();
             return Ok((writer.shards, writer.report));
         }
