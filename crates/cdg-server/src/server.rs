@@ -84,6 +84,7 @@ pub fn run_server(
         create_viewer_command,
     )?);
     let http_context = Arc::new(HttpContext {
+        authenticator: authenticator.clone(),
         inbox: inbox.clone(),
         counters: counters.clone(),
         threads: threads.clone(),

@@ -17,6 +17,13 @@ pub fn fetch_http(address: &str, path: &str) -> Result<HttpResponse> {
     send_get_request(open_socket(address)?, path)
 }
 
+/// Sends `GET path` with a bearer token to `address` without TLS.
+pub fn fetch_http_with_token(address: &str, path: &str, token: &str) -> Result<HttpResponse> {
+    let request =
+        format!("GET {path} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n");
+    exchange_request(open_socket(address)?, &request)
+}
+
 pub fn send_get_request(stream: impl Read + Write, path: &str) -> Result<HttpResponse> {
     exchange_request(
         stream,

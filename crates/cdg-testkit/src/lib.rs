@@ -17,7 +17,7 @@ mod wait;
 pub use cluster::{Cluster, ClusterDescription, ClusterOptions, NodeDescription};
 pub use endpoint::Endpoint;
 pub use error::{Error, Result};
-pub use http::{HttpResponse, fetch_http, post_json, send_get_request};
+pub use http::{HttpResponse, fetch_http, fetch_http_with_token, post_json, send_get_request};
 pub use ports::{PortRange, reserve_ports};
 pub use process::{
     Signal, is_process_running, run_command, run_json_command, send_signal, spawn_server,

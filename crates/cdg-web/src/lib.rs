@@ -15,7 +15,7 @@ pub use error::WebError;
 pub use link::Link;
 pub use query::Query;
 pub use response::JsonResponse;
-pub use router::{IndexSearch, ThreadFilter, ThreadSource, create_router};
+pub use router::{IndexSearch, ThreadFilter, ThreadSource, create_router, get_bearer_token};
 pub use view::{Connection, ImportTracer, ThreadView};
 
 /// The address on which `cdg web` listens by default.

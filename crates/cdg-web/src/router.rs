@@ -24,6 +24,11 @@ const THREAD_PAGE_SIZE: usize = 200;
 /// Each request occupies a blocking thread. Requests beyond this number are refused.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
 
+pub fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let value = headers.get(AUTHORIZATION)?.to_str().ok()?;
+    value.strip_prefix("Bearer ")
+}
+
 /// The threads that a viewer serves. Methods may block. `token` is the request's bearer token.
 pub trait ThreadSource: Send + Sync + 'static {
     /// Checks `token`, and returns its user.
@@ -186,10 +191,7 @@ async fn run_blocking(
     };
     let task = tokio::task::spawn_blocking(move || {
         let _slot = slot;
-        let token = headers
-            .get(AUTHORIZATION)
-            .and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-        handle(&viewer, token)
+        handle(&viewer, get_bearer_token(&headers))
     });
     task.await
         .unwrap_or_else(|error| Err(WebError::new(ErrorKind::Unavailable, error)))

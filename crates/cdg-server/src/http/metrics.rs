@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use cdg_node::{ClusterStatus, LatencyHistogram, NodeMetrics};
+use cdg_protocol::{ALL_PROJECTS, AccessRole};
 use cdg_replication::{Conditions, MemberState};
 
 use super::{HttpContext, HttpResult};
@@ -15,12 +17,25 @@ use crate::counters::Counters;
 /// A name without the `cdg_` prefix, the help text, and the value.
 type Sample = (&'static str, &'static str, u64);
 
+/// Returns whether the token in `headers` can read every project, and so knows all uploaders anyway.
+async fn may_read_user_names(context: &HttpContext, headers: &HeaderMap) -> bool {
+    let Some(token) = cdg_web::get_bearer_token(headers) else {
+        return false;
+    };
+    let grant = context.authenticator.authenticate(token).await;
+    grant.is_ok_and(|grant| grant.identity.has_role(ALL_PROJECTS, AccessRole::Read))
+}
+
 pub(super) async fn export_metrics(
     State(context): State<Arc<HttpContext>>,
+    headers: HeaderMap,
 ) -> HttpResult<impl IntoResponse> {
-    let (metrics, status) = context
+    let (mut metrics, status) = context
         .query_node(|node| (node.get_metrics(), node.get_status()))
         .await?;
+    if !may_read_user_names(&context, &headers).await {
+        metrics.top_uploaders.clear();
+    }
     let queued_event_count = context.inbox.get_client_event_count();
     let text = [
         format_samples("counter", list_client_counters(&metrics, &context.counters)),

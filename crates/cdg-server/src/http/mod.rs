@@ -1,5 +1,5 @@
 //! The HTTP listener: the web viewer and `/sync`, which check tokens, and health, readiness and metrics,
-//! which hold no content and need no token.
+//! which hold no content. They need a token only to show user names.
 
 mod metrics;
 
@@ -18,6 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
+use crate::authenticator::Authenticator;
 use crate::client::{ClientContext, upgrade_connection};
 use crate::counters::Counters;
 use crate::inbox::Inbox;
@@ -29,6 +30,7 @@ const MAX_REQUEST_HEAD_BYTES: usize = 256 * 1024;
 const NODE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct HttpContext {
+    pub authenticator: Arc<Authenticator>,
     pub inbox: Arc<Inbox>,
     pub counters: Arc<Counters>,
     pub threads: Arc<ClusterThreads>,

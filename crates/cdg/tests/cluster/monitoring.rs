@@ -2,7 +2,9 @@
 
 use std::process::Command;
 
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, fetch_http, run_command, wait_until};
+use cdg_testkit::{
+    Cluster, DEFAULT_TIMEOUT, fetch_http, fetch_http_with_token, run_command, wait_until,
+};
 use serde_json::Value;
 
 use crate::support::{
@@ -37,7 +39,24 @@ fn metrics_follow_uploads_refusals_and_leader_changes() {
 
     upload_message(&cluster.get_endpoint(), THREAD, "text");
     assert_eq!(sum_metric(&cluster, "cdg_uploaded_deltas_total"), 1);
-    assert!(sum_metric(&cluster, r#"cdg_top_uploader_bytes{user="admin"}"#) > 0);
+    let uploader_metric = r#"cdg_top_uploader_bytes{user="admin"}"#;
+    let shows_uploader = |token: &str| {
+        (0..cluster.get_node_count()).any(|index| {
+            let address = &cluster.get_node(index).http_address;
+            let body = fetch_http_with_token(address, "/metrics", token)
+                .unwrap()
+                .body;
+            (body
+                .lines()
+                .filter_map(|line| line.strip_prefix(uploader_metric)))
+            .any(|value| value.trim() != "0")
+        })
+    };
+    assert!(shows_uploader(&cluster.get_endpoint().token));
+    assert_eq!(sum_metric(&cluster, uploader_metric), 0);
+    let arguments = "token create --user ann --role project=admin --timeout 100s";
+    let project_token = run_command(&mut create_command(&cluster.get_endpoint(), arguments));
+    assert!(!shows_uploader(project_token.unwrap().trim()));
     assert!(sum_metric(&cluster, "cdg_acknowledgement_latency_seconds_count") >= 1);
     Client::start(&cluster.get_endpoint().with_token("wrong"), THREAD)
         .expect_sync_error("unauthorized");
