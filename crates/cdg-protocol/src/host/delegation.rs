@@ -38,7 +38,7 @@ const MAX_HOLD_MS: u64 = 5000;
 #[derive(Default)]
 pub(super) struct TranscriptHold {
     pub is_active: bool,
-    busy_ms: Range<u64>,
+    busy_ms: Option<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -196,12 +196,11 @@ impl Host {
             && (lagging_count > session_count / BUSY_SESSION_DIVISOR
                 || thread.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR)
         {
-            if !hold.busy_ms.contains(&now_ms) {
-                hold.busy_ms.start = now_ms;
-            }
-            hold.busy_ms.end = now_ms + HOLD_RELEASE_DELAY_MS;
+            hold.busy_ms.get_or_insert(now_ms..now_ms).end = now_ms + HOLD_RELEASE_DELAY_MS;
         }
-        let is_active = now_ms < hold.busy_ms.end.min(hold.busy_ms.start + MAX_HOLD_MS);
+        hold.busy_ms.take_if(|busy_ms| busy_ms.end <= now_ms);
+        let is_active =
+            (hold.busy_ms.as_ref()).is_some_and(|busy_ms| now_ms < busy_ms.start + MAX_HOLD_MS);
         let was_active = std::mem::replace(&mut hold.is_active, is_active);
         if is_active {
             self.balancer.threads.insert(id);
