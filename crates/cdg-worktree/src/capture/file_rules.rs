@@ -5,7 +5,9 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::io::{Error, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,10 @@ use crate::layout::LockKind;
 
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
+const PREEXISTING_FILES_KEY: &str = "preexisting_files";
+
+/// The inode number and the creation time, which a rename keeps.
+type FileIdentity = (u64, SystemTime);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FileRules {
@@ -165,7 +171,45 @@ impl Capture {
                 paths.insert(path);
             }
         }
+        let files = Vec::from_iter(paths.iter().filter_map(|path| self.identify_file(path)));
+        self.database.set_value(PREEXISTING_FILES_KEY, &files)?;
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
+    }
+
+    fn identify_file(&self, path: &str) -> Option<FileIdentity> {
+        let metadata = self.layout.get_root().join(path).symlink_metadata().ok()?;
+        Some((metadata.ino(), metadata.created().ok()?))
+    }
+
+    fn list_preexisting_files(&self) -> Result<BTreeSet<FileIdentity>> {
+        Ok(self
+            .database
+            .get_value(PREEXISTING_FILES_KEY)?
+            .unwrap_or_default())
+    }
+
+    /// Notes those of `created_paths` that a file which predates the thread has moved to. Returns
+    /// whether there are any.
+    pub(super) fn follow_preexisting_files(&self, mut created_paths: Vec<&String>) -> Result<bool> {
+        if created_paths.is_empty() {
+            return Ok(false);
+        }
+        let files = self.list_preexisting_files()?;
+        created_paths.retain(|path| {
+            !files.is_empty()
+                && self
+                    .identify_file(path)
+                    .is_some_and(|file| files.contains(&file))
+        });
+        if created_paths.is_empty() {
+            return Ok(false);
+        }
+        let mut paths = self.list_preexisting_paths()?;
+        paths.extend(created_paths.into_iter().cloned());
+        // Git may have added a new path already.
+        self.invalidate_rules()?;
+        self.database.set_value(PREEXISTING_PATHS_KEY, &paths)?;
+        Ok(true)
     }
 
     /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
@@ -186,12 +230,16 @@ impl Capture {
         paths: impl IntoIterator<Item = &'a String>,
     ) -> Result<()> {
         let mut preexisting_paths = self.list_preexisting_paths()?;
-        for path in paths
-            .into_iter()
-            .filter(|path| preexisting_paths.remove(*path))
-        {
-            index.get_directory(split_path(path).0)?.fingerprint = Default::default();
+        let mut files = self.list_preexisting_files()?;
+        for path in paths {
+            if let Some(file) = self.identify_file(path) {
+                files.remove(&file);
+            }
+            if preexisting_paths.remove(path) {
+                index.get_directory(split_path(path).0)?.fingerprint = Default::default();
+            }
         }
+        self.database.set_value(PREEXISTING_FILES_KEY, &files)?;
         self.database
             .set_value(PREEXISTING_PATHS_KEY, &preexisting_paths)
     }

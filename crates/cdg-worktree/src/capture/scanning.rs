@@ -22,6 +22,7 @@ use crate::git::{Conversion, GitState, RemovalTimes, Repository};
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
+const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
@@ -56,6 +57,8 @@ pub struct DiskState {
     /// `None` in a new database.
     pub(super) old_git: Option<GitState>,
     pub(super) new_git: GitState,
+    /// The files that have been unsettled since git ran, and the repository before that.
+    unsettled_git: (BTreeSet<String>, GitState),
 }
 
 impl DiskState {
@@ -192,6 +195,13 @@ impl Capture {
                 &self.database.read_directories(&scope)?,
                 &exclusions,
             )?;
+            let creations = scan
+                .changes
+                .iter()
+                .filter(|change| change.old_entry.is_none() && change.file.is_some());
+            if self.follow_preexisting_files(creations.map(|change| &change.path).collect())? {
+                continue;
+            }
             if scan
                 .changes
                 .iter()
@@ -354,8 +364,47 @@ impl Capture {
         let Some(repository) = self.get_checkout() else {
             return Ok(None);
         };
-        let extracted =
+        let (mut paths, earlier_git): (BTreeSet<String>, GitState) = self
+            .database
+            .get_value(UNSETTLED_GIT_KEY)?
+            .unwrap_or_default();
+        let mut settled = DiskState {
+            changes: state
+                .changes
+                .extract_if(.., |change| paths.remove(&change.path))
+                .collect(),
+            old_git: Some(earlier_git.clone()),
+            new_git: state.new_git.clone(),
+            ..DiskState::default()
+        };
+        paths.retain(|path| !state.is_complete || state.unsettled_paths.contains(path));
+        state.unsettled_git = match &state.old_git {
+            Some(old) if paths.is_empty() && *old != state.new_git => {
+                (state.unsettled_paths.clone(), old.clone())
+            }
+            _ => (paths, earlier_git),
+        };
+        let mut extracted =
             extract_git_change(repository, state, self.was_cleaned(repository, state)?)?;
+        if !settled.changes.is_empty()
+            && let Some((mut earlier, mut files)) =
+                extract_git_change(repository, &mut settled, false)?
+        {
+            // An earlier entry has the change of branch.
+            earlier.left_git_branch = None;
+            if let Some((mut later, mut later_files)) = extracted {
+                earlier.left_git_branch = later.left_git_branch;
+                earlier.matches_commit &= later.matches_commit;
+                earlier.has_reset |= later.has_reset;
+                earlier.edited_paths.append(&mut later.edited_paths);
+                files.append(&mut later_files);
+            }
+            extracted = Some((earlier, files));
+        }
+        state.changes.append(&mut settled.changes);
+        state
+            .changes
+            .sort_by(|left, right| left.path.cmp(&right.path));
         for file in extracted.iter().flat_map(|(_, files)| files) {
             state.old_blobs.remove(&file.path);
         }
@@ -400,6 +449,8 @@ impl Capture {
         }
         self.database
             .set_value(REQUESTED_PATHS_KEY, &state.unsettled_paths)?;
+        self.database
+            .set_value(UNSETTLED_GIT_KEY, &state.unsettled_git)?;
         if state.is_exhaustive {
             self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
         }

@@ -5,20 +5,24 @@
 
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
+use cdg_client::Document;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use cdg_delta::Operation;
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::renames::match_renames;
-use super::{Recorder, find_first_import, read_content};
+use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
+use crate::layout::STATE_DIRECTORY_NAME;
 use crate::lineage::{is_intermediate, is_unrelated, measure_distance};
 
 const CHECKPOINT_KEY: &str = "checkpoint";
@@ -33,25 +37,76 @@ const MAX_CANDIDATE_COUNT: usize = 200;
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
     identity: Identity,
+    /// A fork's state is in its repository, so only this shows that its files were restored.
+    pointer_identity: Option<DirectoryIdentity>,
     branch: String,
     version: Frontier,
     has_index: bool,
 }
 
-/// The inode number and the creation time of the directories of the database and of the store.
-type Identity = Vec<(u64, Option<SystemTime>)>;
+/// The inode number and the creation time.
+type DirectoryIdentity = (u64, Option<SystemTime>);
+/// Identifies the directories of the database and of the store.
+type Identity = Vec<DirectoryIdentity>;
+
+fn identify_directory(path: PathBuf) -> Result<DirectoryIdentity> {
+    let metadata = path.metadata().add_context("inspect", &path)?;
+    Ok((metadata.ino(), metadata.created().ok()))
+}
+
+/// Returns the fork marker of `branch` in `head`, or else the thread's first import.
+pub fn find_start_version(
+    document: &mut Document,
+    branch: &str,
+    head: &Frontier,
+) -> Result<Frontier> {
+    for delta in document.list_history(head, HistoryFilter::ForksAndMerges)? {
+        let header = document.get_run_structure(delta)?;
+        if header.operation == Operation::Fork && *header.branch == *branch {
+            return Ok(delta.into());
+        }
+    }
+    Ok(find_first_import(document, head)?
+        .into_iter()
+        .map(|(delta, _)| delta)
+        .collect())
+}
 
 impl Recorder<'_> {
     fn read_identity(&self) -> Result<Identity> {
         let layout = self.capture.get_layout();
-        let read_one = |path: std::path::PathBuf| {
-            let metadata = path.metadata().add_context("inspect", &path)?;
-            Ok((metadata.ino(), metadata.created().ok()))
-        };
         [layout.get_thread_directory(), layout.get_store_directory()]
             .into_iter()
-            .map(read_one)
+            .map(identify_directory)
             .collect()
+    }
+
+    fn read_pointer_identity(&self) -> Option<DirectoryIdentity> {
+        identify_directory(
+            self.capture
+                .get_layout()
+                .get_root()
+                .join(STATE_DIRECTORY_NAME),
+        )
+        .ok()
+    }
+
+    /// Resets the base of a fork that has been restored without its state. Returns whether it has.
+    fn reset_restored_fork(&mut self, checkpoint: Option<&Checkpoint>) -> Result<bool> {
+        let identities = checkpoint
+            .and_then(|checkpoint| checkpoint.pointer_identity)
+            .zip(self.read_pointer_identity());
+        if identities.is_none_or(|(old, new)| old == new) {
+            return Ok(false);
+        }
+        self.drain_spool(Timeouts::NONE)?;
+        let (head, branch) = (
+            self.replica.get_head()?,
+            self.replica.get_branch().to_owned(),
+        );
+        self.state.base = find_start_version(self.replica.get_document(), &branch, &head)?;
+        self.state.path_bases.clear();
+        Ok(true)
     }
 
     /// Notes that the file index describes the store's present state, or that it has been dropped.
@@ -59,6 +114,7 @@ impl Recorder<'_> {
         self.replica.get_store().flush()?;
         let checkpoint = Checkpoint {
             identity: self.read_identity()?,
+            pointer_identity: self.read_pointer_identity(),
             branch: self.replica.get_branch().to_owned(),
             version: self.state.base.clone(),
             has_index,
@@ -91,7 +147,10 @@ impl Recorder<'_> {
         let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
         if self.state.branches.current.is_none() {
             self.restore_branch(checkpoint.as_ref())?;
-        } else if !is_copy && checkpoint.is_some_and(|checkpoint| checkpoint.has_index) {
+        } else if !is_copy
+            && !self.reset_restored_fork(checkpoint.as_ref())?
+            && checkpoint.is_some_and(|checkpoint| checkpoint.has_index)
+        {
             return Ok(());
         }
         if is_copy {
@@ -240,6 +299,15 @@ impl Recorder<'_> {
                 _ if moves.iter().any(|paths| paths.contains(&path)) => None,
                 Some(content) if self.state.unverified_paths.contains(path) => {
                     self.find_closest_version(path, content)?
+                }
+                // The thread may already have this removal or move.
+                None if self.state.unverified_paths.contains(path) => {
+                    let head = self.replica.get_head()?;
+                    self.replica
+                        .get_document()
+                        .find_file(&head, path)?
+                        .is_none()
+                        .then_some(head)
                 }
                 Some(content) if !older_bases.is_empty() => {
                     self.find_stale_base(path, content, older_bases)?

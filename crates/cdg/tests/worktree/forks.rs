@@ -252,3 +252,23 @@ fn a_line_inserted_among_concurrently_replaced_lines_stays_whole() {
         );
     }
 }
+
+#[test]
+fn a_fork_that_is_restored_from_a_backup_reverts_no_edit() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("old", "renamed\n");
+    let fork = checkout.create_fork("fork");
+    fork.write_file("notes", "first\n");
+    fork.rename_file("old", "moved");
+    fork.run_cdg("status");
+    checkout.run_shell("cp -a ../fork ../backup");
+    fork.start_agent("claude")
+        .run_shell("t1", "echo later | tee -a notes tax.py new");
+    checkout.run_shell("rm -r ../fork; mv ../backup ../fork");
+    fork.write_file("notes", "zero\nfirst\n");
+    checkout.run_cdg("merge fork");
+    assert_eq!(
+        checkout.run_shell("cat moved notes new; tail -n1 tax.py"),
+        "renamed\nzero\nfirst\nlater\nlater\nlater\n"
+    );
+}

@@ -477,3 +477,18 @@ fn a_rename_does_not_hide_that_git_restored_the_file() {
         assert_eq!(checkouts.each_ref().map(read_files), expected);
     }
 }
+
+#[test]
+fn a_file_that_is_open_at_the_first_scan_after_git_wrote_it_stays_gits() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_git("merge -q origin/topic");
+    let file = std::fs::File::create(checkouts[1].root.join("notes.txt")).unwrap();
+    checkouts[1].run_cdg("status");
+    checkouts[1].write_file("notes.txt", "first\ntopic\nlater\n");
+    drop(file);
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
+    assert_eq!(checkouts[1].get_blame("notes.txt:2:1")["author"], "git");
+    checkouts[1].assert_unexplained("notes.txt:3:1");
+}

@@ -279,3 +279,16 @@ fn an_edit_that_cannot_be_told_from_redacted_text_stays_on_disk_with_a_warning()
         format!("KEY = {}\nPIN = ******\n", "*".repeat(SECRET.len()))
     );
 }
+
+#[test]
+fn a_file_that_predates_the_thread_stays_out_after_a_move_until_git_adds_it() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("keys/server", SECRET);
+    checkout.write_file("draft", "text\n");
+    checkout.init_thread();
+    checkout.run_shell("mv keys old_keys; mv draft notes; git add notes");
+    assert_eq!(checkout.run_cdg("show HEAD:notes"), "text\n");
+    checkout.rename_file("notes", "moved");
+    assert_eq!(checkout.run_cdg("show HEAD:moved"), "text\n");
+    assert_not_stored(&checkout, SECRET);
+}

@@ -1,0 +1,35 @@
+# Checking working directories against a ledger
+
+**Problem.** Working directories infer what git and agents did from the disk. Their tests covered one command at a time, and a
+first random test only inserted lines, without kills, watchers, filters or renames.
+
+**Method.** `random_workflows` drives three or four real checkouts for 40 steps. Each line is unique, so the ledger needs no model
+of git or of merging: it accepts whatever git writes, and checks only what cdg changes afterwards. A full model was not tried.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| Garbled lines in 15 of the first 33 seeds | `mv a b; echo x > a` was recorded as a copy and a rewrite, so concurrent edits landed inside the new text | A file with unrelated content can be either end of a move |
+| Doubled lines after that change | The new file lacked a recent remote change, and so looked like a stale buffer | Moves are found before bases are selected |
+| A removal reached other checkouts | `git clean` was recognized only if it removed every untracked file | A running call's command counts, and so does a git directory that is older than the access time |
+| A restore reached other checkouts | A commit before it, or a rename after it, hid it | Compare content, not paths |
+| Doubled lines in 9 of 245 seeds | A checkout and its copy both record the pending edits. Duplicates were deleted only between the local and all received changes, and only if the whole region was equal. | Merge received tips one at a time, also when a guest leaves; delete equal first insertions |
+| A person's line led to a shell call | The call's hook had not scanned the file | Such a call causes only text that it states |
+| A line lost its prompt in an autostash conflict | The conflict was not recognized as git's, and it reordered two lines | Ask git for unmerged paths; accept short moves within the file |
+
+**Wrong guesses.** Two lost links looked like a race with an open file, and were deterministic. The first rule for equal insertions
+would also have merged equal replacements of two adjacent lines, which loses one. It now does nothing if both sides delete there.
+
+**What the ledger exempts.** It scans after a rename, around the deletion of a line, and before a person's `git clean`, because the
+disk alone does not hold the evidence. It accepts two copies of a line from a copied checkout inside a reported conflict. It makes no
+edit within a line, since two of those give a mixed line and a conflict by design.
+
+**Planted bugs,** with 10 seeds each:
+
+| Bug | Failing seeds | Report |
+| --- | --- | --- |
+| Stale buffers are not recognized | 1 | Lost |
+| A reused path is no move | 5 | Doubled, deletion lost |
+| A file is recorded while it is open | 4 | Doubled |
+| A call that writes a filtered file is not withheld | 2 | Leaked |
+| The first candidate call always wins | 9 | Wrong prompt |
+| A guest records git's changes in the shared branch | 0 | Probably because other checkouts still leave a branch at a foreign git record |
