@@ -30,3 +30,11 @@ pages uncompressed. It still keeps them compressed in memory until it gets the f
 The price is that a read gathers its ranges from pages. Opening the `typing` deep thread 2M deltas back takes 35 ms of CPU time from
 snapshots in memory, of which gathering has 19% and LZ4 15%. The `mixed` one takes 73 ms, about a quarter of it to decode the chunks of
 small files, which have no snapshots.
+
+## A live replica
+
+One writer's 5M saves in one file raised a document with an in-memory source from 39 to 56 MiB. Fifty writers that take turns after every
+save reached 422 MiB after 1M saves, because each save adds a segment, a label, a record and a stretch. That is not solved.
+
+The same test found a cliff. Stretches stay in memory after a spill, so once they alone exceeded the file's share, every read spilled
+again, and progress stopped at 2.25M saves. The share now counts only growth since the last spill.

@@ -150,6 +150,7 @@ impl<S: Source> Document<S> {
         {
             (cached.weave, cached.replay_cost) = (weave, 0);
         }
+        cached.loaded_bytes = cached.weave.get_memory_bytes();
         Ok(())
     }
 

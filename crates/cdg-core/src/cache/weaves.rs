@@ -36,6 +36,8 @@ pub(crate) struct CachedWeave {
     pub replay_cost: u64,
     /// The decoded size of the runs that were added since the weave was loaded or spilled.
     pub unspilled_bytes: usize,
+    /// The weave's size at that time, which another spill would not free.
+    pub loaded_bytes: usize,
 }
 
 impl CachedWeave {
@@ -199,6 +201,7 @@ impl<S: Source> Document<S> {
             file,
             base,
             has_unknown_deltas: !weave.is_within_graph(&self.index.graph),
+            loaded_bytes: weave.get_memory_bytes(),
             weave,
             offsets: OffsetCache::default(),
             deferral_count: 0,
@@ -237,7 +240,7 @@ impl<S: Source> Document<S> {
     pub(super) fn cache_weaves(&mut self, weaves: impl IntoIterator<Item = Box<CachedWeave>>) {
         let options = self.options;
         for mut cached in weaves {
-            if cached.get_memory_bytes() > options.get_replay_budget() / 2
+            if cached.get_memory_bytes() > cached.loaded_bytes + options.get_replay_budget() / 2
                 && self.spill_weave(&mut cached).is_err()
             {
                 continue;
