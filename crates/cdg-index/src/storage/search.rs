@@ -21,6 +21,7 @@ use crate::{
 const MAX_MESSAGE_COUNT: usize = 1024;
 const MAX_EXCERPT_BYTES: usize = 400;
 const MAX_EXAMINED_FILE_COUNT: usize = 128;
+const MAX_RARE_LINE_FILE_COUNT: u64 = 4096;
 const MAX_FILE_COUNT: usize = 32;
 const MAX_VERSION_COUNT: usize = 4;
 const MAX_LINE_COUNT: usize = 200_000;
@@ -78,7 +79,13 @@ fn list_conditions(kind: &str, filter: &Filter) -> Vec<Condition> {
     ] {
         conditions.extend(value.iter().map(|value| match_key(key, value)));
     }
-    if !prefix.is_empty() {
+    if let Some((project, "")) = prefix.split_once('/') {
+        // A range would read one key for each thread. A thread without a `/` is its own project.
+        conditions.push(Box::new(BooleanQuery::new(vec![
+            (Occur::Must, match_key(Key::Project, project)),
+            (Occur::MustNot, match_key(Key::Thread, project)),
+        ])));
+    } else if !prefix.is_empty() {
         let last_name = format!("{prefix}{}", char::MAX);
         conditions.push(match_range(
             Key::Thread.create_term(prefix),
@@ -157,25 +164,11 @@ impl Storage {
                 fingerprints,
                 until_ms,
             } => {
-                let content: Condition = Box::new(ConstScoreQuery::new(
-                    match_key(Key::ContentHash, content_hash),
-                    1e4,
-                ));
-                let lines = fingerprints
-                    .iter()
-                    .map(|fingerprint| match_key(Key::Fingerprint, fingerprint));
-                let similarity = BooleanQuery::new(vec![
-                    (Occur::Must, match_any(lines.chain([content]))),
-                    (
-                        Occur::Should,
-                        Box::new(ConstScoreQuery::new(match_key(Key::FilePath, path), 1e3)),
-                    ),
-                ]);
-                answer.files = search.list_best_files(vec![
-                    Box::new(similarity),
-                    match_key(Key::Project, project),
-                    match_times(START_TIME, 0, *until_ms),
-                ])?;
+                let similarity = search.match_similar_files(path, *content_hash, fingerprints)?;
+                answer.files = search.list_best_files(
+                    vec![similarity, match_key(Key::Project, project)],
+                    *until_ms,
+                )?;
             }
         }
         Ok(answer)
@@ -243,11 +236,57 @@ impl Search<'_> {
             .collect()
     }
 
-    fn list_best_files(&self, conditions: Vec<Condition>) -> Result<Vec<FileRecord>> {
+    /// Common lines only rank the matches, unless the file has no others.
+    fn match_similar_files(
+        &self,
+        path: &str,
+        content_hash: u64,
+        fingerprints: &[u64],
+    ) -> Result<Condition> {
+        let match_lines =
+            |lines: &[u64]| match_any(lines.iter().map(|line| match_key(Key::Fingerprint, line)));
+        let mut rare_lines = Vec::new();
+        for &line in fingerprints {
+            let file_count = self
+                .searcher
+                .doc_freq(&Key::Fingerprint.create_term(line))?;
+            rare_lines.extend(
+                (1..=MAX_RARE_LINE_FILE_COUNT)
+                    .contains(&file_count)
+                    .then_some(line),
+            );
+        }
+        let lines = match rare_lines.is_empty() {
+            true => Box::new(BooleanQuery::intersection(vec![
+                match_key(Key::FilePath, path),
+                match_lines(fingerprints),
+            ])),
+            false => match_lines(&rare_lines),
+        };
+        let content = ConstScoreQuery::new(match_key(Key::ContentHash, content_hash), 1e5);
+        Ok(Box::new(BooleanQuery::new(vec![
+            (Occur::Must, match_any([lines, Box::new(content)])),
+            (Occur::Should, match_lines(fingerprints)),
+            (
+                Occur::Should,
+                Box::new(ConstScoreQuery::new(match_key(Key::FilePath, path), 1e4)),
+            ),
+        ])))
+    }
+
+    fn list_best_files(
+        &self,
+        conditions: Vec<Condition>,
+        until_ms: u64,
+    ) -> Result<Vec<FileRecord>> {
         let (mut files, mut version_counts, mut line_count) = (Vec::new(), FxHashMap::default(), 0);
         for (_, address) in self.collect_matches(
             conditions,
-            TopDocs::with_limit(MAX_EXAMINED_FILE_COUNT).order_by_score(),
+            FilterCollector::new(
+                "start_time".into(),
+                move |time_ms: u64| time_ms <= until_ms,
+                TopDocs::with_limit(MAX_EXAMINED_FILE_COUNT).order_by_score(),
+            ),
         )? {
             let file: FileRecord = read_record(&self.searcher, address)?;
             let version_count = version_counts
