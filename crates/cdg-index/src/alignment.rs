@@ -14,7 +14,7 @@ use imara_diff::{Algorithm, Diff, InternedInput};
 use rustc_hash::FxHashSet;
 
 use crate::record::{LineRecord, compute_fingerprint, hash_content};
-use crate::{Cause, FileRecord, Query};
+use crate::{Cause, FileRecord, IMPORT_AUTHOR, Query};
 
 const MAX_QUERY_LINE_COUNT: usize = 64;
 /// Consecutive equal lines with less weight than this can be a coincidence.
@@ -323,6 +323,12 @@ impl Alignment<'_> {
             )
         });
         links.dedup_by_key(|link| (link.cause.thread.clone(), link.cause.message));
+        if links
+            .iter()
+            .any(|link| *link.cause.author == *IMPORT_AUTHOR)
+        {
+            links.clear();
+        }
         links
     }
 }

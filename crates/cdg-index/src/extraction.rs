@@ -340,7 +340,10 @@ impl Extractor<'_> {
         cause_indexes: &mut FxHashMap<Cause, usize>,
     ) -> Result<Option<Insertion>> {
         let (origin, delta) = (&span.origin, span.origin.character.delta);
-        if *origin.author == *IMPORT_AUTHOR {
+        // Imported text that the thread has moved is kept, so that no rival is credited with it.
+        if *origin.author == *IMPORT_AUTHOR
+            && *self.document.get_run_structure(own_delta)?.author == *IMPORT_AUTHOR
+        {
             return Ok(None);
         }
         // Only the delta that names an origin in another thread has a known time and uploader.

@@ -50,7 +50,7 @@ pub struct FileRecord {
     pub path: Arc<str>,
     pub version: Vec<DeltaId>,
     pub(crate) content_hash: u64,
-    /// The lines with text that did not come from git, and their neighbors, in ascending order.
+    /// The lines with text that the thread wrote or moved, and their neighbors, in ascending order.
     pub(crate) lines: Vec<LineRecord>,
     pub(crate) causes: Vec<Cause>,
 }
@@ -73,7 +73,7 @@ pub(crate) struct Segment {
     pub length: usize,
     /// The number of characters other than whitespace.
     pub weight: usize,
-    /// `None` for text that came from git.
+    /// `None` for text that git wrote.
     pub insertion: Option<Insertion>,
 }
 
