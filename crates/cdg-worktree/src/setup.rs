@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use cdg_client::sync::{SyncError, SyncReport};
 use cdg_client::{Batch, Store};
 use cdg_core::MAIN_BRANCH;
-use cdg_delta::ManifestEntry;
+use cdg_delta::{GitRecord, ManifestEntry};
 use cdg_graph::Frontier;
 use rayon::prelude::*;
 
@@ -18,7 +18,7 @@ use crate::clock::get_time_ms;
 use crate::disk::index::IndexEntry;
 use crate::disk::is_recordable_path;
 use crate::error::{Error, IoContext, Result};
-use crate::git::{Repository, TreeEntry};
+use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
 use crate::layout::{
     Directory, Layout, STATE_DIRECTORY_NAME, acquire_setup_lock, generate_id, resolve_path,
 };
@@ -128,7 +128,14 @@ fn import_commit(
     let mut recorder = worktree.open_recorder()?;
     recorder.join_branch(MAIN_BRANCH, Frontier::default(), true)?;
     if let Some(commit) = commit {
+        let git_branch = Some(repository.get_branch()?).filter(|name| name != DETACHED_HEAD);
+        let record = GitRecord {
+            commit: commit.into(),
+            previous_commit: None,
+            git_branch: git_branch.map(Into::into),
+        };
         recorder.write_at_base(get_time_ms(), |transaction, _| {
+            transaction.add_git_record(record, None)?;
             append_import_message(transaction, commit)?;
             Ok(transaction.import_tree(commit, manifest.clone())?)
         })?;

@@ -101,7 +101,7 @@ impl Repository {
     }
 
     /// A rebase detaches `HEAD`, but stays on its branch.
-    fn get_branch(&self) -> Result<String> {
+    pub fn get_branch(&self) -> Result<String> {
         let read_rebased_branch =
             |name| std::fs::read_to_string(self.git_directory.join(name)).ok();
         let reference = self

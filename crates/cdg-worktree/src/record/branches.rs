@@ -156,12 +156,12 @@ pub fn list_git_changes(
     let mut changes = document.list_imports(version)?;
     let first_commit = changes.first().map(|(_, commit)| commit.clone());
     changes.retain(|(_, commit)| Some(commit) != first_commit.as_ref());
-    changes.extend(
-        document
-            .list_git_records(version)?
-            .into_iter()
-            .map(|(delta, record)| (delta, record.commit.clone())),
-    );
+    for (delta, record) in document.list_git_records(version)? {
+        // A record that is its own cause only names the git branch.
+        if document.get_run_structure(delta)?.cause != delta {
+            changes.push((delta, record.commit.clone()));
+        }
+    }
     Ok(changes)
 }
 
@@ -451,7 +451,9 @@ impl Recorder<'_> {
         self.add_deferred_files(&mut files)?;
         self.fork_branch(&self.format_git_branch_name(&record), &Frontier::default())?;
         self.record_git_files(files, &record, get_time_ms())?;
-        self.update_state(|_| {})
+        self.write_at_base(get_time_ms(), |transaction, _| {
+            Ok(transaction.add_git_record(record, None).map(drop)?)
+        })
     }
 
     /// Saves the state together with the first change, so that no crash leaves the base without them.

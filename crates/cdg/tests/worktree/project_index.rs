@@ -238,6 +238,8 @@ fn search_applies_filters_and_project_roles() {
             "--path tax.py --prefix shop/ --author joelle --since 1d",
             &["Add a retry limit"],
         ),
+        ("limit --git-branch documentation", &["Add a retry limit"]),
+        ("salary --git-branch main", &["Raise the salary limit"]),
         ("--author nobody", &[]),
         ("--until 2020-01-01", &[]),
         ("?", &[]),
