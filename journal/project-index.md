@@ -1,0 +1,48 @@
+# The project index
+
+**Problem.** In a fresh clone after a squash merge, blame answered for 0% of characters, and finding a thread meant cloning each one.
+
+## Where it lives
+
+| Option | Outcome |
+| --- | --- |
+| Only a shard's leader indexes it | Not built: a third of the work, but every failover starts a rebuild. |
+| Every replica indexes, and queries go to leaders | Chosen. A leader has applied every acknowledged redaction, and reports it to its worker before the query. |
+| Poll the catalog for changes | Not built: a record is up to a minute old while a session is open, so a storm would look quiet. |
+| Derive a revision from the keys that a node applies | Chosen. It is exact, equal on all replicas, and also covers transfers. |
+
+A deleted `tantivy` document stays in its segment. So automatic merges are off, and one thread both merges and rewrites segments
+after an erasure; a concurrent merge could otherwise copy the text again.
+
+The worker's share of the nodes' CPU time (optimized debug build, load over 100, one run each): 0.16 of 12.5 s in
+`fleet --threads 600 --uploads-per-second 1000 --duration-s 20`, and 0.03 of 0.73 s in `storm --replicas 20 --deltas 20000`. That omits the
+node's own work for the index, and the indexing that follows when the threads are quiet. Latency with and without the index was not compared.
+
+## Queries at 1M threads
+
+A temporary test filled one index with synthetic threads (one prompt of 20 Zipf-distributed words and one file each; 631 MB), and ran
+200 queries of each kind in process. The load was 100 to 140 and differed between the columns, as the unchanged rows show.
+
+| Query, p50 / p99 ms | First version | Final |
+| --- | --- | --- |
+| One word (unchanged) | 7 / 159 | 2 / 40 |
+| Word, path and time (unchanged) | 8 / 133 | 3 / 54 |
+| No filter (unchanged) | 32 / 181 | 36 / 79 |
+| Word and `--prefix PROJECT/`: a range of names, then the project's key | 261 / 586 | 3 / 43 |
+| Files for a commit: any line selects, then only rare lines | 58 / 147 | 0.5 / 0.8 |
+
+## Matching commits
+
+`commit-links --fresh-clone` on 100 commits of psf/requests, in characters:
+
+| Version | Right | Unlinked | Wrong |
+| --- | --- | --- | --- |
+| Each character must be older than the commit | 189 | 23,464 | 438 |
+| The version must be older too | 39,744 | 65 | 199 |
+| Imported text that a thread moved also competes | 39,744 | 65 | 0 |
+
+The first version passed every scripted test. The replay showed the wrong guess: a decoy's checkout later pulls the merged commit, its own
+text keeps its origin, and so it holds exactly the commit's file with characters that are old enough.
+
+The rule that a commit must have two thirds of a thread's lines was not tuned. It trades links after a reviewer's edits against links from
+hand-written text to an abandoned thread.
