@@ -47,6 +47,7 @@ snapshot.
 | Locate comments in replay order, and read only their ranges (d42da2b); `mixed`, synthetic text | 9.1 s | 1.65 s |
 | Select a block's visible rows with a bit mask | 6.3% of the `typing` tail | 3.3% |
 | Encode a block in separate passes, with 32-bit summary fields | 18% of that tail | 16% |
+| Update a view in whole ranges, and skip unrelated actors higher in a label (48d3ecc); `mixed` replica | 4.5 s at load 200 | 2.75 s at load 80, so most of this is the load |
 
 ## What it costs
 

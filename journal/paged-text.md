@@ -37,4 +37,5 @@ One writer's 5M saves in one file raised a document with an in-memory source fro
 save reached 422 MiB after 1M saves, because each save adds a segment, a label, a record and a stretch. That is not solved.
 
 The same test found a cliff. Stretches stay in memory after a spill, so once they alone exceeded the file's share, every read spilled
-again, and progress stopped at 2.25M saves. The share now counts only growth since the last spill.
+again, and progress stopped at 2.25M saves. The share now counts only growth since the last spill, and 5M saves take 23 s
+and up to 2.1 GiB.
