@@ -2,6 +2,7 @@
 //!
 //! Never regenerate a released fixture. To add one for a new format, run
 //! `cargo test -p cdg --test rpc -- --ignored write_fixture`, and rename `tests/fixtures/formats/new`.
+//! The archives in `tests/fixtures` come from the `create.sh` beside them.
 //! The token and the cluster secret in a fixture protect nothing but that fixture.
 
 use cdg_client::Replica;
@@ -45,7 +46,61 @@ fn released_formats_open_and_sync() {
     }
 }
 
-/// Saves the operations that `cdg rpc` has no method for. The large blob goes to the pack file.
+/// Syncs the stores of an archive of `fixtures/copies/create.sh`, in the order of `store_names`.
+fn check_store_copies(archive: &Path, store_names: [&str; 4], should_restore: bool) {
+    let fixture = tempfile::tempdir().unwrap();
+    let run_in_fixture =
+        |command: &mut Command| run_command(command.current_dir(&fixture)).unwrap();
+    let read_file = |name: &str| fs::read_to_string(fixture.path().join(name)).unwrap();
+    let read_hash = |name: &str| {
+        serde_json::from_str::<Value>(&read_file(&format!("{name}.json"))).unwrap()["result"].take()
+    };
+    run_in_fixture(
+        Command::new("tar")
+            .args(["--no-same-owner", "-xzf"])
+            .arg(archive),
+    );
+    if should_restore {
+        run_in_fixture(Command::new("mv").args(["cluster", "previous"]));
+        let arguments = "cluster restore --backup backup --previous-dir previous --output-dir cluster --node 127.0.0.1:10";
+        run_in_fixture(Command::new(BINARY).args(arguments.split(' ')));
+    }
+    let cluster = start_cluster(fixture.path());
+    let endpoint = Endpoint {
+        token: read_file("user.token").trim().to_owned(),
+        ..cluster.get_endpoint()
+    };
+    let mut replicas = Vec::from(store_names.map(|name| {
+        let mut replica = start_replica(&fixture.path().join(name), Some(&endpoint));
+        assert_eq!(replica.get_state_hash(), read_hash(name), "{name}");
+        replica.sync();
+        replica
+    }));
+    replicas.push(start_replica(&fixture.path().join("new"), Some(&endpoint)));
+    for mut replica in replicas {
+        replica.sync();
+        assert_eq!(replica.get_state_hash(), read_hash("merged"));
+        let file = replica.request("read_file", json!({"path": PATH}));
+        assert_eq!(file["text"], "é*******end😀 ******* ");
+        let prompt = &replica.request("list_messages", json!({}))["messages"][0];
+        assert_eq!(prompt["text"], "The clé is *******");
+        assert_eq!(prompt["relayed_by"], "joelle");
+    }
+}
+
+#[test]
+fn released_copies_of_one_store_converge_in_any_order() {
+    for release in ["0.1"] {
+        let archive = Path::new(FIXTURES).join(format!("../copies/{release}.tar.gz"));
+        let mut store_names = ["unacknowledged", "prefix", "redacted", "killed"];
+        for should_restore in [false, true, false, true] {
+            check_store_copies(&archive, store_names, should_restore);
+            store_names.rotate_left(1);
+        }
+    }
+}
+
+/// Saves the operations that `cdg rpc` has no method for. The large blob goes to a file of its own.
 fn write_blob_operations(store: &Path) {
     let content = "imported\n".repeat(7500);
     let blob = BlobId::compute(content.as_bytes());

@@ -1,4 +1,5 @@
-//! The migration of a format 1 store survives kills, a full disk and concurrent opens.
+//! The migration of a format 1 store survives kills, a full disk and concurrent opens, and leaves a
+//! read-only store unchanged.
 
 use std::time::Duration;
 
@@ -61,4 +62,35 @@ fn a_migration_resumes_after_a_full_disk() {
             .unwrap();
         assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
     });
+}
+
+#[test]
+fn a_read_only_store_is_read_without_a_change() {
+    let expected = read_state(start_replica(copy_fixture().path(), None));
+    let directory = copy_fixture();
+    let run_shell = |script: &str| {
+        cdg_testkit::run_command(
+            Command::new("sh")
+                .args(["-ec", script])
+                .current_dir(&directory),
+        )
+        .unwrap()
+    };
+    let list_checksums = || run_shell("find . -type f -exec cksum {} + | sort");
+    let checksums = list_checksums();
+    run_shell("chmod -R a-w .");
+    let mut command = Command::new("env");
+    if run_shell("id -u").trim() == "0" {
+        // Permissions apply to root only without this capability.
+        command.args(["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override"]);
+    }
+    command
+        .args([BINARY, "rpc", "--thread", THREAD, "--store"])
+        .arg(directory.path());
+    let mut replica = RpcProcess::start_command(&mut command).unwrap();
+    let result = replica.call("append_message", json!({"role": "user", "text": "new"}));
+    assert!(result.unwrap_err().to_string().contains("read-only"));
+    assert_eq!(read_state(replica), expected);
+    assert_eq!(list_checksums(), checksums);
+    run_shell("chmod -R u+w .");
 }
