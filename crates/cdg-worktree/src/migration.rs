@@ -9,8 +9,8 @@
 //! ```
 //!
 //! Every new name derives from an old one, each step is one rename or one atomic write, and
-//! `STATE/config.json` goes last. So an interrupted migration is completed by the next. Stores and
-//! capture databases migrate their own content when they are opened.
+//! `STATE/config.json` is replaced last. So an interrupted migration is completed by the next. Stores
+//! and capture databases migrate their own content when they are opened.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -30,6 +30,11 @@ use crate::layout::{
 use crate::threads::LocalThread;
 
 const CONFIG_FILE_NAME: &str = "config.json";
+/// It exists in the repository's state until all of its directories are migrated.
+const PENDING_FILE_NAME: &str = "migration-pending.json";
+/// Replaces the configuration. A format 1 process fails with an error that quotes this string, and so
+/// creates no second state in the directory.
+const REFUSAL: &str = "a newer cdg has migrated this directory; upgrade cdg";
 
 #[derive(Deserialize)]
 struct Config {
@@ -50,7 +55,12 @@ struct StoreLocation {
 
 impl Config {
     fn read(directory: &Path) -> Result<Option<Self>> {
-        read_json_file(&directory.join(CONFIG_FILE_NAME))
+        let path = directory.join(CONFIG_FILE_NAME);
+        let is_refusal = || matches!(read_json_file::<String>(&path), Ok(Some(_)));
+        match read_json_file(&path) {
+            Err(_) if is_refusal() => Ok(None),
+            result => result,
+        }
     }
 
     fn locate_store(&self, state_directory: &Path) -> Result<StoreLocation> {
@@ -89,7 +99,7 @@ impl Config {
     }
 }
 
-/// If `root` has format 1 state, migrates it together with the repository's other directories.
+/// If `root` has format 1 state, migrates it together with the repository's git worktrees.
 /// Returns whether it had.
 pub fn migrate_directory(root: &Path) -> Result<bool> {
     let mut has_migrated = false;
@@ -98,47 +108,65 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
             continue;
         };
         let repository_directory = config.locate_store(&state_directory)?.repository_directory;
-        let Some(parent) = repository_directory
-            .parent()
-            .filter(|parent| parent.exists())
-        else {
+        if !repository_directory.parent().is_some_and(Path::exists) {
             return Err(Error::MissingState {
                 path: state_directory.join(CONFIG_FILE_NAME),
                 repository: repository_directory,
             });
-        };
+        }
         let _lock = acquire_setup_lock(&repository_directory)?;
-        // `parent` is git's common directory, or the root of a clone without git.
-        let mut roots = Vec::from_iter(
-            parent
-                .ancestors()
-                .nth(parent.ends_with(".git").into())
-                .map(Path::to_owned),
-        );
-        for name in list_names(&parent.join("worktrees"))? {
-            let git_directory = parent.join("worktrees").join(name);
-            let link = fs::read_to_string(git_directory.join("gitdir")).unwrap_or_default();
-            roots.extend(
-                resolve_path(&git_directory.join(link.trim()))?
-                    .parent()
-                    .map(Path::to_owned),
-            );
-        }
-        roots.push(root.to_owned());
-        roots.iter().try_for_each(|root| migrate_root(root))?;
-        for thread in LocalThread::list_all(&repository_directory)? {
-            // A fork whose store cannot be read is migrated when it is next used.
-            let fork_roots = thread
-                .open_store()
-                .and_then(|store| list_recorded_roots(&store));
-            fork_roots
-                .unwrap_or_default()
-                .iter()
-                .try_for_each(|root| migrate_fork(root, &repository_directory))?;
-        }
+        write_json_file(&repository_directory.join(PENDING_FILE_NAME), &true)?;
+        migrate_worktrees(&repository_directory)?;
+        migrate_root(root)?;
         has_migrated = true;
     }
     Ok(has_migrated)
+}
+
+/// Migrates the directories that [`migrate_directory`] has left: the forks, which only the stores name,
+/// and any others if it was interrupted. After an error, the next call tries again.
+pub fn finish_migration(repository_directory: &Path) -> Result<()> {
+    let pending_path = repository_directory.join(PENDING_FILE_NAME);
+    if !pending_path.exists() {
+        return Ok(());
+    }
+    migrate_worktrees(repository_directory)?;
+    let mut results = Vec::new();
+    for thread in LocalThread::list_all(repository_directory)? {
+        match thread
+            .open_store()
+            .and_then(|store| list_recorded_roots(&store))
+        {
+            Ok(roots) => results.extend(
+                roots
+                    .iter()
+                    .map(|root| migrate_fork(root, repository_directory)),
+            ),
+            Err(error) => results.push(Err(error)),
+        }
+    }
+    results.into_iter().collect::<Result<()>>()?;
+    // Another process may have removed it. If it stays, the next call finds nothing to migrate.
+    fs::remove_file(pending_path).ok();
+    Ok(())
+}
+
+fn migrate_worktrees(repository_directory: &Path) -> Result<()> {
+    // This is git's common directory, or the root of a clone without git.
+    let parent = repository_directory
+        .parent()
+        .unwrap_or(repository_directory);
+    if let Some(root) = parent.ancestors().nth(parent.ends_with(".git").into()) {
+        migrate_root(root)?;
+    }
+    for name in list_names(&parent.join("worktrees"))? {
+        let git_directory = parent.join("worktrees").join(name);
+        let link = fs::read_to_string(git_directory.join("gitdir")).unwrap_or_default();
+        if let Some(root) = resolve_path(&git_directory.join(link.trim()))?.parent() {
+            migrate_root(root)?;
+        }
+    }
+    Ok(())
 }
 
 fn list_recorded_roots(store: &Store) -> Result<Vec<PathBuf>> {
@@ -178,14 +206,18 @@ fn migrate_root(root: &Path) -> Result<()> {
 }
 
 fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>) -> Result<()> {
-    let Some(current) = Config::read(state_directory)? else {
+    if Config::read(state_directory)?.is_none() {
         return Ok(());
-    };
-    // A format 1 watcher finishes its step, and exits when the configuration is gone.
+    }
+    // A format 1 watcher finishes its step, and exits when it reads the refusal.
     let _locks = [
         lock_file(&state_directory.join("record.lock"))?,
         lock_file(&state_directory.join("scan.lock"))?,
     ];
+    // Another process may have migrated it while this one waited.
+    let Some(current) = Config::read(state_directory)? else {
+        return Ok(());
+    };
     let current_store = current.locate_store(state_directory)?;
     let directory = Directory {
         root: root.to_owned(),
@@ -219,10 +251,7 @@ fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>
     if parent.is_none() || marker_path.exists() {
         directory.register()?;
     }
-    let path = state_directory.join(CONFIG_FILE_NAME);
-    fs::remove_file(&path)
-        .and_then(|()| File::open(state_directory)?.sync_all())
-        .add_context("remove", &path)
+    write_json_file(&state_directory.join(CONFIG_FILE_NAME), &REFUSAL)
 }
 
 fn migrate_thread(

@@ -15,6 +15,7 @@ use crate::disk::is_within_path;
 use crate::disk::scan::Scope;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
+use crate::migration::finish_migration;
 use crate::record::state::RecorderState;
 use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
@@ -35,7 +36,16 @@ pub struct Worktree {
 impl Worktree {
     pub fn open(layout: Layout) -> Result<Self> {
         let store = layout.get_local_thread().open_store()?;
-        Self::from_store(layout, store)
+        let migration_result = finish_migration(layout.get_repository_directory());
+        let worktree = Self::from_store(layout, store)?;
+        if let Err(error) = migration_result {
+            let message = format!(
+                "the migration from format 1 is incomplete: {}",
+                error.format_chain()
+            );
+            worktree.capture.get_database().add_warning(&message, 1)?;
+        }
+        Ok(worktree)
     }
 
     pub(crate) fn from_store(layout: Layout, store: Store) -> Result<Self> {

@@ -107,3 +107,33 @@ fn an_interrupted_migration_is_completed() {
     }
     assert_migrated(&checkout);
 }
+
+#[test]
+fn a_fork_is_migrated_once_its_store_can_be() {
+    let checkout = unpack_checkout();
+    // A directory at the path of the lock file makes each store's migration fail, as a full disk does.
+    checkout
+        .run_shell("for store in .git/cdg/threads/*/store; do mkdir $store/migration.lock; done");
+    assert!(checkout.run_failing("status").contains("migration.lock"));
+    checkout.run_shell("rmdir .git/cdg/stores/*/store/migration.lock");
+    checkout
+        .create_command(BINARY, "merge fork")
+        .output()
+        .unwrap();
+    assert!(checkout.read_file("notes.txt").contains("\nfork\n"));
+}
+
+/// Release 0.1 would otherwise take the directory for a new one, and `cdg init` would add a second state.
+#[test]
+fn each_old_configuration_is_replaced_by_a_refusal() {
+    let checkout = unpack_checkout();
+    assert_migrated(&checkout);
+    for state in [".git/cdg", ".git/worktrees/linked/cdg", "../fork/.cdg"] {
+        let text = checkout.read_file(&format!("{state}/config.json"));
+        assert!(
+            serde_json::from_str::<String>(&text)
+                .unwrap()
+                .ends_with("upgrade cdg")
+        );
+    }
+}
