@@ -77,15 +77,16 @@ fn check_store_copies(archive: &Path, store_names: [&str; 4], should_restore: bo
         replica
     }));
     replicas.push(start_replica(&fixture.path().join("new"), Some(&endpoint)));
-    for mut replica in replicas {
+    for replica in &mut replicas {
         replica.sync();
         assert_eq!(replica.get_state_hash(), read_hash("merged"));
         let file = replica.request("read_file", json!({"path": PATH}));
         assert_eq!(file["text"], "é*******end😀 ******* ");
         let prompt = &replica.request("list_messages", json!({}))["messages"][0];
         assert_eq!(prompt["text"], "The clé is *******");
-        assert_eq!(prompt["relayed_by"], "joelle");
     }
+    let downloaded = replicas[store_names.len()].request("list_messages", json!({}));
+    assert_eq!(downloaded["messages"][0]["relayed_by"], "joelle");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Working directories that release 0.1 created. `fixtures/checkouts/create.sh` describes them.
 
+use cdg_client::{Batch, Store};
 use cdg_testkit::Cluster;
 use serde_json::json;
 
@@ -109,17 +110,27 @@ fn an_interrupted_migration_is_completed() {
 }
 
 #[test]
-fn a_fork_is_migrated_once_its_store_can_be() {
+fn a_failed_migration_of_a_fork_is_repeated_from_its_repository() {
     let checkout = unpack_checkout();
-    // A directory at the path of the lock file makes each store's migration fail, as a full disk does.
-    checkout
-        .run_shell("for store in .git/cdg/threads/*/store; do mkdir $store/migration.lock; done");
-    assert!(checkout.run_failing("status").contains("migration.lock"));
-    checkout.run_shell("rmdir .git/cdg/stores/*/store/migration.lock");
-    checkout
-        .create_command(BINARY, "merge fork")
-        .output()
-        .unwrap();
+    // The stores name their forks by absolute paths.
+    let parent = checkout.root.parent().unwrap().to_str().unwrap();
+    for entry in checkout.root.join(".git/cdg/threads").read_dir().unwrap() {
+        let store = Store::open_existing(&entry.unwrap().path().join("store")).unwrap();
+        let mut batch = Batch::default();
+        for (key, value) in store.list_metadata("worktree/").unwrap() {
+            let value = String::from_utf8(value).unwrap().replace("/srv", parent);
+            batch.metadata.push((key, Some(value.into())));
+        }
+        store.commit(batch).unwrap();
+    }
+    checkout.run_shell("cd ../fork/.cdg; rm -f record.lock; mkdir record.lock");
+    assert!(
+        checkout
+            .run_cdg("status")
+            .contains("the migration from format 1 is incomplete")
+    );
+    checkout.run_shell("rmdir ../fork/.cdg/record.lock");
+    assert!(checkout.run_failing("merge fork").contains("CONFLICT"));
     assert!(checkout.read_file("notes.txt").contains("\nfork\n"));
 }
 
