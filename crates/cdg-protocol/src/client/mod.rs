@@ -500,6 +500,9 @@ impl SyncClient {
             self.requests
                 .finish_completed(&mut self.transport, store, session, &status)?;
         }
+        if let Some(session) = &mut self.session {
+            self.requests.send_barrier(&mut session.socket);
+        }
         // The session may have become idle in this turn.
         if self.dialer.has_answer() && self.requests.is_empty() {
             self.advance_probes();

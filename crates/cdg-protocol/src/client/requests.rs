@@ -26,6 +26,8 @@ struct SyncRequest {
     start_status: SyncStatus,
     /// The deltas that must still be acknowledged. `None` until they are first listed.
     unacknowledged: Option<Vec<DeltaRange>>,
+    /// Whether another session has uploaded some of them, so that only the log names their uploader.
+    lacks_uploaders: bool,
     is_barrier_sent: bool,
     barrier_offset: Option<u64>,
     connected_ms: Option<u64>,
@@ -125,6 +127,7 @@ impl SyncRequests {
             timeout,
             start_status,
             unacknowledged: None,
+            lacks_uploaders: false,
             is_barrier_sent: false,
             barrier_offset: None,
             connected_ms: None,
@@ -148,11 +151,7 @@ impl SyncRequests {
 
     /// Sends one barrier for all requests that lack one.
     pub fn send_barrier(&mut self, socket: &mut Socket) {
-        if self
-            .pending
-            .last()
-            .is_some_and(|request| !request.is_barrier_sent)
-        {
+        if self.pending.iter().any(|request| !request.is_barrier_sent) {
             socket.send_frame(&ClientFrame::Barrier { id: self.last_id });
             self.pending
                 .iter_mut()
@@ -172,7 +171,7 @@ impl SyncRequests {
             .for_each(|request| request.negotiated_ms = Some(now_ms));
     }
 
-    /// Finishes the requests that are complete. `session` must be open.
+    /// Finishes the requests that are complete; others may need a new barrier. `session` must be open.
     pub fn finish_completed(
         &mut self,
         transport: &mut Transport,
@@ -183,7 +182,8 @@ impl SyncRequests {
         // The store is the authority, because another process may upload these deltas.
         let ranges = store.list_unacknowledged()?;
         let (stored, uploader) = (&session.inbox.stored, &session.uploader);
-        if !store.get_sync_state()?.merge(stored) {
+        let mut state = store.get_sync_state()?;
+        if !state.merge(stored) {
             return Err(StoreError::Stale);
         }
         let starts: FxHashMap<_, _> = ranges
@@ -191,14 +191,29 @@ impl SyncRequests {
             .map(|range| (range.actor, range.start))
             .collect();
         let now_ms = transport.now_ms;
-        self.pending.retain_mut(|request| {
-            request.connected_ms.get_or_insert(now_ms);
+        for request in &mut self.pending {
             let unacknowledged = request.unacknowledged.get_or_insert_with(|| ranges.clone());
-            unacknowledged.retain(|range| {
+            let is_acknowledged = |range: &mut DeltaRange| {
                 starts
                     .get(&range.actor)
-                    .is_some_and(|&start| start < range.end)
-            });
+                    .is_none_or(|&start| start >= range.end)
+            };
+            for range in unacknowledged.extract_if(.., is_acknowledged) {
+                let spans = store.list_uploaders(range)?.into_iter();
+                let known_count: u64 = spans.map(|(span, _)| span.get_delta_count()).sum();
+                request.lacks_uploaders |= known_count < range.get_delta_count();
+            }
+            let is_early = |offset: &mut u64| *offset < state.acknowledged.offset;
+            if request.lacks_uploaders
+                && unacknowledged.is_empty()
+                && request.barrier_offset.take_if(is_early).is_some()
+            {
+                (request.lacks_uploaders, request.is_barrier_sent) = (false, false);
+            }
+        }
+        self.pending.retain_mut(|request| {
+            request.connected_ms.get_or_insert(now_ms);
+            let unacknowledged = request.unacknowledged.as_deref().unwrap_or_default();
             request.acknowledged_ms = unacknowledged
                 .is_empty()
                 .then(|| request.acknowledged_ms.unwrap_or(now_ms));

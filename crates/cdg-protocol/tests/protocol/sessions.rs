@@ -117,6 +117,19 @@ fn shared_unsynced_prefix_is_uploaded_once() {
 }
 
 #[test]
+fn copies_that_sync_at_once_all_learn_the_uploader() {
+    let mut world = World::new_tiny();
+    let (original, message) = (world.add_replica(), Writer::new(1).write_message("shared"));
+    world.save_run(original, message.clone());
+    let replicas = [original, world.copy_replica(original)];
+    for (replica, request) in replicas.map(|replica| (replica, world.start_sync(replica))) {
+        world.finish_sync(replica, request).unwrap();
+        let store = &world.replicas[replica].store;
+        assert!(store.get_uploader(message.header.id).is_some());
+    }
+}
+
+#[test]
 fn cursors_and_uploaders_survive_joining() {
     let mut world = World::new_tiny();
     let users = ["ann", "bob"];
