@@ -276,10 +276,17 @@ class Replica:
         skip: int = 0,
         limit: int | None = None,
         details: bool = False,
+        timeout_ms: int | None = None,
         **options: Unpack[ReadOptions],
     ) -> list[Conflict]:
         result = self.call_method(
-            "list_conflicts", path=path, skip=skip, limit=limit, details=details, **options
+            "list_conflicts",
+            path=path,
+            skip=skip,
+            limit=limit,
+            details=details,
+            timeout_ms=timeout_ms,
+            **options,
         )
         return cast(list[Conflict], result["conflicts"])
 

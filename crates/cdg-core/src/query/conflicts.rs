@@ -457,7 +457,11 @@ impl<S: Source> Document<S> {
                 .filter(|file| is_clean(file))
                 .map(|file| file.state.clone()),
         );
-        let mut overlaps = self.find_overlaps(&states, check.clock)?.into_iter();
+        let mut overlaps = match self.find_overlaps(&states, check.clock) {
+            // A record that changes nothing is harmless, and better than waiting for a transcript.
+            Err(crate::Error::MissingTranscript(_)) => return Ok(()),
+            overlaps => overlaps?.into_iter(),
+        };
         check.files.retain(|file| {
             !is_clean(file) || overlaps.next().is_some_and(|overlaps| !overlaps.is_empty())
         });

@@ -1,6 +1,6 @@
 use bytes::Bytes;
-use cdg_core::{Conflict, ConflictKind, Unit};
-use cdg_delta::FileMode;
+use cdg_core::{Conflict, ConflictKind, Document, ErrorKind, MemorySource, Unit};
+use cdg_delta::{FileMode, Role};
 use rand::prelude::{Rng, SeedableRng, StdRng};
 
 use crate::Fixture;
@@ -133,6 +133,33 @@ fn keystrokes_on_one_line_conflict_unless_they_are_seconds_apart() {
         let commit = writes.finish();
         fixture.document.add_commit(&commit).unwrap();
         assert_eq!(list_conflicts(&mut fixture).len(), expected_count);
+    }
+}
+
+#[test]
+fn only_conflicts_between_keystrokes_need_the_transcript() {
+    for (text, expected) in [("yy", Ok(1)), ("y", Err(ErrorKind::Unavailable))] {
+        let mut fixture = Fixture::with_text("ab\n");
+        let base = fixture.get_head();
+        fixture.edit_head((0, 0, "x"));
+        let mut writes = (fixture.document)
+            .begin_transaction(&mut fixture.writer, Some(&base), 0)
+            .unwrap();
+        writes
+            .append_message(Role::User, &"long prompt ".repeat(200), None, None)
+            .unwrap();
+        writes
+            .edit_file("a", &[(2, 0, text)], Unit::Scalar)
+            .unwrap();
+        let commit = writes.finish();
+        fixture.document.add_commit(&commit).unwrap();
+        let mut ready = Document::new(MemorySource::default(), Default::default());
+        for chunk in fixture.document.get_source().list_chunks() {
+            ready.add_chunk(chunk.split_transcript().0).unwrap();
+        }
+        let conflicts = ready.list_conflicts(&fixture.get_head(), None, None, Unit::Scalar);
+        let count = conflicts.map(|conflicts| conflicts.len());
+        assert_eq!(count.map_err(|error| error.get_kind()), expected);
     }
 }
 

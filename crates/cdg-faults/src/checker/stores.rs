@@ -273,7 +273,8 @@ impl<'a> StoreChecker<'a> {
         let is_expected = match kind {
             _ if self.get_store(call).is_damaged => true,
             "unavailable" => match call.method.as_str() {
-                "list_messages" | "get_state_hash" => self.may_lack_text(call),
+                // Conflicts between keystrokes depend on times, which travel with the text.
+                "list_conflicts" | "list_messages" | "get_state_hash" => self.may_lack_text(call),
                 method => method == "sync",
             },
             "unauthorized" => {

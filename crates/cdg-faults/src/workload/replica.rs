@@ -152,11 +152,14 @@ impl<'a> Replica<'a> {
         for (path, _) in self.read_files(version)? {
             self.call("blame_file", json!({"path": path, "version": version}))?;
         }
-        for method in ["list_comments", "list_conflicts"] {
-            self.call(method, json!({"version": version}))?;
-        }
+        self.call("list_comments", json!({"version": version}))?;
         // Equal messages before and after the hash show that no redaction arrived in between.
-        for method in ["list_messages", "get_state_hash", "list_messages"] {
+        for method in [
+            "list_conflicts",
+            "list_messages",
+            "get_state_hash",
+            "list_messages",
+        ] {
             let params = json!({"version": version, "timeout_ms": FETCH_TIMEOUT_MS});
             if allow_error("unavailable", self.call(method, params))?.is_none() {
                 break;

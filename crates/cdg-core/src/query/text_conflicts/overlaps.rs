@@ -12,6 +12,7 @@ use cdg_text::Weave;
 use rustc_hash::FxHashMap;
 
 use super::edit_map::{EditMap, EditSpan, Effect};
+use crate::cache::ChunkPart;
 use crate::index::FileRecord;
 use crate::query::anchors::AnchoredRange;
 use crate::query::lines::Lines;
@@ -36,8 +37,14 @@ struct Region {
     sides: Vec<DeltaId>,
 }
 
-/// The branch and the time of a delta, or `None` if it is not a splice of a single character.
-type Keystrokes = FxHashMap<DeltaId, Option<(Arc<str>, u64)>>;
+/// What has been loaded of the deltas that may be live typing.
+#[derive(Default)]
+struct Keystrokes {
+    /// `None` for a delta that is not a splice of a single character.
+    branches: FxHashMap<DeltaId, Option<Arc<str>>>,
+    /// Times are in the transcript, which may be pending. So they are loaded only if they decide.
+    times_ms: FxHashMap<DeltaId, u64>,
+}
 
 struct CheckedMerge {
     id: DeltaId,
@@ -55,7 +62,8 @@ struct OverlapFinder<'a> {
     merges_by_actor: FxHashMap<ActorId, Vec<MergeSides>>,
     keystrokes: &'a Keystrokes,
     /// The deltas that `keystrokes` lacks. Unless there are none, the result is invalid.
-    missing_keystrokes: Vec<DeltaId>,
+    missing_branches: Vec<DeltaId>,
+    missing_times: Vec<DeltaId>,
 }
 
 fn reduce_edits(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
@@ -310,20 +318,27 @@ impl OverlapFinder<'_> {
         {
             return false;
         }
-        let (mut branch, mut min_time_ms, mut max_time_ms) = (None, u64::MAX, 0);
+        let mut branch = None;
         let ids = first.ids.iter().chain(&second.ids);
         for id in ids.clone() {
-            let Some(keystroke) = self.keystrokes.get(id) else {
-                self.missing_keystrokes.extend(ids);
+            let Some(keystroke) = self.keystrokes.branches.get(id) else {
+                self.missing_branches.extend(ids);
                 return false;
             };
-            match keystroke {
-                Some((name, time_ms)) if *branch.get_or_insert(name) == name => {
-                    (min_time_ms, max_time_ms) =
-                        (min_time_ms.min(*time_ms), max_time_ms.max(*time_ms));
-                }
-                _ => return false,
+            if keystroke
+                .as_ref()
+                .is_none_or(|name| *branch.get_or_insert(name) != name)
+            {
+                return false;
             }
+        }
+        let (mut min_time_ms, mut max_time_ms) = (u64::MAX, 0);
+        for id in ids.clone() {
+            let Some(&time_ms) = self.keystrokes.times_ms.get(id) else {
+                self.missing_times.extend(ids);
+                return false;
+            };
+            (min_time_ms, max_time_ms) = (min_time_ms.min(time_ms), max_time_ms.max(time_ms));
         }
         branch.is_some() && max_time_ms - min_time_ms <= MAX_LIVE_INTERVAL_MS
     }
@@ -440,23 +455,26 @@ impl<S: Source> Document<S> {
                     merges,
                     merges_by_actor: FxHashMap::default(),
                     keystrokes: &keystrokes,
-                    missing_keystrokes: Vec::new(),
+                    missing_branches: Vec::new(),
+                    missing_times: Vec::new(),
                 };
                 Ok((
                     finder.find_overlaps(weave, clock)?,
-                    finder.missing_keystrokes,
+                    [finder.missing_branches, finder.missing_times],
                 ))
             })?;
-            let mut missing_ids = Vec::new();
-            for (index, (overlaps, ids)) in std::mem::take(&mut pending_indexes)
+            let (mut missing_branches, mut missing_times) = (Vec::new(), Vec::new());
+            for (index, (overlaps, [branch_ids, time_ids])) in std::mem::take(&mut pending_indexes)
                 .into_iter()
                 .zip(outputs)
             {
                 results[index] = overlaps;
-                pending_indexes.extend(ids.first().map(|_| index));
-                missing_ids.extend(ids);
+                pending_indexes.extend(branch_ids.first().or(time_ids.first()).map(|_| index));
+                missing_branches.extend(branch_ids);
+                missing_times.extend(time_ids);
             }
-            self.load_keystrokes(missing_ids, &mut keystrokes)?;
+            self.load_keystrokes(missing_branches, ChunkPart::Files, &mut keystrokes)?;
+            self.load_keystrokes(missing_times, ChunkPart::Transcript, &mut keystrokes)?;
         }
         Ok(results)
     }
@@ -464,21 +482,23 @@ impl<S: Source> Document<S> {
     fn load_keystrokes(
         &mut self,
         mut ids: Vec<DeltaId>,
+        part: ChunkPart,
         keystrokes: &mut Keystrokes,
     ) -> Result<()> {
         ids.sort_unstable();
         ids.dedup();
         let mut ids = ids.into_iter().peekable();
         while let Some(&first_id) = ids.peek() {
-            let run = self.get_run(first_id)?;
+            let run = self.loader.load_run(&self.index, first_id, part)?;
             for (delta, index) in run.list_deltas().zip(0..) {
                 if let Some(id) = ids.next_if_eq(&run.header.id.advance_by(index)) {
                     let size = delta.splice.delete_count as usize
                         + delta.splice.text.chars().take(2).count();
-                    keystrokes.insert(
-                        id,
-                        (size == 1).then(|| (run.header.branch.clone(), delta.time_ms)),
-                    );
+                    let branch = (size == 1).then(|| run.header.branch.clone());
+                    keystrokes.branches.insert(id, branch);
+                    if part == ChunkPart::Transcript {
+                        keystrokes.times_ms.insert(id, delta.time_ms);
+                    }
                 }
             }
         }

@@ -91,7 +91,7 @@ pub fn find_handler(method: &str, parameters: &Parameters) -> Result<Handler> {
         "list_branches" => (Read(reads::list_branches), &[]),
         "list_conflicts" => (
             Read(reads::list_conflicts),
-            &["path", "skip", "limit", "details", "version"],
+            &["path", "skip", "limit", "details", "version", "timeout_ms"],
         ),
         "resolve_conflicts" => (
             Write(writes::resolve_conflicts),
