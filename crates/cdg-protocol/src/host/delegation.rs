@@ -179,6 +179,9 @@ impl Host {
                 if groups.iter().any(|group| !group.is_empty()) {
                     self.balancer.threads.insert(thread);
                     while self.move_download(&mut groups, stream).is_some() {}
+                }
+                // A few slow clients must not keep the transcripts from being balanced.
+                if groups.iter().any(|group| group.len() > BALANCE_TOLERANCE) {
                     break;
                 }
             }

@@ -8,6 +8,14 @@ use crate::harness::{WRITER_TOKEN, World};
 use crate::validation::upload_runs;
 use crate::writer::Writer;
 
+fn count_host_runs(world: &mut World) -> usize {
+    world
+        .list_host_chunks()
+        .iter()
+        .map(Chunk::get_run_count)
+        .sum()
+}
+
 fn write_keystrokes(count: u32) -> Vec<Run> {
     let mut writer = Writer::new(1);
     let mut runs = vec![writer.write_message("typing")];
@@ -26,14 +34,7 @@ fn backlog_of_single_saves_uploads_as_a_few_joined_runs() {
         report.uploaded_count == 50_001 && report.bytes_sent < 1000,
         "{report:?}"
     );
-    assert!(
-        world
-            .list_host_chunks()
-            .iter()
-            .map(Chunk::get_run_count)
-            .sum::<usize>()
-            <= 8
-    );
+    assert!(count_host_runs(&mut world) <= 8);
     assert!(world.list_host_runs() == runs);
 }
 
@@ -67,14 +68,7 @@ fn cursors_inside_a_run_that_the_host_has_joined_stay_valid() {
         world.copy_replica(author);
     }
     world.advance_time(100);
-    assert!(
-        world
-            .list_host_chunks()
-            .iter()
-            .map(Chunk::get_run_count)
-            .sum::<usize>()
-            <= 12
-    );
+    assert!(count_host_runs(&mut world) <= 12);
     world.assert_convergence();
     assert_eq!(world.get_metrics().cursor_mismatch_count, 0);
 }
@@ -104,6 +98,5 @@ fn large_stored_chunk_of_single_saves_is_joined_before_its_upload() {
     let store = &mut world.replicas[author].store;
     store.save_chunk(Chunk::encode(&runs)).unwrap();
     world.sync_replica(author).unwrap();
-    let chunks = world.list_host_chunks();
-    assert!(chunks.iter().map(Chunk::get_run_count).sum::<usize>() <= 8);
+    assert!(count_host_runs(&mut world) <= 8);
 }
