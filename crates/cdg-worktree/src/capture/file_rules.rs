@@ -113,6 +113,7 @@ impl Capture {
             .retain(|path| listing.visible_paths.contains(path) && !is_ignored_by_default(path));
         self.database.run_transaction(|| {
             self.force_paths(&mut index, &added_paths)?;
+            self.migrate_filtered_files(&mut index, &rules.settings)?;
             self.database.set_value(RULES_KEY, &rules)?;
             index.save()
         })?;

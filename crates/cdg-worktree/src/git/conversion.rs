@@ -79,11 +79,26 @@ impl Repository {
     }
 
     pub(crate) fn has_filter(&self, settings: &Settings, path: &str) -> Result<bool> {
-        Ok(self.may_transform(settings, path)
-            && self
-                .list_attributes([path])?
-                .iter()
-                .any(|attributes| attributes.has_filter))
+        Ok(!self
+            .select_filtered_paths(settings, vec![path.to_owned()])?
+            .is_empty())
+    }
+
+    pub(crate) fn select_filtered_paths(
+        &self,
+        settings: &Settings,
+        mut paths: Vec<String>,
+    ) -> Result<Vec<String>> {
+        paths.retain(|path| self.may_transform(settings, path));
+        let mut attributes = self
+            .list_attributes(paths.iter().map(String::as_str))?
+            .into_iter();
+        paths.retain(|_| {
+            attributes
+                .next()
+                .is_some_and(|attributes| attributes.has_filter)
+        });
+        Ok(paths)
     }
 
     /// Converts the bytes of `files` in place.
