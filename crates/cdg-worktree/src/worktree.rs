@@ -184,7 +184,7 @@ impl Worktree {
         let head = self.get_head()?;
         let (branch, document) = (self.get_branch().to_owned(), self.replica.get_document());
         for delta in document.list_history(&head, HistoryFilter::ForksAndMerges)? {
-            let header = document.get_run_header(delta)?;
+            let header = document.get_run_structure(delta)?;
             if header.operation == Operation::Fork && *header.branch == *branch {
                 return Ok(delta.into());
             }

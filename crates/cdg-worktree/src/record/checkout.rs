@@ -271,11 +271,16 @@ impl Recorder<'_> {
     ) -> Result<Vec<String>> {
         let (document, mut conflicted_paths) = (self.replica.get_document(), Vec::new());
         for path in paths {
-            if document.find_file(version, path)?.is_some()
-                && !document
-                    .list_conflicts(version, Some(path), Some(1), Unit::Scalar)?
-                    .is_empty()
-            {
+            if document.find_file(version, path)?.is_none() {
+                continue;
+            }
+            let has_conflict =
+                match document.list_conflicts(version, Some(path), Some(1), Unit::Scalar) {
+                    // Concurrent keystrokes conflict until their times arrive and show live typing.
+                    Err(cdg_core::Error::MissingTranscript(_)) => true,
+                    conflicts => !conflicts?.is_empty(),
+                };
+            if has_conflict {
                 conflicted_paths.push(path.clone());
             }
         }

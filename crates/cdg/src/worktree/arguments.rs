@@ -35,7 +35,7 @@ pub fn resolve_revision(worktree: &mut Worktree, revision: &str) -> Result<Front
         );
         let (delta, header) = (
             version[0],
-            worktree.get_document().get_run_header(version[0])?,
+            worktree.get_document().get_run_structure(version[0])?,
         );
         if delta == header.id {
             return Ok(header.parents);
