@@ -12,13 +12,14 @@ use super::git_changes::{GitChange, extract_git_change};
 use super::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::diff::mentions_name;
-use crate::disk::content::FileChange;
+use crate::disk::content::{FileChange, FileContent};
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::{Conversion, GitState, RemovalTimes, Repository};
+use crate::lineage::is_unrelated;
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
@@ -33,6 +34,9 @@ const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
 /// A file that stays open for writing, such as a log, is recorded after this long without a write.
 const OPEN_FILE_IDLE_MS: u64 = 5_000;
+
+/// A new file is compared with the ignored files beside it up to this size.
+const MAX_COMPARED_FILE_BYTES: u64 = 1 << 20;
 
 /// A scan, and the repository at the previous scan and at this one.
 #[derive(Default)]
@@ -221,7 +225,7 @@ impl Capture {
                     delay_ms: scan.rename_time_ms.checked_sub(listing_time_ms)?,
                 })
             });
-            let state = self.select_changes(scan, &rules)?;
+            let state = self.select_changes(scan, &rules, written_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -255,11 +259,64 @@ impl Capture {
         Ok(Scope::All)
     }
 
+    /// Lists the new files that may be the temporary copy of an ignored file, which a slow `sed -i`
+    /// has closed and not yet renamed.
+    fn list_recent_copies(&self, scan: &Scan) -> BTreeSet<String> {
+        // Both halves of a move must be in one scan.
+        if scan.changes.iter().any(|change| change.file.is_none()) {
+            return BTreeSet::new();
+        }
+        let read_ignored_file = |path: &String| {
+            let path = self.layout.get_root().join(path);
+            path.metadata().ok().filter(|metadata| {
+                metadata.is_file() && metadata.len() <= MAX_COMPARED_FILE_BYTES
+            })?;
+            Some(FileContent {
+                mode: Default::default(),
+                bytes: std::fs::read(path).ok()?.into(),
+            })
+        };
+        let mut ignored_files = HashMap::new();
+        let copies = scan.changes.iter().filter(|change| {
+            let (None, Some((content, metadata))) = (&change.old_entry, &change.file) else {
+                return false;
+            };
+            let directory = split_path(&change.path).0;
+            let siblings = scan
+                .ignored_paths
+                .iter()
+                .filter(|path| split_path(path).0 == directory);
+            // `mkstemp` ends a name with six letters and digits.
+            change
+                .path
+                .bytes()
+                .rev()
+                .take_while(u8::is_ascii_alphanumeric)
+                .count()
+                >= 6
+                && get_time_ms().abs_diff(metadata.get_change_time_ms()) < OPEN_FILE_IDLE_MS
+                && ignored_files
+                    .entry(directory)
+                    .or_insert_with(|| Vec::from_iter(siblings.filter_map(read_ignored_file)))
+                    .iter()
+                    .any(|ignored| !is_unrelated(ignored, content))
+        });
+        copies.map(|change| change.path.clone()).collect()
+    }
+
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
-    fn select_changes(&self, scan: Scan, rules: &FileRules) -> Result<DiskState> {
+    fn select_changes(
+        &self,
+        scan: Scan,
+        rules: &FileRules,
+        written_paths: &[String],
+    ) -> Result<DiskState> {
+        let mut unsettled_paths = self.list_recent_copies(&scan);
+        unsettled_paths.retain(|path| !written_paths.contains(path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
         let mut state = DiskState {
+            unsettled_paths,
             skipped: scan.skipped,
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()
@@ -309,6 +366,7 @@ impl Capture {
             if rules.hidden_paths.contains(&path) {
                 state.ignored_paths.push(path);
             } else if !change.is_loaded
+                || state.unsettled_paths.contains(&path)
                 || !change.is_settled(&root)
                 || (is_git_running && change.file.is_none())
             {

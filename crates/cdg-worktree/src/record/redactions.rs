@@ -133,7 +133,10 @@ impl RedactedFile {
             self.characters
                 .windows(length)
                 .enumerate()
-                .any(|(offset, window)| !self.is_redacted(offset) && is_placeholder(window))
+                .any(|(offset, window)| {
+                    is_placeholder(window)
+                        && !(self.is_redacted(offset) && self.is_redacted(offset + length - 1))
+                })
         };
         if !self.is_token(&self.ranges[0])
             || has_masked_copy()

@@ -292,3 +292,13 @@ fn a_file_that_predates_the_thread_stays_out_after_a_move_until_git_adds_it() {
     assert_eq!(checkout.run_cdg("show HEAD:moved"), "text\n");
     assert_not_stored(&checkout, SECRET);
 }
+
+#[test]
+fn the_closed_temporary_copy_of_an_ignored_file_is_not_recorded() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file(".env", format!("KEY={SECRET}\nPORT=1\n"));
+    checkout.write_file("sedAb12Cd", format!("KEY={SECRET}\nPORT=2\n"));
+    checkout.start_agent("claude").submit_prompt("Unrelated");
+    checkout.rename_file("sedAb12Cd", ".env");
+    assert_not_stored(&checkout, SECRET);
+}

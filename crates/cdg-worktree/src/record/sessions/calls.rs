@@ -19,15 +19,19 @@ impl OpenCall {
         })
     }
 
-    /// Returns what follows the tool's name in the message, if the call ended now.
-    pub(super) fn format_pending_input(&self, capture: &Capture) -> Result<String> {
-        let (mut call, text) = (self.call.clone(), self.read_input(capture)?);
+    /// Returns the call as a closing hook would describe it now.
+    fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
+        let mut call = self.call.clone();
         if call.unrecorded_path.is_none() {
-            capture.inspect_call(&mut call, self.start_time_ms, &text)?;
+            capture.inspect_call(&mut call, self.start_time_ms, &self.read_input(capture)?)?;
         }
-        let path =
-            capture.find_unrecorded_write(&call, [self.start_time_ms, get_time_ms()], &text)?;
-        Ok(split_call_text(&text, path.as_deref()).1)
+        Ok(call)
+    }
+
+    /// Returns what local commands show after the tool's name.
+    pub(super) fn format_pending_input(&self, capture: &Capture) -> Result<String> {
+        let path = self.inspect_files(capture)?.unrecorded_path;
+        Ok(split_call_text(&self.read_input(capture)?, path.as_deref()).1)
     }
 
     fn read_input(&self, capture: &Capture) -> Result<String> {
@@ -235,14 +239,14 @@ impl SessionWriter<'_, '_> {
             if update(self, &mut open)? {
                 self.sessions.open_calls.push_back(open);
             } else if open.input == InputStatus::Pending {
-                let input = open.format_pending_input(self.capture)?;
-                self.write_input(&mut open, &input)?;
+                let call = open.inspect_files(self.capture)?;
+                self.write_inspected_input(&mut open, &call, get_time_ms())?;
             }
         }
         Ok(())
     }
 
-    /// `call` is from the closing hook, which ran at `end_time_ms`.
+    /// The files of `call` were inspected at `end_time_ms`.
     fn write_inspected_input(
         &mut self,
         open: &mut OpenCall,
@@ -256,13 +260,10 @@ impl SessionWriter<'_, '_> {
         let path =
             self.capture
                 .find_unrecorded_write(call, [open.start_time_ms, end_time_ms], &text)?;
-        self.write_input(open, &split_call_text(&text, path.as_deref()).1)
-    }
-
-    fn write_input(&mut self, open: &mut OpenCall, input: &str) -> Result<()> {
+        let (_, input) = split_call_text(&text, path.as_deref());
         open.input = InputStatus::Final;
         self.transaction
             .set_author(open.conversation.agent.get_name());
-        self.extend_message(open.message, input)
+        self.extend_message(open.message, &input)
     }
 }
