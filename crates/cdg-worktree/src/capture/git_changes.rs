@@ -66,6 +66,7 @@ pub fn extract_git_change(
         new_git: ref new,
         ref mut changes,
         ref created_paths,
+        ref reconverted_paths,
         ..
     } = *state
     else {
@@ -73,6 +74,7 @@ pub fn extract_git_change(
     };
     let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
     let is_candidate = |change: &&FileChange| match change.content {
+        Some(_) if reconverted_paths.contains(&change.path) => false,
         Some(_) => {
             repository.is_created_since(&change.path, old)
                 && (old != new || repository.has_run_since_write(&change.path))

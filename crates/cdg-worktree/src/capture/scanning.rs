@@ -48,6 +48,8 @@ pub struct DiskState {
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
     pub(super) created_paths: HashSet<String>,
+    /// The files that have their recorded bytes on disk, and only a new stored form.
+    pub(super) reconverted_paths: HashSet<String>,
     /// The hash of each changed file's content at the previous scan.
     pub(super) old_blobs: BTreeMap<String, BlobId>,
     /// Set if git read its ignore rules before the last removal.
@@ -378,6 +380,9 @@ impl Capture {
                 if let (Some(content), Some(mut entry)) = (&mut content, index.get_entry(&path)?) {
                     marked_files.remove_markers(&path, content);
                     if disk_content.as_ref() != Some(content) {
+                        if change.old_entry.is_some_and(|old| old.blob == entry.blob) {
+                            state.reconverted_paths.insert(path.clone());
+                        }
                         entry.blob = IndexEntry::new(content).blob;
                     }
                     content.mode = rules

@@ -154,10 +154,13 @@ fn a_filtered_file_that_was_recorded_in_clear_text_is_exported_in_its_clean_form
     let checkout = unpack_checkout();
     checkout.run_shell(
         "mkdir -p .git/info; echo 'notes.txt filter=rotate' > .git/info/attributes
-        for step in clean smudge; do git config filter.rotate.$step 'tr a-z n-za-m'; done",
+        for step in clean smudge; do git config filter.rotate.$step 'tr a-z n-za-m'; done
+        git add --renormalize notes.txt; git commit -qm filter",
     );
     let expected = "onfr\nrneyvre\nfcbbyrq\n";
     assert_eq!(checkout.run_cdg("show HEAD:notes.txt"), expected);
+    // A change by git would move the other checkouts off the branch.
+    assert_ne!(checkout.get_blame("notes.txt:1:1")["author"], "git");
     checkout.run_cdg("export git");
     assert_eq!(checkout.run_git("show cdg/shop/tax:notes.txt"), expected);
     assert_eq!(checkout.read_file("notes.txt"), "base\nearlier\nspooled\n");
