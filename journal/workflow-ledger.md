@@ -33,3 +33,6 @@ edit within a line, since two of those give a mixed line and a conflict by desig
 | A call that writes a filtered file is not withheld | 2 | Leaked |
 | The first candidate call always wins | 9 | Wrong prompt |
 | A guest records git's changes in the shared branch | 0 | Probably because other checkouts still leave a branch at a foreign git record |
+
+One report was the ledger's own fault. A sync that is killed in the middle of a move, and then `git stash`, leaves both paths, as
+an uninterrupted one does. The ledger took the second for a doubled file, and now accepts one more copy of a line that was absent when git ran.

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport};
 use cdg_client::{Document, Replica, Store, Transaction};
-use cdg_core::HistoryFilter;
-use cdg_delta::Operation;
+
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::capture::{Capture, Warning};
@@ -19,7 +18,8 @@ use crate::migration::finish_migration;
 use crate::record::state::RecorderState;
 use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
-    find_first_import, list_git_changes, list_suffixed_paths, read_content, write_updates,
+    find_first_import, find_start_version, list_git_changes, list_suffixed_paths, read_content,
+    write_updates,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
@@ -183,17 +183,7 @@ impl Worktree {
     pub fn get_start_version(&mut self) -> Result<Frontier> {
         let head = self.get_head()?;
         let (branch, document) = (self.get_branch().to_owned(), self.replica.get_document());
-        for delta in document.list_history(&head, HistoryFilter::ForksAndMerges)? {
-            let header = document.get_run_structure(delta)?;
-            if header.operation == Operation::Fork && *header.branch == *branch {
-                return Ok(delta.into());
-            }
-        }
-        Ok(self
-            .find_first_import()?
-            .into_iter()
-            .map(|(delta, _)| delta)
-            .collect())
+        find_start_version(document, &branch, &head)
     }
 
     pub(crate) fn find_first_import(&mut self) -> Result<Option<(DeltaId, String)>> {

@@ -26,6 +26,7 @@ use cdg_client::{Replica, Transaction};
 use cdg_delta::{BlobId, GitRecord};
 use cdg_graph::Frontier;
 
+pub use bases::find_start_version;
 pub use branches::{
     BranchStatus, Departure, append_import_message, find_first_import, list_git_changes,
 };

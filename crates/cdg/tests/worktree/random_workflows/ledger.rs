@@ -80,7 +80,13 @@ impl Expectation {
 
     /// Accepts the files as git has left them.
     pub fn accept_files(&mut self, checkout: &Checkout, old_files: &BTreeMap<String, String>) {
-        self.counts = Self::read(checkout).counts;
+        let old_counts = std::mem::replace(&mut self.counts, Self::read(checkout).counts);
+        // A killed checkout may have removed a moved file, which the next one writes at its new path.
+        let absent_lines = old_counts.into_iter().filter(|(line, count)| {
+            *count > 0 && !old_files.values().any(|text| text.contains(line))
+        });
+        self.removed_lines
+            .extend(absent_lines.map(|(line, _)| line));
         let removed_files = old_files
             .iter()
             .filter(|(path, _)| !checkout.root.join(path).exists());
