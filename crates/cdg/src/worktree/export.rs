@@ -66,16 +66,11 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
                 None => find_first_prompt(&mut worktree, &version)?
                     .unwrap_or(format!("Export thread {thread}")),
             };
-            let ids: Vec<String> = version.iter().map(ToString::to_string).collect();
-            let message = format!(
-                "{description}\n\nCdg-Thread: {thread}\nCdg-Version: {}\n",
-                ids.join(",")
-            );
             let branch = arguments.branch.unwrap_or(format!("cdg/{thread}"));
             let root = arguments
                 .repository
                 .unwrap_or(worktree.get_layout().get_root().to_owned());
-            let commit = export_commit(&mut worktree, &version, &root, &branch, &message)?;
+            let commit = export_commit(&mut worktree, &version, &root, &branch, &description)?;
             let result = json!({ "commit": commit, "branch": branch, "version": version });
             arguments.format.print_result(&result, |printer| {
                 printer.print_line(format!("Created commit {commit} on branch {branch}."))

@@ -162,6 +162,8 @@ fn a_filtered_file_that_was_recorded_in_clear_text_is_exported_in_its_clean_form
     // A change by git would move the other checkouts off the branch.
     assert_ne!(checkout.get_blame("notes.txt:1:1")["author"], "git");
     checkout.run_cdg("export git");
+    let message = checkout.run_git("log -1 --format=%B cdg/shop/tax");
+    assert_eq!(message.matches("Cdg-Thread: shop/tax").count(), 1);
     assert_eq!(checkout.run_git("show cdg/shop/tax:notes.txt"), expected);
     assert_eq!(checkout.read_file("notes.txt"), "base\nearlier\nspooled\n");
 }
