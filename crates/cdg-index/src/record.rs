@@ -105,6 +105,12 @@ impl Cause {
     }
 }
 
+impl FileRecord {
+    pub fn has_content(&self, text: &str) -> bool {
+        self.content_hash == hash_content(text)
+    }
+}
+
 impl LineRecord {
     pub fn get_weight(&self) -> usize {
         self.segments.iter().map(|segment| segment.weight).sum()

@@ -126,7 +126,7 @@ export class Tab {
     await this.page.mouse.up();
   }
 
-  /** @param {"a" | "c"} key */
+  /** @param {"a" | "c" | "v"} key */
   async pressShortcut(key) {
     await this.page.keyboard.down("Control");
     await this.page.keyboard.press(key);
@@ -144,6 +144,19 @@ export class Tab {
     }));
     await this.pressShortcut("c");
     return copy.evaluate(({ text }) => text);
+  }
+
+  /** Presses Ctrl-V, which needs no permission, and returns the pasted text. */
+  async readClipboard() {
+    const paste = await this.page.evaluateHandle(() => ({
+      text: new Promise((resolve) =>
+        addEventListener("paste", ({ clipboardData }) =>
+          resolve(clipboardData?.getData("text/plain")),
+        ),
+      ),
+    }));
+    await this.pressShortcut("v");
+    return paste.evaluate(({ text }) => text);
   }
 
   /** @type {(selector: string, top: number) => Promise<void>} */

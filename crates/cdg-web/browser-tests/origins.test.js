@@ -28,7 +28,9 @@ testViewer(
     await tab.expectText("#writer", /Written by claude.*inferred cause.*Raise the rate/s);
 
     await tab.clickElement("#copy-link");
-    const link = await tab.getUrl();
+    await tab.expectText("#copy-link", ["Link copied"]);
+    const link = await tab.readClipboard();
+    assert.equal(link, await tab.getUrl());
     assert.doesNotMatch(link, /token/);
     await tab.clickElement("#live");
     await workspace.recordTurn("Drop the rate", "sed a.py", { "a.py": "# 😀 a new first line\n" });

@@ -11,6 +11,7 @@ export type Marker = Delta & { kind: "fork" | "merge"; source_branch: string | n
 /** A message and its parents. The omitted ones precede the last. */
 export type Chain = { messages: Message[]; omitted_count: number };
 export type Cause = Delta & { certainty: Certainty; chain: Chain; candidates: Message[] };
+export type IndexedCause = Omit<Cause, "branch"> & { thread: string };
 
 /** The optional fields are absent until the transcript has arrived. */
 export interface Message {
@@ -44,6 +45,9 @@ export interface Trace {
     cause: Cause | null;
   };
   moved_by: Cause | null;
+  /** They replace `origin`. Several fit equally well. */
+  indexed_causes: IndexedCause[];
+  warning: string | null;
 }
 
 export interface Change {

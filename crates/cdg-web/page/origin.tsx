@@ -1,6 +1,6 @@
 // The origin of the selected character: the message that first wrote it, and then the one that moved it.
 
-import type { Authorship, Cause, Certainty, Scope, Trace } from "./api";
+import type { Authorship, Cause, Certainty, IndexedCause, Scope, Trace } from "./api";
 import {
   Badge,
   formatAuthorship,
@@ -27,7 +27,7 @@ export function CertaintyBadge({ certainty }: { certainty: Certainty }) {
   return <Badge kind={certainty} title={CERTAINTY_TITLES[certainty]}>{`${certainty} cause`}</Badge>;
 }
 
-export function CauseMessages({ cause, thread }: { cause: Cause; thread?: string }) {
+export function CauseMessages({ cause, thread }: { cause: Cause | IndexedCause; thread?: string }) {
   return (
     <>
       <MessageChain chain={cause.chain} thread={thread} />
@@ -44,11 +44,11 @@ export function CauseMessages({ cause, thread }: { cause: Cause; thread?: string
 }
 
 function CauseSection(props: {
-  id: string;
+  id?: string;
   verb: string;
   authorship: Authorship;
   certainty: Certainty;
-  cause?: Cause;
+  cause?: Cause | IndexedCause;
   thread?: string;
 }) {
   const { cause, thread } = props;
@@ -62,7 +62,7 @@ function CauseSection(props: {
         <span class="muted">
           {joinDetails(
             thread && `in thread ${thread}`,
-            cause && `on ${cause.branch}`,
+            cause && "branch" in cause && `on ${cause.branch}`,
             formatTime(cause?.time),
             cause && `delta ${cause.delta}`,
           )}
@@ -74,7 +74,9 @@ function CauseSection(props: {
 }
 
 export function Origin({ scope, result }: { scope: Scope; result: Loaded<Trace> }) {
-  const { origin, moved_by, state = "visible" } = result.value ?? {};
+  const { moved_by, state = "visible", indexed_causes = [], warning } = result.value ?? {};
+  const origin = indexed_causes.length === 0 ? result.value?.origin : undefined;
+  const isAmbiguous = indexed_causes.length > 1;
   const thread = origin?.cause ? undefined : origin?.thread;
   const foreign = useQuery(
     "get_cause",
@@ -96,6 +98,21 @@ export function Origin({ scope, result }: { scope: Scope; result: Loaded<Trace> 
         />
       )}
       {thread && <LoadState result={foreign} />}
+      {indexed_causes.length > 0 && (
+        <div id="writer">
+          {indexed_causes.map((cause) => (
+            <CauseSection
+              key={`${cause.thread} ${cause.delta}`}
+              verb={isAmbiguous ? "Possibly written" : "Written"}
+              authorship={cause.authorship}
+              certainty={isAmbiguous ? "unknown" : cause.certainty}
+              cause={cause}
+              thread={cause.thread}
+            />
+          ))}
+        </div>
+      )}
+      {warning && <p class="note">Warning: {warning}</p>}
       {moved_by && (
         <CauseSection
           id="mover"

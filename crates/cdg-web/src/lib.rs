@@ -5,7 +5,9 @@
 
 mod assets;
 mod error;
+mod import_links;
 mod link;
+mod origin_sources;
 mod query;
 mod response;
 mod router;
@@ -13,10 +15,11 @@ mod view;
 
 pub use error::WebError;
 pub use link::Link;
+pub use origin_sources::{GitTextLinks, ImportTracer, IndexResult, OriginSources, ProjectIndex};
 pub use query::Query;
 pub use response::JsonResponse;
 pub use router::{IndexSearch, ThreadFilter, ThreadSource, create_router, get_bearer_token};
-pub use view::{Connection, ImportTracer, ThreadView};
+pub use view::{Connection, ThreadView};
 
 /// The address on which `cdg web` listens by default.
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7480";

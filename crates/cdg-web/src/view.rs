@@ -3,22 +3,16 @@
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::{SyncDriver, SyncTimeout};
-use cdg_client::{Document, Maintenance, Replica, Store, TracedSpan};
-use cdg_graph::DeltaId;
+use cdg_client::{Maintenance, Replica, Store};
 
 use crate::query::{QueryCache, QueryReader};
-use crate::{JsonResponse, Query, WebError};
+use crate::{JsonResponse, OriginSources, Query, WebError};
 
 const FETCH_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(5));
 /// After a failed fetch, queries are answered without their missing text for this long.
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(15);
 /// An attempt finds only the first missing chunk of each message.
 const MAX_FETCH_COUNT: usize = 8;
-
-/// Traces an offset and a length in a file, and continues through imported text into earlier threads.
-pub type ImportTracer = Box<
-    dyn Fn(&mut Document, &[DeltaId], &str, u64, u64) -> Result<Vec<TracedSpan>, WebError> + Send,
->;
 
 /// The state of a store's connection to its cluster.
 #[derive(Clone, Copy)]
@@ -30,7 +24,7 @@ pub struct Connection<'a> {
 
 pub struct ThreadView {
     replica: Replica,
-    import_tracer: Option<ImportTracer>,
+    sources: OriginSources,
     cache: QueryCache,
     maintenance: Maintenance,
     /// When the last query ended that was not a poll of the status.
@@ -39,10 +33,10 @@ pub struct ThreadView {
 }
 
 impl ThreadView {
-    pub fn open(store: Store, import_tracer: Option<ImportTracer>) -> Result<Self, WebError> {
+    pub fn open(store: Store, sources: OriginSources) -> Result<Self, WebError> {
         Ok(Self {
             replica: Replica::from_store(store, "viewer")?,
-            import_tracer,
+            sources,
             cache: QueryCache::default(),
             maintenance: Maintenance::default(),
             query_time: Instant::now(),
@@ -62,7 +56,7 @@ impl ThreadView {
             let mut reader = QueryReader {
                 document: self.replica.read()?,
                 cache: &mut self.cache,
-                import_tracer: self.import_tracer.as_ref(),
+                sources: &self.sources,
                 sync_error: connection.sync_error,
                 missing_transcripts: Vec::new(),
             };

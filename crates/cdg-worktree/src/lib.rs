@@ -51,7 +51,7 @@ pub use editor::EditorBuffer;
 pub use error::{Error, Result};
 pub use export::export_commit;
 pub use layout::Layout;
-pub use origins::TracedSpan;
+pub use origins::{TracedSpan, find_last_commit};
 pub use other_threads::OtherThreads;
 pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};
 pub use setup::{InitOutcome, clone_thread, fork_worktree, init_worktree};

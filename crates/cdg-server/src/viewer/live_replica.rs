@@ -3,17 +3,38 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cdg_client::sync::{SyncDriver, SyncError, SyncTimeout, Until};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncTimeout, Until};
 use cdg_client::{ErrorKind, Store};
-use cdg_web::{Connection, JsonResponse, Query, ThreadView, WebError};
+use cdg_web::{
+    Connection, IndexResult, JsonResponse, OriginSources, ProjectIndex, Query, ThreadView, WebError,
+};
 use parking_lot::Mutex;
 
 use super::wire::{THREAD_DELETED_EXIT_CODE, WorkerSettings};
 use super::{REQUEST_TIMEOUT, convert_sync_error, parse_thread_name};
+use crate::admin::AdminClient;
 
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than a failover after a crash.
 const PROBE_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(3));
+const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// It has the node's token, so it must not return the messages of another project.
+struct ClusterIndex {
+    config: ServerConfig,
+    project: String,
+}
+
+impl ProjectIndex for ClusterIndex {
+    fn run_query(&self, query: &cdg_index::Query) -> IndexResult<cdg_index::Answer> {
+        let mut answer =
+            AdminClient::new(self.config.clone(), INDEX_TIMEOUT)?.query_index(query)?;
+        answer.messages.retain(|message| {
+            parse_thread_name(&message.thread).is_ok_and(|name| name.get_project() == self.project)
+        });
+        Ok(answer)
+    }
+}
 
 /// An open connection does not show that the host has a quorum. So each poll of a page starts a
 /// sync in the background, and later polls report its result.
@@ -37,7 +58,16 @@ impl LiveReplica {
         let config = settings.config.create_client_config();
         let config = config.map_err(|error| WebError::new(ErrorKind::Unavailable, error))?;
         let store = Store::open(&settings.store_directory, &settings.thread)?;
-        let view = ThreadView::open(store.clone(), None)?;
+        let sources = OriginSources {
+            index: Some(Box::new(ClusterIndex {
+                config: config.clone(),
+                project: parse_thread_name(&settings.thread)?
+                    .get_project()
+                    .to_owned(),
+            })),
+            ..OriginSources::default()
+        };
+        let view = ThreadView::open(store.clone(), sources)?;
         let driver = SyncDriver::start(config, parse_thread_name(&settings.thread)?, store.clone())
             .map(Arc::new)
             .map_err(convert_sync_error)?;

@@ -15,6 +15,14 @@ pub(super) const MAX_SUMMARY_LENGTH: usize = 300;
 /// A longer chain, in which each message may be the parent of the next, loses its middle.
 const MAX_CHAIN_LENGTH: usize = 12;
 
+/// Returns the number of messages that it removes from `chain`.
+pub(super) fn shorten_chain<T>(chain: &mut Vec<T>) -> usize {
+    let root_index = chain.len().saturating_sub(1);
+    chain
+        .drain(root_index.min(MAX_CHAIN_LENGTH - 1)..root_index)
+        .len()
+}
+
 impl QueryReader<'_> {
     pub(super) fn describe_message(
         &mut self,
@@ -59,10 +67,7 @@ impl QueryReader<'_> {
         while let Some(parent) = self.document.get_message_parent(ids[ids.len() - 1])? {
             ids.push(parent);
         }
-        let root_index = ids.len() - 1;
-        let omitted_count = ids
-            .drain(root_index.min(MAX_CHAIN_LENGTH - 1)..root_index)
-            .len();
+        let omitted_count = shorten_chain(&mut ids);
         let messages = ids
             .iter()
             .map(|&id| self.describe_message(version, id, MAX_SUMMARY_LENGTH));

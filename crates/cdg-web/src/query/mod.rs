@@ -4,9 +4,12 @@ mod annotations;
 mod changes;
 mod files;
 mod history;
+mod indexed_causes;
 mod keys;
 mod messages;
 mod origins;
+
+use std::time::Instant;
 
 use cdg_client::{Authorship, Document};
 use cdg_graph::{DeltaId, Frontier};
@@ -14,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use self::keys::{CharacterKey, FileKey};
-use crate::{ImportTracer, WebError};
+use crate::{OriginSources, WebError};
 
 type Result<T = Value> = std::result::Result<T, WebError>;
 
@@ -117,13 +120,15 @@ pub(crate) struct QueryCache {
     /// A head, and its history.
     history: (Frontier, Vec<DeltaId>),
     edits: Option<changes::CachedEdits>,
+    /// The time and the warning of the last failure of the project index.
+    index_failure: Option<(Instant, String)>,
 }
 
 /// One attempt to answer a query.
 pub(crate) struct QueryReader<'a> {
     pub document: &'a mut Document,
     pub cache: &'a mut QueryCache,
-    pub import_tracer: Option<&'a ImportTracer>,
+    pub sources: &'a OriginSources,
     pub sync_error: Option<&'a str>,
     /// The deltas whose message text or time the result lacks.
     pub missing_transcripts: Vec<DeltaId>,

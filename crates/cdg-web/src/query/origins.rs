@@ -6,6 +6,7 @@ use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
 use serde_json::json;
 
+use super::indexed_causes::IndexedCauses;
 use super::messages::MAX_SUMMARY_LENGTH;
 use super::{CharacterKey, FileKey, QueryReader, Result};
 use crate::WebError;
@@ -15,6 +16,7 @@ struct TracedCharacter {
     character: CharacterId,
     offset: u64,
     origin: Origin,
+    indexed: IndexedCauses,
 }
 
 impl QueryReader<'_> {
@@ -84,22 +86,32 @@ impl QueryReader<'_> {
         let has_imported_text = characters
             .iter()
             .any(|span| imports.contains(&span.character.delta));
-        let spans = match self.import_tracer.filter(|_| has_imported_text) {
+        let spans = match self
+            .sources
+            .import_tracer
+            .as_ref()
+            .filter(|_| has_imported_text)
+        {
             Some(trace_text) => trace_text(document, version, path, offset, length)?,
             None => trace_stored_origins(document, file, &characters)?,
         };
-        let span = find_newest_span(document, &imports, &spans, range).ok_or_else(|| {
-            let message = format!("file {path:?} has no character at offset {offset}");
-            WebError::new(ErrorKind::OutOfRange, message)
-        })?;
-        let index = characters.partition_point(|other| other.offset + other.length <= span.offset);
+        let span =
+            find_newest_span(document, &imports, &spans, range.clone()).ok_or_else(|| {
+                let message = format!("file {path:?} has no character at offset {offset}");
+                WebError::new(ErrorKind::OutOfRange, message)
+            })?;
+        let indexed = self.find_indexed_causes(version, path, range, &span.origin);
+        let offset = indexed.offset.unwrap_or(span.offset);
+        let span = &spans[spans.partition_point(|span| span.offset + span.length <= offset)];
+        let index = characters.partition_point(|other| other.offset + other.length <= offset);
         let mut character = characters[index].character;
-        character.offset += (span.offset - characters[index].offset) as u32;
+        character.offset += (offset - characters[index].offset) as u32;
         Ok(TracedCharacter {
             file,
             character,
-            offset: span.offset,
+            offset,
             origin: span.origin.clone(),
+            indexed,
         })
     }
 
@@ -131,6 +143,8 @@ impl QueryReader<'_> {
                 "cause": cause.transpose()?,
             },
             "moved_by": moved_by.transpose()?,
+            "indexed_causes": traced.indexed.causes,
+            "warning": traced.indexed.warning,
         }))
     }
 

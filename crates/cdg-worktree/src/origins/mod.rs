@@ -26,7 +26,7 @@ use crate::capture::Capture;
 use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
-use crate::record::IMPORT_AUTHOR;
+use crate::record::{IMPORT_AUTHOR, list_git_changes};
 use crate::worktree::Worktree;
 
 /// Bounds the recursion through imports that have not been traced before.
@@ -34,6 +34,14 @@ const MAX_IMPORT_DEPTH: usize = 128;
 
 pub(crate) fn is_from_git(origin: &Origin) -> bool {
     *origin.author == *IMPORT_AUTHOR
+}
+
+/// Returns the commit of the last import or git change in `version`.
+pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
+    let last_change = list_git_changes(document, version)?.pop();
+    Ok(last_change
+        .map(|(_, commit)| commit)
+        .or(document.get_import_commit(version)?))
 }
 
 fn try_extend_span(span: &mut TracedSpan, next: &TracedSpan) -> bool {

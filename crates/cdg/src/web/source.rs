@@ -7,10 +7,13 @@ use cdg_client::Store;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_core::ErrorKind;
 use cdg_web::{
-    Connection, ImportTracer, JsonResponse, Query, ThreadFilter, ThreadSource, ThreadView, WebError,
+    Connection, ImportTracer, JsonResponse, OriginSources, Query, ThreadFilter, ThreadSource,
+    ThreadView, WebError,
 };
 use cdg_worktree::{Layout, start_sync_driver};
 use parking_lot::{Mutex, MutexGuard};
+
+use crate::worktree::CheckoutIndex;
 
 const MAX_OPEN_THREAD_COUNT: usize = 8;
 
@@ -45,13 +48,14 @@ impl LocalSource {
     }
 
     fn open_thread(&self, name: &str) -> Result<Arc<Mutex<OpenThread>>, WebError> {
-        let (directory, import_tracer) = match &self.stores {
-            LocalStores::Single { thread, directory } => {
-                ((thread == name).then(|| directory.clone()), None)
-            }
+        let (directory, sources) = match &self.stores {
+            LocalStores::Single { thread, directory } => (
+                (thread == name).then(|| directory.clone()),
+                OriginSources::default(),
+            ),
             LocalStores::Repository(layout) => (
                 layout.find_store_directory(name),
-                Some(create_import_tracer(Layout::clone(layout))),
+                create_origin_sources(layout),
             ),
         };
         let directory = directory.ok_or_else(|| {
@@ -61,7 +65,7 @@ impl LocalSource {
             )
         })?;
         let store = Store::open_existing(&directory)?;
-        let view = ThreadView::open(store.clone(), import_tracer)?;
+        let view = ThreadView::open(store.clone(), sources)?;
         let thread = Arc::new(Mutex::new(OpenThread {
             store,
             view,
@@ -156,6 +160,17 @@ fn maintain_until_closed(thread: &Weak<Mutex<OpenThread>>) {
     };
     while let Some(delay) = thread.upgrade().map(run_step) {
         std::thread::sleep(delay);
+    }
+}
+
+fn create_origin_sources(layout: &Layout) -> OriginSources {
+    let layout = layout.clone();
+    OriginSources {
+        import_tracer: Some(create_import_tracer(layout.clone())),
+        index: CheckoutIndex::find_current().map(|index| Box::new(index) as _),
+        has_thread: Some(Box::new(move |thread| {
+            layout.find_store_directory(thread).is_some()
+        })),
     }
 }
 

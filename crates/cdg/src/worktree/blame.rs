@@ -125,7 +125,8 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     let is_remote = threads.open_document(span.get_thread())?.is_none();
     let worktree = &mut threads.worktree;
     if is_from_git(span) {
-        let print_character = |tracer: ImportTracer<'_>| tracer.print_character(&location, &line);
+        let print_character =
+            |tracer: ImportTracer<'_>| tracer.print_character(&arguments, &location, &line);
         if ImportTracer::run_optional(&arguments, worktree, &version, path, &text, print_character)
             == Some(true)
         {

@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use cdg_client::Document;
 use cdg_client::sync::ServerConfig;
 use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
-use cdg_index::{CharacterLink, Coverage, IMPORT_AUTHOR, Query};
+use cdg_index::{Answer, CharacterLink, Coverage, IMPORT_AUTHOR, Query};
 use cdg_protocol::ThreadName;
 use cdg_server::admin::AdminClient;
-use cdg_web::Link;
-use cdg_worktree::{TracedSpan, Worktree, find_project};
+use cdg_web::{GitTextLinks, IndexResult, Link, ProjectIndex};
+use cdg_worktree::{TracedSpan, Worktree, find_last_commit, find_project};
 use serde_json::{Value, json};
 
 use super::arguments::{Line, Location, list_lines};
@@ -101,9 +103,70 @@ pub fn run_clone_blame(
     }
 }
 
+/// The current git checkout, and the project index of the configured cluster.
+pub struct CheckoutIndex {
+    config: ServerConfig,
+    checkout: GitCheckout,
+}
+
+impl CheckoutIndex {
+    pub fn find_current() -> Option<Self> {
+        Some(Self {
+            config: ServerConfig::find(None).ok()??,
+            checkout: GitCheckout::find_current().ok()?,
+        })
+    }
+
+    fn create_client(&self) -> Result<AdminClient> {
+        Ok(AdminClient::new(
+            self.config.clone(),
+            OPTIONAL_REQUEST_TIMEOUT,
+        )?)
+    }
+}
+
+impl ProjectIndex for CheckoutIndex {
+    fn run_query(&self, query: &Query) -> IndexResult<Answer> {
+        Ok(self.create_client()?.query_index(query)?)
+    }
+
+    fn link_git_text(
+        &self,
+        document: &mut Document,
+        version: &[DeltaId],
+        path: &str,
+        range: Range<u64>,
+    ) -> IndexResult<GitTextLinks> {
+        let text = document.read_file(version, path)?;
+        let mut tracer = ImportTracer::open(self, None, document, version, path, &text)?;
+        let range = range.start..range.end.min(text.chars().count() as u64);
+        let findings = tracer.trace_offsets(range.clone())?;
+        let (offset, finding) = find_newest_finding(range, &findings);
+        Ok(GitTextLinks {
+            offset,
+            links: finding.links.clone(),
+            coverage: tracer.tracer.coverage,
+        })
+    }
+}
+
+/// Returns the offset and the finding of the character that was written last. `findings` begin at
+/// the start of `range`.
+fn find_newest_finding(range: Range<u64>, findings: &[Finding]) -> (u64, &Finding) {
+    let get_age = |finding: &Finding| {
+        std::cmp::Reverse((
+            finding.commit_rank,
+            finding.links.first().map(|link| (link.time_ms, link.depth)),
+        ))
+    };
+    range
+        .zip(findings)
+        .min_by_key(|(_, finding)| get_age(finding))
+        .expect("the range has a character")
+}
+
 /// Continues the blame of a thread's file in the project index.
 pub struct ImportTracer<'a> {
-    arguments: &'a BlameArguments,
     tracer: HistoryTracer,
     /// The file in the thread's last commit, if git has it.
     committed_file: Option<(GitFile, String)>,
@@ -111,49 +174,57 @@ pub struct ImportTracer<'a> {
 }
 
 impl<'a> ImportTracer<'a> {
+    /// `text` is the content of `path` in `version`. `project` defaults to that of the thread.
+    fn open(
+        index: &CheckoutIndex,
+        project: Option<&str>,
+        document: &mut Document,
+        version: &[DeltaId],
+        path: &str,
+        text: &'a str,
+    ) -> Result<Self> {
+        let checkout = index.checkout.clone();
+        let committed_file = find_last_commit(document, version)?.and_then(|commit| {
+            let file = GitFile {
+                commit: Some(checkout.resolve_commit(&commit).ok()?),
+                path: path.to_owned(),
+            };
+            checkout.read_file(&file).ok().map(|text| (file, text))
+        });
+        let thread: ThreadName = document.get_source().get_thread().parse()?;
+        let project = project.unwrap_or(thread.get_project()).to_owned();
+        Ok(Self {
+            tracer: HistoryTracer::new(checkout, index.create_client()?, project),
+            committed_file,
+            text,
+        })
+    }
+
     /// Returns `None` without a cluster or a git checkout, and after a warning if `run` fails.
     pub fn run_optional<T>(
-        arguments: &'a BlameArguments,
+        arguments: &BlameArguments,
         worktree: &mut Worktree,
         version: &[DeltaId],
         path: &str,
         text: &'a str,
         run: impl FnOnce(Self) -> Result<T>,
     ) -> Option<T> {
-        let (config, checkout) = (
-            ServerConfig::find(None).ok()??,
-            GitCheckout::find_current().ok()?,
+        let (index, project) = (CheckoutIndex::find_current()?, arguments.project.as_deref());
+        let tracer = Self::open(
+            &index,
+            project,
+            worktree.get_document(),
+            version,
+            path,
+            text,
         );
-        let try_run = || {
-            let commit = worktree.find_last_commit(version)?;
-            let committed_file = commit.and_then(|commit| {
-                let file = GitFile {
-                    commit: Some(checkout.resolve_commit(&commit).ok()?),
-                    path: path.to_owned(),
-                };
-                checkout.read_file(&file).ok().map(|text| (file, text))
-            });
-            let thread: ThreadName = worktree.get_layout().get_thread().parse()?;
-            let project = arguments.project.as_deref().unwrap_or(thread.get_project());
-            let tracer = HistoryTracer::new(
-                checkout,
-                AdminClient::new(config, OPTIONAL_REQUEST_TIMEOUT)?,
-                project.to_owned(),
-            );
-            run(Self {
-                arguments,
-                tracer,
-                committed_file,
-                text,
-            })
-        };
         let print_warning = |error: &anyhow::Error| {
             eprintln!(
                 "warning: cannot trace the text to other threads: {}",
                 escape_controls(&format!("{error:#}"))
             )
         };
-        try_run().inspect_err(print_warning).ok()
+        tracer.and_then(run).inspect_err(print_warning).ok()
     }
 
     /// Returns a finding for each of the `offsets` in the thread's text.
@@ -176,20 +247,19 @@ impl<'a> ImportTracer<'a> {
     }
 
     /// Returns false, and prints nothing, if no thread is known to have written the text at `location`.
-    pub fn print_character(mut self, location: &Location, line: &Line<'_>) -> Result<bool> {
+    pub fn print_character(
+        mut self,
+        arguments: &BlameArguments,
+        location: &Location,
+        line: &Line<'_>,
+    ) -> Result<bool> {
         let (offset, length) = location.get_range(line);
         let findings = self.trace_offsets(offset..offset + length)?;
         if findings.iter().all(|finding| finding.links.is_empty()) {
             return Ok(false);
         }
-        GitBlame::load(
-            self.tracer,
-            self.arguments,
-            &location.path,
-            offset,
-            findings,
-        )?
-        .print_character(line)?;
+        GitBlame::load(self.tracer, arguments, &location.path, offset, findings)?
+            .print_character(line)?;
         Ok(true)
     }
 
@@ -328,17 +398,8 @@ impl<'a> GitBlame<'a> {
     /// Returns the offset and the finding of the traced character of `line` that was written last.
     fn find_newest(&self, line: &Line<'_>) -> (u64, &Finding) {
         let start = line.offset.max(self.start_offset);
-        let findings = (start..line.offset + line.length)
-            .zip(&self.findings[(start - self.start_offset) as usize..]);
-        let get_age = |finding: &Finding| {
-            std::cmp::Reverse((
-                finding.commit_rank,
-                finding.links.first().map(|link| (link.time_ms, link.depth)),
-            ))
-        };
-        findings
-            .min_by_key(|(_, finding)| get_age(finding))
-            .expect("a line has a character")
+        let findings = &self.findings[(start - self.start_offset) as usize..];
+        find_newest_finding(start..line.offset + line.length, findings)
     }
 
     fn format_url(&self, link: &CharacterLink) -> String {

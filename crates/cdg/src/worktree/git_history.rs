@@ -18,6 +18,7 @@ const MAX_RANGE_COUNT: usize = 256;
 /// The largest value of git's `--max-age`.
 const MAX_TIME_S: u64 = i32::MAX as u64;
 
+#[derive(Clone)]
 pub struct GitCheckout {
     pub root: PathBuf,
 }

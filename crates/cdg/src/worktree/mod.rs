@@ -28,6 +28,8 @@ use std::process::ExitCode;
 
 use cdg_worktree::{Layout, Worktree};
 
+pub use self::git_blame::CheckoutIndex;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Save the server and the token for this user
