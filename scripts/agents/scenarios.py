@@ -3,6 +3,7 @@
 
 import argparse
 import contextlib
+import copy
 import json
 import socket
 import subprocess
@@ -13,8 +14,8 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
-from scripted_model import Reply, ScriptedModel, ToolCall
-from workspace import Programs, Workspace
+from scripted_model import Json, Reply, ScriptedModel, ToolCall
+from workspace import Programs, Workspace, wait_until
 
 RATE_PATCH = "*** Begin Patch\n*** Update File: tax.py\n@@\n-RATE = 7\n+RATE = 9\n*** End Patch\n"
 SCRIPTED_PATCH = ToolCall("exec", f"await tools.apply_patch({json.dumps(RATE_PATCH)})")
@@ -100,6 +101,28 @@ def check_codex_subagent(workspace: Workspace) -> None:
     workspace.assert_link("tax.py:1:8", "exact", *texts)
 
 
+def check_login_and_enable(workspace: Workspace) -> None:
+    """No other command runs in the checkout, so the hooks alone must start threads and uploads."""
+    with workspace.run_cluster() as (server, token):
+        workspace.run_program(workspace.programs.cdg, "login", "--server", server, input_text=token)
+        workspace.run_cdg("enable", "--project=shop", "--idle-timeout=2")
+        claude_prompt = workspace.run_claude(Reply("Notes.", (create_write("notes.md"),)))
+        codex_prompt = workspace.run_codex(Reply("A patch.", (SCRIPTED_PATCH,)))
+        workspace.run_program("sh", "-c", "git add -A && git commit -qm work && git clone . ../new")
+        clone = copy.copy(workspace)
+        clone.root = workspace.root.with_name("new")
+        clone.environment = workspace.environment | {"CDG_PROJECT": "shop"}
+        locations = ["notes.md:1:1", "tax.py:1:8"]
+
+        def list_blames() -> list[Json]:
+            return [clone.run_cdg("blame", location) for location in locations]
+
+        wait_until(lambda: all(len(blame["messages"]) == 3 for blame in list_blames()))
+        clone.assert_link(locations[0], "exact", "Write", "Notes.", claude_prompt)
+        clone.assert_link(locations[1], "exact", "apply_patch", "A patch.", codex_prompt)
+        assert len({blame["thread"] for blame in list_blames()}) == 2
+
+
 SCENARIOS = [
     check_claude_edits_survive_git,
     check_claude_background_command,
@@ -107,6 +130,7 @@ SCENARIOS = [
     check_codex_scripts,
     check_codex_commands,
     check_codex_subagent,
+    check_login_and_enable,
 ]
 
 
@@ -117,6 +141,8 @@ def run_scenario(programs: Programs, check: Callable[[Workspace], None], has_wat
         threading.Thread(target=model.serve_forever).start()
         stack.callback(model.shutdown)
         workspace = Workspace(programs, home.resolve(), model)
+        if check is not check_login_and_enable:
+            workspace.start_thread()
         if has_watcher:
             stack.callback(stack.enter_context(workspace.start_watcher()).kill)
         check(workspace)
@@ -135,16 +161,18 @@ def main() -> None:
     subprocess.run(["ip", "link", "set", "dev", "lo", "up"], check=True)
     programs = Programs(arguments.cdg, arguments.claude, arguments.codex)
     checks = [check for check in SCENARIOS if any(map(check.__name__.count, arguments.names))]
+    runs = [(check, has_watcher) for check in checks for has_watcher in [False, True]]
+    # That scenario's hooks start the watcher.
+    runs = [run for run in runs if run != (check_login_and_enable, True)]
     failure_count = 0
-    for check in checks:
-        for has_watcher in [False, True]:
-            print(f"{check.__name__}, {has_watcher=}", flush=True)
-            try:
-                run_scenario(programs, check, has_watcher)
-            except (AssertionError, OSError, subprocess.SubprocessError):
-                traceback.print_exc()
-                failure_count += 1
-    print(f"{failure_count} of {2 * len(checks)} runs failed")
+    for check, has_watcher in runs:
+        print(f"{check.__name__}, {has_watcher=}", flush=True)
+        try:
+            run_scenario(programs, check, has_watcher)
+        except (AssertionError, OSError, subprocess.SubprocessError):
+            traceback.print_exc()
+            failure_count += 1
+    print(f"{failure_count} of {len(runs)} runs failed")
     sys.exit(failure_count > 0 or not checks)
 
 

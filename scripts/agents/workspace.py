@@ -1,7 +1,10 @@
-"""A git checkout with cdg's hooks, and a home directory that points both agents at one model."""
+"""A git checkout, and a home directory that points both agents at one model."""
 
+import contextlib
 import json
 import subprocess
+import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +18,13 @@ model_provider = "scripted"
 model_providers.scripted = {{ name = "scripted", wire_api = "responses", base_url = "{url}/v1" }}
 projects."{root}".trust_level = "trusted"
 """
+
+
+def wait_until(is_done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_done():
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.2)
 
 
 @dataclass
@@ -47,15 +57,17 @@ class Workspace:
         (self.root / "tax.py").write_text("RATE = 7\n")
         (self.root / ".gitignore").write_text("*.local\n")
         self.run_program("sh", "-c", "git init -q && git add -A && git commit -qm start")
+
+    def start_thread(self) -> None:
         self.run_cdg("init", "--thread", "shop/tax")
         self.run_cdg("hook", "install")
 
-    def run_program(self, *arguments: str) -> str:
+    def run_program(self, *arguments: str, input_text: str = "") -> str:
         result = subprocess.run(
             arguments,
             cwd=self.root,
             env=self.environment,
-            stdin=subprocess.DEVNULL,
+            input=input_text,
             capture_output=True,
             text=True,
             timeout=TIMEOUT_SECONDS,
@@ -72,6 +84,19 @@ class Workspace:
         return subprocess.Popen(
             command, cwd=self.root, env=self.environment, stdout=subprocess.DEVNULL
         )
+
+    @contextlib.contextmanager
+    def run_cluster(self) -> Iterator[tuple[str, str]]:
+        """Yields the address of a one-node cluster on loopback, and its token."""
+        path = self.root.parent / "cluster/cluster.json"
+        command = [self.programs.cdg, "cluster", "up", "--nodes=1", f"--data-dir={path.parent}"]
+        with subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL) as process:
+            try:
+                wait_until(path.exists)
+                cluster = json.loads(path.read_text())
+                yield cluster["nodes"][0]["address"], cluster["token"]
+            finally:
+                process.terminate()
 
     def run_claude(self, *replies: Reply) -> str:
         """Returns the prompt."""
