@@ -218,7 +218,8 @@ impl Dialer {
                 .as_ref()
                 .filter(|_| self.follows_hints && relocation != Relocation::Never);
             self.follow_host_hint(transport, host);
-            is_replaced = relocation == Relocation::Now && self.has_answer();
+            is_replaced = relocation == Relocation::Now
+                && (self.probes.iter()).any(|probe| probe.has_answered && !probe.is_suspected());
         } else {
             self.probe_during_handshake(transport, current);
         }
@@ -336,10 +337,16 @@ impl Dialer {
 
     /// Keeps only a probe to `host`, and starts one when it is due.
     fn follow_host_hint(&mut self, transport: &mut Transport, host: Option<&String>) {
+        let now_ms = transport.now_ms;
+        // A connected probe may be waiting for its handshake. Closing it would leave the session relayed.
+        let has_failed = |probe: &Socket| {
+            probe.is_suspected()
+                && (probe.connected_ms).is_none_or(|time_ms| time_ms + HANDSHAKE_WAIT_MS <= now_ms)
+        };
         if self
             .probes
             .iter()
-            .any(|probe| Some(&probe.address) != host || probe.is_suspected())
+            .any(|probe| Some(&probe.address) != host || has_failed(probe))
         {
             self.close_probes(transport);
         }
@@ -347,7 +354,6 @@ impl Dialer {
             self.hint_ms = None;
             return;
         };
-        let now_ms = transport.now_ms;
         let spread_ms = if self.is_restarted {
             self.spread_ms
         } else {

@@ -22,13 +22,17 @@ use crate::{DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
 const READ_BYTES: usize = 8 << 20;
 /// Stored chunks below this decoded size are encoded again, because they compress better together.
 const MIN_UNCHANGED_CHUNK_BYTES: usize = 4 << 20;
-/// The same for the only chunk of a read, and for a read of large chunks.
-const MIN_UNCHANGED_SINGLE_CHUNK_BYTES: usize = 32 << 10;
+/// The same for the only chunk of a read. A smaller one probably fits the stream encoding.
+const MIN_UNCHANGED_SINGLE_CHUNK_BYTES: usize = 640;
+/// The same for a read of large chunks.
+const MIN_UNCHANGED_BULK_CHUNK_BYTES: usize = 32 << 10;
 /// Encoding this many chunks of this compressed size again would take long, and gain little.
 const MIN_LARGE_CHUNK_COUNT: usize = 8;
 const LARGE_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk is also encoded again if this many of its runs continue the run before them.
 const MIN_JOINABLE_RUN_COUNT: usize = 64;
+/// In a small chunk, one such run for this many decoded bytes suffices.
+const BYTES_PER_JOINABLE_RUN: usize = 512;
 /// The decoded size at which a digest takes no further run.
 const DIGEST_BYTES: usize = 2 << 20;
 
@@ -137,8 +141,10 @@ impl UploadQueue {
         );
         let is_large = |payload: &&Payload| matches!(payload, Payload::Chunk(chunk) if chunk.as_bytes().len() >= LARGE_CHUNK_BYTES);
         let large_count = payloads.iter().filter(is_large).count();
-        let min_bytes = if payloads.len() == 1 || large_count >= MIN_LARGE_CHUNK_COUNT {
+        let min_bytes = if payloads.len() == 1 {
             MIN_UNCHANGED_SINGLE_CHUNK_BYTES
+        } else if large_count >= MIN_LARGE_CHUNK_COUNT {
+            MIN_UNCHANGED_BULK_CHUNK_BYTES
         } else {
             MIN_UNCHANGED_CHUNK_BYTES
         };
@@ -191,7 +197,8 @@ impl UploadQueue {
         let joinable = headers
             .windows(2)
             .filter(|pair| pair[0].is_continued_by(&pair[1]));
-        if joinable.count() >= MIN_JOINABLE_RUN_COUNT {
+        let scaled_count = chunk.get_decoded_bytes() / BYTES_PER_JOINABLE_RUN;
+        if joinable.count() >= MIN_JOINABLE_RUN_COUNT.min(scaled_count) {
             return Ok(None);
         }
         let summary = RunSummary::from_headers(headers)?;
