@@ -37,6 +37,8 @@ use crate::transport::accept_socket;
 /// This many connections beyond `max_connections` are authenticated, so that operators get through
 /// and others get a refusal. Further ones are only closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
+/// This many of those may have a session, so that the others remain for requests.
+const MAX_EXCESS_SESSION_COUNT: usize = 32;
 /// Links from other nodes do not count under `max_connections`.
 const MAX_LINK_COUNT: usize = 256;
 /// Nor do their streams, because those clients count where they have connected. They have a limit of
@@ -71,6 +73,7 @@ pub(crate) struct ClientContext {
 struct ConnectionSlots {
     admitted: Arc<Semaphore>,
     excess: Arc<Semaphore>,
+    excess_sessions: Semaphore,
     links: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     next_id: AtomicU64,
@@ -86,6 +89,7 @@ impl ConnectionSlots {
         Self {
             admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
+            excess_sessions: Semaphore::new(MAX_EXCESS_SESSION_COUNT),
             links: Semaphore::new(MAX_LINK_COUNT).into(),
             streams: Semaphore::new(limits.max_connections.get() as usize + EXTRA_STREAM_COUNT)
                 .into(),

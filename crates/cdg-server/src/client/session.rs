@@ -21,6 +21,10 @@ use super::{Backend, ClientContext, Outbox};
 use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
 use crate::inbox::{Event, create_retry_refusal};
 
+/// A session beyond `max_connections` ends after this long, so that live clients cannot keep its
+/// slot. A longer sync reconnects and resumes.
+const EXCESS_SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// An authenticated connection. The node thread knows it until it is dropped.
 pub(super) struct Client {
     pub id: ConnectionId,
@@ -28,7 +32,7 @@ pub(super) struct Client {
     pub identity: Arc<Identity>,
     pub outbox: Arc<Outbox>,
     pub forwarder: Arc<RequestForwarder>,
-    /// False for an operator beyond `max_connections`, who may only send requests.
+    /// False for an operator beyond `max_connections`, who gets only requests and a short session.
     pub is_admitted: bool,
 }
 
@@ -44,6 +48,7 @@ type RunningRequests<'a> = Mutex<Option<FuturesUnordered<BoxFuture<'a, ()>>>>;
 struct SessionState {
     is_relayed: bool,
     is_final: bool,
+    has_excess_slot: bool,
     /// Whether this node has served a fetch, whose codec state a relayed one would lack.
     is_local_fetch: bool,
     relay: Option<Box<Relay>>,
@@ -147,6 +152,11 @@ impl Client {
         let Some(frame) = batch.frames.pop() else {
             return Ok(());
         };
+        if !(self.is_admitted || state.has_excess_slot) && matches!(frame, ClientFrame::Open(_)) {
+            let task = self.acquire_excess_slot()?;
+            requests.lock().get_or_insert_default().push(task);
+            state.has_excess_slot = true;
+        }
         match frame {
             ClientFrame::Request { id, request } => {
                 let incoming = IncomingRequest {
@@ -164,7 +174,9 @@ impl Client {
             ClientFrame::Relayed { is_final } => {
                 (state.is_relayed, state.is_final) = (true, is_final)
             }
-            _ if !self.is_admitted => return Err(self.context.create_full_refusal()),
+            _ if !(self.is_admitted || state.has_excess_slot) => {
+                return Err(self.context.create_full_refusal());
+            }
             _ if state.relay.is_some() => {}
             ClientFrame::Open(ref request) => {
                 state.relay = self.open_relay(state, &request.thread).await?
@@ -186,6 +198,19 @@ impl Client {
         }
         self.deliver_batch(batch);
         Ok(())
+    }
+
+    /// Returns a task that holds the slot, and closes the connection at [`EXCESS_SESSION_TIMEOUT`].
+    fn acquire_excess_slot(&self) -> Result<BoxFuture<'_, ()>, Refusal> {
+        let refusal = self.context.create_full_refusal();
+        let Ok(slot) = self.context.slots.excess_sessions.try_acquire() else {
+            return Err(refusal);
+        };
+        Ok(Box::pin(async move {
+            tokio::time::sleep(EXCESS_SESSION_TIMEOUT).await;
+            self.outbox.close_with_refusal(refusal);
+            drop(slot);
+        }))
     }
 
     async fn has_replica(&self, thread: &ThreadName) -> bool {

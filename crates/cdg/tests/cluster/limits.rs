@@ -219,6 +219,7 @@ fn excess_connection_is_asked_to_retry() {
         matches!(frame, ServerFrame::Response { result: Ok(_), .. }),
         "an operator's request got {frame:?}"
     );
+    check_node_still_serves(&cluster);
     connections.pop();
     wait_until(
         "a connection is admitted",
