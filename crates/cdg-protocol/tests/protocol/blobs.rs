@@ -8,7 +8,7 @@ use cdg_delta::{
 use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError};
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::{
-    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobReceipt, BlobResult, ClientFrame,
+    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientFrame,
     MAX_ITEM_COUNT, Request, Response, Upload,
 };
 use rand::prelude::*;
@@ -347,6 +347,99 @@ fn redacted_ranges_reach_every_thread_and_survive_a_restore() {
         world.sync_replica(laptop).unwrap();
         assert!(read_stored_blob(&mut world, blob) == expected);
     }
+}
+
+/// Uploads `content` under `id`, and returns whether the cluster has issued a receipt.
+fn upload_content(world: &mut World, id: BlobId, content: &[u8]) -> bool {
+    let indexes = 0..content.len().div_ceil(BLOB_PIECE_BYTES) as u32;
+    let puts = indexes.map(|index| BlobOperation::new_put(id, content, index));
+    puts.chain(BlobOperation::new_finish(id, content))
+        .fold(false, |_, operation| {
+            request_receipt(world, operation).is_some()
+        })
+}
+
+fn create_byte_range(blob: BlobId, offset: u32) -> BlobRange {
+    BlobRange {
+        blob,
+        is_text: false,
+        offset,
+        length: 4,
+    }
+}
+
+fn send_redaction(world: &mut World, range: BlobRange) {
+    let redaction = BlobRedaction {
+        blob: range.blob,
+        ranges: [range].into(),
+    };
+    assert_eq!(
+        send_operations(world, vec![redaction.into()]),
+        [BlobResult::Done]
+    );
+}
+
+#[test]
+fn unverified_content_is_not_served_for_another_uploaders_file() {
+    let sizes = [100, 2 * BLOB_PIECE_BYTES + 1];
+    for (byte_count, wrong_count) in sizes
+        .into_iter()
+        .flat_map(|size| sizes.map(|other| (size, other)))
+    {
+        let (mut world, content) = (World::new(), generate_bytes(byte_count));
+        let (id, wrong_content) = (BlobId::compute(&content), vec![7; wrong_count]);
+        let range = create_byte_range(id, 0);
+        let expected = redact_blob(id, &content, &[range]).map(Bytes::from);
+        send_redaction(&mut world, range);
+        assert!(upload_content(&mut world, id, &wrong_content));
+        let backup = world.nodes[0].shards.clone();
+
+        let author = add_file(&mut world, THREAD, &content);
+        world.replicas[author]
+            .store
+            .erase_blobs(&[], &[range])
+            .unwrap();
+        assert!(sync_and_read(&mut world, author, id) == expected);
+        upload_content(&mut world, id, &wrong_content);
+        assert!(download_blob(&mut world, id).is_none());
+
+        assert!(upload_content(&mut world, id, &content));
+        upload_content(&mut world, id, &wrong_content);
+        assert!(download_blob(&mut world, id) == expected);
+
+        world.restore_backup(&backup);
+        assert!((0..2).any(|_| upload_content(&mut world, id, &content)));
+        assert!(read_stored_blob(&mut world, id) == expected);
+    }
+}
+
+#[test]
+fn copies_with_different_redactions_do_not_conflict() {
+    for byte_count in [100, 2 * BLOB_PIECE_BYTES + 1] {
+        let (mut world, content) = (World::new(), generate_bytes(byte_count));
+        let id = BlobId::compute(&content);
+        let ranges = [0, 50].map(|offset| create_byte_range(id, offset));
+        for (thread, range) in [THREAD, "project/laptop"].into_iter().zip(ranges) {
+            let replica = add_file(&mut world, thread, &content);
+            world.replicas[replica]
+                .store
+                .erase_blobs(&[], &[range])
+                .unwrap();
+            world.sync_replica(replica).unwrap();
+        }
+        let expected = redact_blob(id, &content, &ranges).map(Bytes::from);
+        assert!(download_blob(&mut world, id) == expected);
+    }
+}
+
+#[test]
+fn concurrent_piece_does_not_overwrite_a_verified_blob() {
+    let (mut world, content) = (World::new(), generate_bytes(100));
+    let id = BlobId::compute(&content);
+    let contents = [&content[..], &[7; BLOB_PIECE_BYTES + 1]];
+    let puts = contents.map(|content| BlobOperation::new_put(id, content, 0));
+    send_operations(&mut world, puts.into());
+    assert!(read_stored_blob(&mut world, id) == Some(content));
 }
 
 /// Reads the pieces that the cluster serves, without the redaction that a client applies.

@@ -25,6 +25,7 @@ const MAX_ATTEMPT_COUNT: u8 = 4;
 struct BlobState {
     receipt: Option<BlobReceipt>,
     attempt_count: u8,
+    sent_range_count: usize,
     unanswered_piece_count: u32,
     /// Follows the answers to all pieces.
     finish: Option<Box<BlobOperation>>,
@@ -198,6 +199,17 @@ impl BlobUpload {
                 )));
             }
         };
+        // The cluster can accept or compare redacted content only when it has all of its ranges.
+        let ranges = store.list_blob_ranges(&id)?;
+        if ranges.len() > self.get_file_state(id).sent_range_count {
+            if start_index.is_none() {
+                return Ok(Some(check));
+            }
+            self.get_file_state(id).sent_range_count = ranges.len();
+            self.add_redactions(BlobRedaction::from_ranges(&ranges));
+            self.retries.push_back(Step::Read { id, start_index });
+            return Ok(None);
+        }
         let finish = BlobOperation::new_finish(id, &content);
         let index = if finish.is_some() { index } else { 0 };
         if index >= count_pieces(&content) {
@@ -248,13 +260,7 @@ impl BlobUpload {
                 match (kind, operation) {
                     (BlobKind::ManifestPart, _) => self.add_manifest_files(store, id)?,
                     (BlobKind::File, Check { .. }) => self.steps.push_back(read),
-                    // The cluster accepts redacted content only when it has the redactions.
-                    (BlobKind::File, _) => {
-                        self.add_redactions(BlobRedaction::from_ranges(
-                            &store.list_blob_ranges(&id)?,
-                        ));
-                        self.retries.push_back(read);
-                    }
+                    (BlobKind::File, _) => self.retries.push_back(read),
                 }
             }
             _ => return Err(create_result_error()),

@@ -130,6 +130,10 @@ pub(super) struct ShardBlobs {
 fn get_access(operation: &BlobOperation, shard: ShardId, shard_count: u32) -> Access {
     match operation {
         BlobOperation::Finish { .. } | BlobOperation::Discard { .. } => Access::Exclusive,
+        // These could overwrite the verified piece of a concurrent upload of a whole blob.
+        BlobOperation::Put { id, piece } if piece.index.unwrap_or(0) == 0 && piece.hash != id.0 => {
+            Access::Exclusive
+        }
         BlobOperation::Redact { redaction, .. }
             if get_blob_shard(&redaction.blob, shard_count) == shard =>
         {

@@ -10,7 +10,11 @@
 //!
 //! Chaining values and records sort before their pieces, so a backup that scans a changing shard in
 //! ascending order never holds one without them.
+//!
+//! A copy that was redacted before its upload does not hash to its ID. Every later uploader must
+//! therefore send its own copy, the *candidate*, and the blob is served only while all are equal.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -31,6 +35,8 @@ use crate::wire::{
 pub const UNFINISHED_BOUNDS: (&[u8], &[u8]) = (b"A", b"B");
 /// Above the 4,096 entries of the longest paths. A larger blob is not a manifest part.
 const MAX_MANIFEST_PIECE_COUNT: u32 = 272;
+/// The index under which the first piece of a candidate is stored.
+const CANDIDATE_START_INDEX: u32 = 1 << 15;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -38,6 +44,10 @@ enum State {
     Intact,
     HasRedactedRanges,
     Erased,
+    /// The copy had redacted ranges when it was uploaded.
+    Unverified,
+    /// Two copies have differed. None is stored, and only a verified one is accepted.
+    Conflicting,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,7 +59,15 @@ struct Record {
 impl Record {
     /// Returns whether the blob needs no upload.
     fn is_final(self) -> bool {
-        self.piece_count > 0 || self.state == State::Erased
+        (self.piece_count > 0 && self.state != State::Unverified) || self.state == State::Erased
+    }
+
+    /// Returns the index under which the first piece of an unfinished upload is stored.
+    fn get_upload_index(self) -> u32 {
+        match self.state {
+            State::Unverified => CANDIDATE_START_INDEX,
+            _ => 0,
+        }
     }
 }
 
@@ -174,8 +192,9 @@ impl BlobStorage<'_> {
                 },
             ),
             BlobOperation::Discard { id } => {
-                if !self.read_record(id)?.is_final() {
-                    self.erase_pieces(id);
+                let record = self.read_record(id)?;
+                if !record.is_final() {
+                    self.erase_pieces(id, record.get_upload_index());
                 }
                 Ok(BlobResult::Done)
             }
@@ -195,7 +214,13 @@ impl BlobStorage<'_> {
             return Ok(Record::default());
         };
         let mut reader = Reader::new(&value);
-        let states = [State::Intact, State::HasRedactedRanges, State::Erased];
+        let states = [
+            State::Intact,
+            State::HasRedactedRanges,
+            State::Erased,
+            State::Unverified,
+            State::Conflicting,
+        ];
         let state = states.get(usize::from(reader.read_u8()?));
         Ok(Record {
             state: *state.ok_or(DecodeError::Invalid("unknown blob state"))?,
@@ -226,29 +251,99 @@ impl BlobStorage<'_> {
     }
 
     fn put_piece(&mut self, id: BlobId, mut piece: BlobPiece) -> Result<BlobResult, ReadError> {
-        let record = self.read_record(id)?;
+        let (record, is_verified) = (self.read_record(id)?, piece.hash == id.0);
         match (piece.index, record.state) {
             _ if record.is_final() => return Ok(self.issue_receipt(BlobKind::File, id)),
             (Some(index), _) => {
                 self.batch
                     .put(self.scope.build_hash_key(id, index), piece.hash.to_vec());
+                let index = record.get_upload_index() + index;
                 self.batch
                     .put(self.scope.build_piece_key(id, index), piece.compressed);
                 return Ok(BlobResult::Done);
             }
-            (None, State::HasRedactedRanges) => {
-                let content = decompress_piece(&piece.compressed)?;
-                if let Some(redacted) = redact_blob(id, &content, &self.read_ranges(id)?) {
-                    piece.compressed = compress_piece(&redacted);
-                }
+            (None, State::Intact) if is_verified => {}
+            (None, State::Intact) => return Ok(MISSING),
+            (None, State::Conflicting) if !is_verified => {
+                return Ok(self.issue_receipt(BlobKind::File, id));
             }
-            (None, _) if piece.hash != id.0 => return Ok(MISSING),
-            (None, _) => {}
+            (None, _) => {
+                let content = decompress_piece(&piece.compressed)?;
+                let content = redact_blob(id, &content, &self.read_ranges(id)?).unwrap_or(content);
+                if record.state == State::Unverified && !is_verified {
+                    if self.hash_redacted_pieces(id, 0..record.piece_count)?
+                        != blake3::hash(&content)
+                    {
+                        self.record_conflict(id);
+                    }
+                    return Ok(self.issue_receipt(BlobKind::File, id));
+                }
+                self.erase_pieces(id, 1);
+                piece.compressed = compress_piece(&content);
+            }
         }
         self.batch
             .put(self.scope.build_piece_key(id, 0), piece.compressed);
-        self.write_record(id, record.state, 1);
-        Ok(self.issue_receipt(BlobKind::File, id))
+        Ok(self.complete_upload(id, record, 1, is_verified))
+    }
+
+    fn complete_upload(
+        &mut self,
+        id: BlobId,
+        record: Record,
+        piece_count: u32,
+        is_verified: bool,
+    ) -> BlobResult {
+        let state = match record.state {
+            _ if !is_verified => State::Unverified,
+            State::Intact => State::Intact,
+            _ => State::HasRedactedRanges,
+        };
+        self.write_record(id, state, piece_count);
+        self.issue_receipt(BlobKind::File, id)
+    }
+
+    /// Uploaders still get receipts, so their threads keep syncing, as with a lost blob.
+    fn record_conflict(&mut self, id: BlobId) {
+        self.erase_pieces(id, 0);
+        self.write_record(id, State::Conflicting, 0);
+    }
+
+    /// Returns the hash of the pieces at `indexes`, with all of the blob's redactions applied.
+    fn hash_redacted_pieces(
+        &mut self,
+        id: BlobId,
+        indexes: Range<u32>,
+    ) -> Result<blake3::Hash, ReadError> {
+        let ranges = self.read_ranges(id)?;
+        let (mut hasher, mut offsets) = (blake3::Hasher::new(), PieceOffsets::default());
+        for index in indexes {
+            let content = decompress_piece(&self.read_piece(id, index)?)?;
+            let redacted = offsets.redact_next_piece(id, &content, &ranges);
+            hasher.update(&redacted.unwrap_or(content));
+        }
+        Ok(hasher.finalize())
+    }
+
+    /// Compares a candidate of `piece_count` pieces with the unverified copy, and erases it.
+    fn compare_candidate(
+        &mut self,
+        id: BlobId,
+        record: Record,
+        piece_count: u32,
+        is_verified: bool,
+    ) -> Result<BlobResult, ReadError> {
+        let indexes = CANDIDATE_START_INDEX..CANDIDATE_START_INDEX + piece_count;
+        let stored_hash = self.hash_redacted_pieces(id, 0..record.piece_count)?;
+        if self.hash_redacted_pieces(id, indexes)? == stored_hash {
+            self.erase_pieces(id, CANDIDATE_START_INDEX);
+            return Ok(self.complete_upload(id, record, record.piece_count, is_verified));
+        }
+        self.record_conflict(id);
+        Ok(match is_verified {
+            true => MISSING,
+            false => self.issue_receipt(BlobKind::File, id),
+        })
     }
 
     fn finish_blob(
@@ -261,30 +356,39 @@ impl BlobStorage<'_> {
         if record.is_final() {
             return Ok(self.issue_receipt(BlobKind::File, id));
         }
-        let hashes = self.read_piece_hashes(id)?;
+        let (hashes, is_verified) = (self.read_piece_hashes(id)?, content_hash == id);
         match hashes.get(..piece_count as usize) {
             Some(hashes) if piece_count < 2 || merge_piece_hashes(hashes) != content_hash => {
                 return Ok(MISSING);
             }
-            Some(_) if content_hash == id || record.state == State::HasRedactedRanges => {}
+            Some(_) if is_verified || record.state != State::Intact => {}
             _ => {
                 return Ok(BlobResult::Missing {
                     stored_piece_count: hashes.len() as u32,
                 });
             }
         }
-        if record.state == State::HasRedactedRanges {
-            let ranges = self.read_ranges(id)?;
-            if !self.rewrite_pieces(id, piece_count, &ranges)? {
-                return Ok(BlobResult::Incomplete);
+        match record.state {
+            State::Intact => {}
+            State::Unverified => {
+                return self.compare_candidate(id, record, piece_count, is_verified);
+            }
+            State::Conflicting if !is_verified => {
+                self.erase_pieces(id, 0);
+                return Ok(self.issue_receipt(BlobKind::File, id));
+            }
+            _ => {
+                let ranges = self.read_ranges(id)?;
+                if !self.rewrite_pieces(id, piece_count, &ranges)? {
+                    return Ok(BlobResult::Incomplete);
+                }
             }
         }
         for index in 0..hashes.len() {
             self.batch
                 .delete(self.scope.build_hash_key(id, index as u32));
         }
-        self.write_record(id, record.state, piece_count);
-        Ok(self.issue_receipt(BlobKind::File, id))
+        Ok(self.complete_upload(id, record, piece_count, is_verified))
     }
 
     /// A redacted or invalid part lists no files.
@@ -294,6 +398,10 @@ impl BlobStorage<'_> {
         files_receipt: BlobReceipt,
     ) -> Result<BlobResult, ReadError> {
         let (record, mut content) = (self.read_record(id)?, Vec::new());
+        // The certification is not stored, so each uploader's copy of the part is compared.
+        if matches!(record.state, State::Unverified | State::Conflicting) {
+            return Ok(self.issue_receipt(BlobKind::ManifestPart, id));
+        }
         if record.state == State::Intact && record.piece_count <= MAX_MANIFEST_PIECE_COUNT {
             for index in 0..record.piece_count {
                 content.extend(decompress_piece(&self.read_piece(id, index)?)?);
@@ -335,7 +443,7 @@ impl BlobStorage<'_> {
         let piece = self.read_piece(id, index)?;
         Ok(BlobResult::Piece {
             piece_count,
-            is_redacted: state == State::HasRedactedRanges,
+            is_redacted: state != State::Intact,
             // Copied, because a slice would keep its whole storage block in memory.
             content: (piece.len() <= max_bytes as usize)
                 .then(|| Bytes::copy_from_slice(&piece))
@@ -362,15 +470,19 @@ impl BlobStorage<'_> {
             return Ok(BlobResult::Done);
         }
         if redaction.ranges.is_empty() {
-            self.erase_pieces(id);
+            self.erase_pieces(id, 0);
             self.write_record(id, State::Erased, 0);
             return Ok(BlobResult::Done);
         }
         // The offsets in the pieces after a gap are unknown, so an unfinished upload starts again.
-        if record.piece_count == 0 && is_new {
-            self.erase_pieces(id);
+        if !record.is_final() && is_new {
+            self.erase_pieces(id, record.get_upload_index());
         }
-        self.write_record(id, State::HasRedactedRanges, record.piece_count);
+        let state = match record.state {
+            State::Intact => State::HasRedactedRanges,
+            state => state,
+        };
+        self.write_record(id, state, record.piece_count);
         Ok(
             match self.rewrite_pieces(id, record.piece_count, &redaction.ranges)? {
                 true => BlobResult::Done,
@@ -379,10 +491,12 @@ impl BlobStorage<'_> {
         )
     }
 
-    fn erase_pieces(&mut self, id: BlobId) {
-        for build_key in [BlobScope::build_hash_key, BlobScope::build_piece_key] {
+    /// Erases the pieces from `start_index` on, and all chaining values.
+    fn erase_pieces(&mut self, id: BlobId, start_index: u32) {
+        let key_builders = [BlobScope::build_hash_key, BlobScope::build_piece_key];
+        for (build_key, index) in key_builders.into_iter().zip([0, start_index]) {
             self.batch.delete_range(
-                build_key(self.scope, id, 0),
+                build_key(self.scope, id, index),
                 build_key(self.scope, id, u16::MAX.into()),
             );
         }
