@@ -13,10 +13,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut batch = WriteBatch::default();
     batch.put("key", "value");
     batch.delete_range("a", "b");
-    let mut seeds = vec![
-        batch.encode().into(),
-        SyncState::default().to_bytes(),
-    ];
+    let mut seeds = vec![batch.encode().into(), SyncState::default().to_bytes()];
     // Only the large chunk is compressed.
     let groups = sample.runs.chunks(1).chain([&sample.runs[..]]);
     seeds.extend(groups.map(|runs| Chunk::encode(runs).as_bytes().to_vec()));
