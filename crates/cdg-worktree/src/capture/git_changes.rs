@@ -232,6 +232,26 @@ impl<'a> Evidence<'a> {
         let created_files: HashMap<_, _> = created
             .filter_map(|(change, object)| Some((object.clone()?, *change)))
             .collect();
+        let old_paths = undecided
+            .iter()
+            .map(|(change, _)| change.path.as_str())
+            .filter(|path| !created_files.is_empty() && !created_paths.contains(*path));
+        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths))?;
+        let find_moved_file = |path: &String| {
+            let trees = [&self.head_entries, &self.merged_entries].into_iter();
+            let objects = trees
+                .filter_map(|tree| get_object(tree.get(path)?))
+                .chain(recent_objects.get(path).into_iter().flatten());
+            // Content that was just committed is an edit. A commit of the move may have followed.
+            let is_edit = |object| {
+                self.committed_entries.get(path).is_some_and(|entry| {
+                    get_object(entry).is_none_or(|committed| committed == object)
+                })
+            };
+            objects
+                .filter(|object| !is_edit(*object))
+                .find_map(|object| created_files.get(object))
+        };
         let mut edits = Vec::new();
         for (change, object) in undecided {
             if object
@@ -240,10 +260,7 @@ impl<'a> Evidence<'a> {
                 || self.is_conflict_result(change)?
             {
                 files.push(change.clone());
-            } else if let Some(moved) = self
-                .get_written_object(&change.path)
-                .and_then(|object| created_files.get(object))
-            {
+            } else if let Some(moved) = find_moved_file(&change.path) {
                 // The file was renamed after git wrote it.
                 files.push(FileChange {
                     path: change.path.clone(),
@@ -260,12 +277,6 @@ impl<'a> Evidence<'a> {
                 && entry.and_then(get_object) == self.compute_object(file).as_ref()
         });
         Ok((files, matches_head))
-    }
-
-    /// Returns the content that git would write to `path`, unless it is an edit that was just committed.
-    fn get_written_object(&self, path: &str) -> Option<&String> {
-        let object = get_object(self.head_entries.get(path)?)?;
-        (self.committed_entries.get(path).and_then(get_object) != Some(object)).then_some(object)
     }
 
     /// A rebase leaves no tree of the conflict that applying its stash causes.
@@ -290,8 +301,8 @@ impl<'a> Evidence<'a> {
                 .and_then(|head| self.repository.list_tree(head, &paths).ok())
                 .unwrap_or_default(),
         );
-        let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
-        let mut recent_objects = self.repository.list_recent_objects(&stashes, &paths)?;
+
+        let mut recent_objects = self.list_recent_objects(&paths)?;
         let mut sources = Vec::new();
         for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
             let (mut entries, mut saved_contents) = (Vec::new(), Vec::new());
@@ -376,15 +387,18 @@ impl<'a> Evidence<'a> {
                 false => other_paths.push(path.as_str()),
             }
         }
-        let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
-        let mut objects = self
-            .repository
-            .list_recent_objects(&stashes, &other_paths)?;
+
+        let mut objects = self.list_recent_objects(&other_paths)?;
         objects.extend(
             self.repository
                 .list_recent_objects(&["--not", self.head], &committed_paths)?,
         );
         Ok(objects)
+    }
+
+    fn list_recent_objects(&self, paths: &[&str]) -> Result<HashMap<String, Vec<String>>> {
+        let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
+        self.repository.list_recent_objects(&stashes, paths)
     }
 
     fn compute_object(&self, change: &FileChange) -> Option<String> {

@@ -469,9 +469,16 @@ fn a_change_that_two_departed_guests_made_reaches_the_owner_once() {
 #[test]
 fn a_rename_does_not_hide_that_git_restored_the_file() {
     let (_cluster, origin) = create_origin();
-    for (index, suffix) in ["", "; echo 'import old' > tax.py"].iter().enumerate() {
+    for (index, script) in [
+        "git restore tax.py; mv tax.py old.py",
+        "git restore tax.py; mv tax.py old.py; echo 'import old' > tax.py",
+        "git checkout -q origin/topic -- notes.txt; mv notes.txt old.txt",
+    ]
+    .iter()
+    .enumerate()
+    {
         let checkouts = create_pair(&origin, &index.to_string());
-        checkouts[1].run_shell(&format!("git restore tax.py; mv tax.py old.py{suffix}"));
+        checkouts[1].run_shell(script);
         let expected = checkouts.each_ref().map(read_files);
         sync_all(&checkouts);
         assert_eq!(checkouts.each_ref().map(read_files), expected);
