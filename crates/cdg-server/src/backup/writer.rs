@@ -22,6 +22,8 @@ use crate::{ClusterId, ServerError};
 
 /// Leaves room to grow, so that a few new entries change a page instead of splitting it.
 const MAX_STORED_PAGE_BYTES: usize = MAX_PAGE_BYTES / 2;
+const MAX_PASS_COUNT: usize = 3;
+const MAX_SECTION_ATTEMPT_COUNT: usize = 64;
 
 /// The sections of the host's key space, in the order in which they are copied from all shards:
 /// thread logs and tokens, then the thread catalog, then blobs. A log entry is never stored
@@ -141,20 +143,22 @@ fn copy_generation(
         }
         (writer.report.generation, writer.shards) = (generation + 1, manifest.shards);
     }
-    // A blob that is erased after the logs were copied lacks the deltas that replace its text. So
-    // the logs are compared again, until a pass finds no erased blob that the one before it did not.
+    // A blob that is erased after the logs were copied lacks its redaction delta. So the logs are
+    // compared again, until a pass finds no erased blob that the one before it did not. That delta
+    // holds no content, so redactions that never pause must not prevent the backup.
     let mut unchanged_page_count = usize::MAX;
-    loop {
+    for _ in 0..MAX_PASS_COUNT {
         writer.copy_shards(shard_count)?;
         unchanged_page_count = unchanged_page_count.min(writer.report.unchanged_page_count);
         if mem::replace(&mut erased_blob_count, count_erased_blobs(&writer.shards))
             == erased_blob_count
         {
-            writer.report.unchanged_page_count = unchanged_page_count;
-            writer.report.page_count = writer.shards.iter().map(Vec::len).sum();
-            return Ok((writer.shards, writer.report));
+            break;
         }
     }
+    writer.report.unchanged_page_count = unchanged_page_count;
+    writer.report.page_count = writer.shards.iter().map(Vec::len).sum();
+    Ok((writer.shards, writer.report))
 }
 
 impl BackupWriter<'_> {
@@ -186,7 +190,7 @@ impl BackupWriter<'_> {
             self.report.unchanged_page_count,
         );
         let mut known_pages = Cow::Borrowed(previous_pages);
-        loop {
+        for _ in 0..MAX_SECTION_ATTEMPT_COUNT {
             let erasure_version = self.read_erasure_version(shard)?;
             self.copy_pages(shard, section, &known_pages)?;
             let is_single_scan = self.shards[shard as usize].len() == first_index + 1;
@@ -196,6 +200,10 @@ impl BackupWriter<'_> {
             known_pages = self.shards[shard as usize].split_off(first_index).into();
             self.report.unchanged_page_count = unchanged_page_count;
         }
+        Err(SyncError::Unavailable(format!(
+            "erasures interrupted {MAX_SECTION_ATTEMPT_COUNT} copies of shard {shard}; repeat the backup when they have ended"
+        ))
+        .into())
     }
 
     fn read_erasure_version(&mut self, shard: ShardId) -> Result<Bytes, SyncError> {
@@ -488,6 +496,24 @@ mod tests {
         let mut redacted = create_log(3);
         redacted.insert(Bytes::from_static(b"Bproject\0rblob"), Bytes::new());
         assert!(back_up_changing_model(&create_log(2), &redacted, directory.path()) == redacted);
+    }
+
+    #[test]
+    fn backup_ends_although_erasures_never_pause() {
+        // A section of several pages has no consistent copy.
+        for (log_length, expects_success) in [(2, true), (30, false)] {
+            let (directory, mut model) = (tempfile::tempdir().unwrap(), create_log(log_length));
+            let mut scan_shard = |request: ScanRequest| {
+                let key = Bytes::from(format!("Bproject\0rblob{}", model.len()));
+                model.extend([
+                    (key.clone(), Bytes::new()),
+                    (ERASURE_VERSION_KEY.into(), key),
+                ]);
+                Ok(scan_model(&model, &request))
+            };
+            let result = write_generation(&mut scan_shard, &Repository::new(directory.path()), 1);
+            assert_eq!(result.is_ok(), expects_success);
+        }
     }
 
     #[test]
