@@ -216,3 +216,31 @@ redactions on the idle cluster, one at a time. A new client also redacts a blob 
   failed on port collisions. The ports are now below 16,000.
 - Four paused clients died at one instant, which looked like a crash. The shell that had started the harness in the
   background had exited; a stopped `sleep` died in the same way.
+
+## Format 2
+
+A model that had written none of format 2 repeated the audit. The harness had no client that held files without their text, shared a
+download or retried a write. With those, 6 of its first 12 runs found a fault in the product.
+
+| Finding | Found by | Change |
+| --- | --- | --- |
+| A ready replica could not list conflicts offline. The rule for live typing read times, which are in the transcript. | Harness, 5 of 12 runs | Times are read only for concurrent single keystrokes on one branch, and a checkout never fails for them. |
+| A sync ended without `relayed_by` when another process had uploaded its saves after the barrier. | Harness, 1 of 12, once the checker compared the writer's store again | One more barrier in that case |
+| `cdg backup` never ended under low rate limits: every pass found a newly erased blob. | Harness, 2 of 20 later runs | At most three passes |
+| A replica that fetched text which was filled without a digest never showed `restored_by`. | A script of random restores with real stores | Requested entries carry their uploaders. |
+| A removed node kept the key of blob receipts. | Known | A receipt has a 64-bit code for each secret of a rotation. |
+
+Keystroke conflicts can still need the transcript. Dropping the time from the rule would hide a conflict between offline edits of `2.4.0` to
+`3.0.0` and `2.4.1`. Moving times to the files part would fix it, for about 0.2 B a keystroke before ready; that was not built.
+
+A backup can hold a blob's erasure without its delta, because the erasure commits first. In the other order, a client that died in between would
+leave the blob readable after an acknowledged redaction. The delta no longer comes with edits that restore the rest of the file, so it holds no content.
+
+One `cdg rpc` process that the harness had paused died of SIGHUP, which neither the product nor the harness sends. The harness now reports exit statuses.
+
+Redaction at scale, one run each on 32 shared cores with an optimized debug build, three nodes and `fleet --scale 0.005`. The host was killed
+during its rewrite. Every zstd frame in the files of the nodes and of four stores was then decompressed and searched.
+
+| Messages of 500 kB | `cdg redact --text` | Peak of the host | Copies on the killed host | Copies afterwards |
+| --- | --- | --- | --- | --- |
+| 420 | 2.7 s | 105 MiB | 396 | 0 |

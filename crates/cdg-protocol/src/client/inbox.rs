@@ -260,9 +260,10 @@ impl Inbox {
                 state.redaction_offset = state.redaction_offset.max(end.offset);
                 self.add_download(end, create_download(bytes, &uploaders, None)?);
             }
-            ItemHeader::Requested => {
+            ItemHeader::Requested { end, uploaders } => {
+                self.progress.state.acknowledged.advance_to(end);
                 self.requested
-                    .push(create_download(bytes, &Uploaders::default(), None)?)
+                    .push(create_download(bytes, &uploaders, None)?)
             }
             ItemHeader::Entry {
                 end,

@@ -347,7 +347,10 @@ impl SessionContext<'_> {
                 if let Some(offsets) = requested.front_mut() {
                     offsets.start = offsets.start.max(end.offset);
                 }
-                ItemHeader::Requested
+                ItemHeader::Requested {
+                    end,
+                    uploaders: entry.uploaders.clone(),
+                }
             }
             Stream::Entries => {
                 download.advance_entries(entry.start.offset..end.offset, is_whole);

@@ -168,8 +168,8 @@ impl Delegation {
 pub enum ItemHeader {
     /// The chunk of the entry that ends at `end`.
     Redactions { end: Cursor, uploaders: Uploaders },
-    /// The chunk of an entry.
-    Requested,
+    /// The same. A fill may have changed `uploaders` since the client received the files part.
+    Requested { end: Cursor, uploaders: Uploaders },
     /// The chunk of the entry that ends at `end`, or its files part. It may repeat deltas that the
     /// client holds.
     Entry {
@@ -191,7 +191,7 @@ impl ItemHeader {
     pub fn get_stream(&self) -> Stream {
         match self {
             Self::Redactions { .. } => Stream::Redactions,
-            Self::Requested => Stream::Requested,
+            Self::Requested { .. } => Stream::Requested,
             Self::Entry { .. } => Stream::Entries,
             Self::Transcript { .. } => Stream::Transcripts,
         }
@@ -200,11 +200,10 @@ impl ItemHeader {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         output.push(self.get_stream() as u8);
         match self {
-            Self::Redactions { end, uploaders } => {
+            Self::Redactions { end, uploaders } | Self::Requested { end, uploaders } => {
                 end.encode(output);
                 uploaders.encode(output);
             }
-            Self::Requested => {}
             Self::Entry {
                 end,
                 uploaders,
@@ -239,7 +238,10 @@ impl ItemHeader {
                 end: Cursor::decode(reader)?,
                 uploaders: Uploaders::decode(reader)?,
             },
-            Stream::Requested => Self::Requested,
+            Stream::Requested => Self::Requested {
+                end: Cursor::decode(reader)?,
+                uploaders: Uploaders::decode(reader)?,
+            },
             Stream::Entries => Self::Entry {
                 end: Cursor::decode(reader)?,
                 uploaders: Uploaders::decode(reader)?,

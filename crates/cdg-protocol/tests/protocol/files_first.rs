@@ -167,7 +167,7 @@ fn holder_fills_the_transcript_that_a_restore_has_lost() {
 fn only_the_author_or_an_administrator_fills_text_that_was_redacted_after_its_digest() {
     for token in ["author:write", "root:admin"] {
         let mut world = World::new_tiny();
-        let (_, message) = lose_transcript(&mut world);
+        let (editor, message) = lose_transcript(&mut world);
         world.save_run(
             AUTHOR,
             write_redaction(&mut Writer::new(3), message.header.id, 3, 4),
@@ -177,6 +177,11 @@ fn only_the_author_or_an_administrator_fills_text_that_was_redacted_after_its_di
         world.add_replica_with(THREAD, token, world.replicas[AUTHOR].store.clone());
         world.assert_convergence();
         assert_eq!(world.list_host_runs().len(), 3);
+        let record = world.replicas[editor].store.get_uploader(message.header.id);
+        assert_eq!(
+            record.unwrap().restored_by.as_deref(),
+            token.split(':').next()
+        );
         assert_exact_erasure(&world.list_stored_runs());
     }
 }
