@@ -36,3 +36,6 @@ edit within a line, since two of those give a mixed line and a conflict by desig
 
 One report was the ledger's own fault. A sync that is killed in the middle of a move, and then `git stash`, leaves both paths, as
 an uninterrupted one does. The ledger took the second for a doubled file, and now accepts one more copy of a line that was absent when git ran.
+
+**Open fault.** Seed 3063 fails. A copy uploads an edit that was pending in the original, someone moves that line to another file,
+and then the original records the edit too. The first copy is deleted by then, so the second is not recognized, and the line is doubled.
