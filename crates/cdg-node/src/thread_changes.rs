@@ -1,17 +1,18 @@
 //! Tells the driver which threads have changed in local storage, on leaders and followers alike.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cdg_protocol::host::ThreadRevision;
 use cdg_protocol::store::{ReadError, ShardReader};
 use cdg_replication::ShardId;
 use cdg_storage::ShardSnapshot;
+use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct ThreadChanges {
     /// A lower bound of the revision of each changed thread.
-    pub threads: BTreeMap<String, ThreadRevision>,
+    pub threads: FxHashMap<String, ThreadRevision>,
     /// The shards that may have changed in any way.
     pub replaced_shards: BTreeSet<ShardId>,
     pub written_bytes: usize,
