@@ -260,6 +260,11 @@ impl Node {
         self.is_running() && self.engine.replication.is_readable(shard)
     }
 
+    /// Returns whether the node is running and holds no replica of `shard`.
+    pub fn lacks_replica(&self, shard: ShardId) -> bool {
+        self.is_running() && !self.engine.replication.is_replica(shard)
+    }
+
     /// Returns the local applied state. It may be stale, and partial unless [`Self::is_readable`].
     pub fn get_reader(&mut self) -> &mut dyn ShardReader {
         &mut self.engine.store

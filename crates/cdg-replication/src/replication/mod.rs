@@ -295,6 +295,10 @@ impl Replication {
         self.groups[shard as usize].is_readable()
     }
 
+    pub fn is_replica(&self, shard: ShardId) -> bool {
+        self.groups[shard as usize].is_replica()
+    }
+
     /// Whether the driver should refuse new writes.
     pub fn is_overloaded(&self) -> bool {
         let pending_bytes = self

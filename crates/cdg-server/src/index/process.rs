@@ -82,6 +82,7 @@ async fn serve_worker(
         output: child.stdout.take().expect("stdout is piped"),
         shard_count: config.shard_count,
         listed_shards: BTreeSet::new(),
+        absent_shards: BTreeSet::new(),
         idle_time: Instant::now(),
     };
     let result = async {
@@ -121,6 +122,8 @@ struct WorkerProcess {
     shard_count: u32,
     /// The shards whose threads the worker knows.
     listed_shards: BTreeSet<ShardId>,
+    /// The shards without a local replica. Their redactions never arrive, so their records are erased.
+    absent_shards: BTreeSet<ShardId>,
     idle_time: Instant,
 }
 
@@ -139,16 +142,27 @@ impl WorkerProcess {
                 changes
                     .as_ref()
                     .is_some_and(|changes| !changes.replaced_shards.contains(shard))
+                    && !node.lacks_replica(*shard)
             });
-            let unlisted = (0..shard_count)
-                .find(|shard| !listed_shards.contains(shard) && node.is_readable(*shard));
+            let unlisted = (0..shard_count).find(|shard| {
+                !listed_shards.contains(shard)
+                    && node.is_readable(*shard)
+                    && !node.lacks_replica(*shard)
+            });
             (
                 changes.unwrap_or_default(),
                 listed_shards,
+                BTreeSet::from_iter((0..shard_count).filter(|&shard| node.lacks_replica(shard))),
                 unlisted.map(|shard| (shard, node.create_thread_listing(shard))),
             )
         });
-        let (changes, listed_shards, listing) = poll.await.map_err(io::Error::other)?;
+        let (changes, listed_shards, absent_shards, listing) =
+            poll.await.map_err(io::Error::other)?;
+        for shard in &absent_shards - &self.absent_shards {
+            self.send_request(WorkerRequest::Listing(shard, Vec::new()))
+                .await?;
+        }
+        self.absent_shards = absent_shards;
         if changes.threads.len() >= BUSY_THREAD_COUNT || changes.written_bytes >= BUSY_BYTES {
             self.idle_time = Instant::now() + BUSY_TIME;
         }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, reserve_ports, run_command, wait_until};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, reserve_ports, run_command, search_files, wait_until};
 
 use crate::failover::check_uploads_during;
 use crate::support::{
@@ -60,6 +60,33 @@ fn node_is_replaced_under_load() {
     for thread in &threads {
         assert_eq!(download_messages(&endpoint, thread), [thread.as_str()]);
     }
+}
+
+#[test]
+fn drained_node_erases_its_threads_from_the_project_index() {
+    const PROMPT: &str = "xq7distinctword";
+    let cluster = start_cluster();
+    upload_message(&cluster.get_endpoint(), THREAD, PROMPT);
+    let directory = cluster.get_data_directory();
+    let wait_for_prompt = |expects_prompt: bool| {
+        wait_until("the index has the expected text", DEFAULT_TIMEOUT, || {
+            let matches = search_files(&directory.join("node-1/data/index/records-1"), &[PROMPT]);
+            (matches.is_empty() != expects_prompt).then_some(())
+        })
+        .unwrap()
+    };
+    wait_for_prompt(true);
+    let ports = reserve_ports(10).unwrap();
+    let arguments = format!("add-node 127.0.0.1:{}", ports.get_base());
+    run_command(&mut create_membership_command(&cluster, &arguments)).unwrap();
+    let _new_node = StandaloneNode::start(&directory.join("node-4"));
+    cluster.wait_until_healthy().unwrap();
+    run_command(&mut create_command(
+        &cluster.get_endpoint(),
+        "cluster remove-node 1 --drain --timeout 100s",
+    ))
+    .unwrap();
+    wait_for_prompt(false);
 }
 
 #[test]
