@@ -18,7 +18,7 @@ pub use alignment::{Alignment, CharacterLink, CommitFile};
 pub use extraction::IMPORT_AUTHOR;
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
 pub use record::{Cause, FileRecord, MessageRecord, ThreadRecord};
-pub use worker::{WorkerRequest, run_worker};
+pub use worker::{WorkerRequest, clear_attempts, run_worker};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

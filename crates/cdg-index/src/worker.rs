@@ -70,8 +70,17 @@ struct Worker {
     compactions: SyncSender<()>,
 }
 
+/// Forgets the unfinished attempts in `directory`, which the exit of the node may have interrupted.
+pub fn clear_attempts(directory: &Path) {
+    fs::remove_dir_all(directory.join(ATTEMPT_DIRECTORY)).ok();
+}
+
 /// Serves a node over standard input and output, until the node closes them.
 pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Result<()> {
+    // An operator may copy or replace the data directory as soon as the node has exited.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
+        .map_err(io::Error::from)?;
     rustix::process::nice(NICENESS).ok();
     fs::create_dir_all(directory.join(ATTEMPT_DIRECTORY))?;
     // The previous worker may still be exiting.
@@ -269,7 +278,7 @@ impl Worker {
             .directory
             .join(ATTEMPT_DIRECTORY)
             .join(hash_content(thread.as_str()).to_string());
-        // The file's length counts the attempts that never ended. One may have been a power loss.
+        // The file's length counts the attempts that never ended. One may have had another cause.
         let metadata = path.metadata().ok();
         let crash_count = metadata.as_ref().map_or(0, |metadata| metadata.len());
         let age = metadata.and_then(|metadata| metadata.modified().ok()?.elapsed().ok());

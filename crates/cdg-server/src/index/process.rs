@@ -19,6 +19,7 @@ use crate::config::{Config, MIB};
 use crate::inbox::Inbox;
 use crate::viewer::worker::limit_resources;
 
+const INDEX_DIRECTORY: &str = "index";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 const WORKER_TIMEOUT: Duration = Duration::from_secs(600);
@@ -42,7 +43,7 @@ pub fn run_index_worker() -> io::Result<()> {
     let mut client = config.create_client_config().map_err(io::Error::other)?;
     client.token = token;
     cdg_index::run_worker(
-        &config.data_directory.join("index"),
+        &config.data_directory.join(INDEX_DIRECTORY),
         client,
         config.shard_count,
     )
@@ -55,6 +56,7 @@ pub(super) async fn supervise_worker(
     create_command: WorkerCommandFactory,
     mut queries: mpsc::Receiver<QueuedQuery>,
 ) {
+    cdg_index::clear_attempts(&config.data_directory.join(INDEX_DIRECTORY));
     loop {
         let Err(error) = serve_worker(create_command().into(), &config, &inbox, &mut queries).await;
         let drop_queries = async { while queries.recv().await.is_some() {} };
