@@ -31,8 +31,6 @@ const MIN_LARGE_CHUNK_COUNT: usize = 8;
 const LARGE_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk is also encoded again if this many of its runs continue the run before them.
 const MIN_JOINABLE_RUN_COUNT: usize = 64;
-/// In a small chunk, one such run for this many decoded bytes suffices.
-const BYTES_PER_JOINABLE_RUN: usize = 512;
 /// The decoded size at which a digest takes no further run.
 const DIGEST_BYTES: usize = 2 << 20;
 
@@ -197,8 +195,7 @@ impl UploadQueue {
         let joinable = headers
             .windows(2)
             .filter(|pair| pair[0].is_continued_by(&pair[1]));
-        let scaled_count = chunk.get_decoded_bytes() / BYTES_PER_JOINABLE_RUN;
-        if joinable.count() >= MIN_JOINABLE_RUN_COUNT.min(scaled_count) {
+        if joinable.count() >= MIN_JOINABLE_RUN_COUNT {
             return Ok(None);
         }
         let summary = RunSummary::from_headers(headers)?;
