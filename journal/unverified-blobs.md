@@ -1,0 +1,15 @@
+# Blobs that cannot be verified
+
+A replica that redacts a range before its upload no longer has content that hashes to the blob's ID. The cluster accepted any
+content for such a blob, and then told every other thread that its file was stored.
+
+| Option | Problem |
+| --- | --- |
+| Only let verified content replace it | Replicas apply the project's redactions before they upload, so correct copies are unverified too. |
+| The last upload wins | The wrong copy can be uploaded again. |
+| Refuse a differing copy | The correct uploader could never sync. |
+| One copy for each uploader | Every download must name an uploader, and a redaction must rewrite all copies. |
+| Compare each uploader's copy, and serve none after a mismatch (chosen) | A writer can make the blob unavailable, which a redaction already allows. |
+
+Replicas that download a wrong copy before anyone uploads a correct one keep it. They belong to the uploader's own thread, or to a
+thread whose blob a forced recovery has lost.
