@@ -91,7 +91,7 @@ fn check_store_copies(archive: &Path, store_names: [&str; 4], should_restore: bo
 
 #[test]
 fn released_copies_of_one_store_converge_in_any_order() {
-    for release in ["0.1"] {
+    for release in ["0.1", "0.2"] {
         let archive = Path::new(FIXTURES).join(format!("../copies/{release}.tar.gz"));
         let mut store_names = ["unacknowledged", "prefix", "redacted", "killed"];
         for should_restore in [false, true, false, true] {

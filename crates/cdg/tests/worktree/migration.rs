@@ -1,4 +1,4 @@
-//! Working directories that release 0.1 created. `fixtures/checkouts/create.sh` describes them.
+//! Working directories that each release created. `fixtures/checkouts/create.sh` describes them.
 
 use cdg_client::{Batch, Store};
 use cdg_testkit::Cluster;
@@ -6,25 +6,22 @@ use serde_json::json;
 
 use crate::fixture::{BINARY, Checkout};
 
-const ARCHIVE: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/fixtures/checkouts/0.1.tar.gz"
-);
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/checkouts");
 
-/// Unpacks the fixture, and corrects the absolute paths in it.
-fn unpack_checkout() -> Checkout {
+/// Unpacks the fixture of `release`, and corrects the absolute paths in it.
+fn unpack_checkout(release: &str) -> Checkout {
     let checkout = Checkout::create_repository();
     checkout.run_shell(&format!(
-        r#"cd ..; rm -rf shop; tar -xzf '{ARCHIVE}' --no-same-owner
-        for file in $(find . -type f \( -name config.json -o -name gitdir -o -name .git \)); do
+        r#"cd ..; rm -rf shop; tar -xzf '{ARCHIVES}/{release}.tar.gz' --no-same-owner
+        for file in $(find . -type f \( -name '*.json' -o -name gitdir -o -name .git \)); do
             sed "s|/srv|$PWD|" "$file" > rewritten; mv rewritten "$file"
         done
-        link=shop/.git/worktrees/task/cdg; ln -sfn "$(readlink $link | sed "s|/srv|$PWD|")" $link"#
+        link=shop/.git/worktrees/task/cdg; [ ! -L $link ] || ln -sfn "$(readlink $link | sed "s|/srv|$PWD|")" $link"#
     ));
     checkout
 }
 
-fn assert_migrated(checkout: &Checkout) {
+fn assert_complete(checkout: &Checkout) {
     for (directory, line, prompt) in [
         ("shop", 3, "spooled"),
         ("fork", 3, "fork"),
@@ -49,36 +46,50 @@ fn assert_migrated(checkout: &Checkout) {
         status["unmerged_branches"],
         json!(["fork", "removed", "task"])
     );
-    assert_eq!(
-        json!([status["branch"], status["owner"]]),
-        json!(["main", true])
-    );
+    assert_eq!(status["branch"], "main");
+}
+
+fn assert_migrated(checkout: &Checkout) {
+    assert_complete(checkout);
+    assert_eq!(checkout.run_json("status")["owner"], true);
+}
+
+/// Syncs the fixture of `release` from `first_directory`, and checks that the cluster has all its threads.
+fn sync_fixture(release: &str, first_directory: &str) -> (Cluster, Checkout) {
+    let (cluster, mut checkout) = (Cluster::start(BINARY, 1).unwrap(), unpack_checkout(release));
+    checkout.endpoint = Some(cluster.get_endpoint());
+    checkout.get_sibling(first_directory).run_cdg("sync");
+    for (name, expected) in [
+        ("earlier", ""),
+        ("linked", "linked\n"),
+        ("tax", "spooled\n"),
+    ] {
+        checkout.run_cdg(&format!("clone shop/{name} ../clone-{name}"));
+        assert_eq!(
+            checkout.read_file(&format!("../clone-{name}/notes.txt")),
+            format!("base\nearlier\n{expected}")
+        );
+    }
+    (cluster, checkout)
 }
 
 #[test]
 fn every_directory_and_thread_is_migrated_whichever_is_used_first() {
     for first_directory in ["shop", "fork", "linked", "shop/.claude/worktrees/task"] {
-        let (cluster, mut checkout) = (Cluster::start(BINARY, 1).unwrap(), unpack_checkout());
-        checkout.endpoint = Some(cluster.get_endpoint());
-        checkout.get_sibling(first_directory).run_cdg("sync");
-        for (name, expected) in [
-            ("earlier", ""),
-            ("linked", "linked\n"),
-            ("tax", "spooled\n"),
-        ] {
-            checkout.run_cdg(&format!("clone shop/{name} ../clone-{name}"));
-            assert_eq!(
-                checkout.read_file(&format!("../clone-{name}/notes.txt")),
-                format!("base\nearlier\n{expected}")
-            );
-        }
+        let (_cluster, checkout) = sync_fixture("0.1", first_directory);
         assert_migrated(&checkout);
     }
 }
 
 #[test]
+fn directories_of_format_2_open_and_sync() {
+    let (_cluster, checkout) = sync_fixture("0.2", "shop");
+    assert_complete(&checkout);
+}
+
+#[test]
 fn a_migration_that_stopped_after_removing_the_link_of_a_nested_worktree_is_completed() {
-    let checkout = unpack_checkout();
+    let checkout = unpack_checkout("0.1");
     checkout.run_shell("link=.git/worktrees/task/cdg; touch $link/linked; rm $link");
     assert_eq!(
         checkout
@@ -91,7 +102,7 @@ fn a_migration_that_stopped_after_removing_the_link_of_a_nested_worktree_is_comp
 
 #[test]
 fn an_interrupted_migration_is_completed() {
-    let checkout = unpack_checkout();
+    let checkout = unpack_checkout("0.1");
     let count_directories = || {
         checkout
             .root
@@ -111,7 +122,7 @@ fn an_interrupted_migration_is_completed() {
 
 #[test]
 fn a_failed_migration_of_a_fork_is_repeated_from_its_repository() {
-    let checkout = unpack_checkout();
+    let checkout = unpack_checkout("0.1");
     // The stores name their forks by absolute paths.
     let parent = checkout.root.parent().unwrap().to_str().unwrap();
     for entry in checkout.root.join(".git/cdg/threads").read_dir().unwrap() {
@@ -137,7 +148,7 @@ fn a_failed_migration_of_a_fork_is_repeated_from_its_repository() {
 /// Release 0.1 would otherwise take the directory for a new one, and `cdg init` would add a second state.
 #[test]
 fn each_old_configuration_is_replaced_by_a_refusal() {
-    let checkout = unpack_checkout();
+    let checkout = unpack_checkout("0.1");
     assert_migrated(&checkout);
     for state in [".git/cdg", ".git/worktrees/linked/cdg", "../fork/.cdg"] {
         let text = checkout.read_file(&format!("{state}/config.json"));
@@ -151,7 +162,7 @@ fn each_old_configuration_is_replaced_by_a_refusal() {
 
 #[test]
 fn a_filtered_file_that_was_recorded_in_clear_text_is_exported_in_its_clean_form() {
-    let checkout = unpack_checkout();
+    let checkout = unpack_checkout("0.1");
     checkout.run_shell(
         "mkdir -p .git/info; echo 'notes.txt filter=rotate' > .git/info/attributes
         for step in clean smudge; do git config filter.rotate.$step 'tr a-z n-za-m'; done
