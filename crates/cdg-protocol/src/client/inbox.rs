@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::{Chunk, DecodeError};
+use cdg_graph::ActorId;
+use rustc_hash::FxHashMap;
 
 use super::blobs::BlobDownload;
 use super::reassembly::Reassembly;
 use super::upload_queue::SentDeltas;
 use super::{Download, Payload, Progress, ReplicaStore, StoreError, SyncError, SyncState};
 use crate::range::count_deltas;
+use crate::slicing::partition_runs;
 use crate::wire::{DownloadPosition, ItemHeader, ServerFrame, Uploaders};
 use crate::{Cursor, RunSummary, UploaderRecord};
 
@@ -58,6 +61,8 @@ pub struct Inbox {
     batch: Batch,
     /// The start of the answer to a request for deltas, which must be stored as a whole.
     requested: Vec<Download>,
+    /// The end of each actor's deltas in that request. The store holds all deltas before it.
+    pub requested_lengths: FxHashMap<ActorId, u32>,
     /// Whether the sender of the last item or piece has more.
     expects_items: bool,
     /// Whether an offer or an upload was unanswered at the end of the last turn.
@@ -81,6 +86,7 @@ impl Inbox {
             reassembly,
             batch: Batch::default(),
             requested: Vec::new(),
+            requested_lengths: FxHashMap::default(),
             expects_items: false,
             expects_acknowledgement: false,
             has_acknowledgements: false,
@@ -237,14 +243,6 @@ impl Inbox {
                     self.batch.has_stream_end,
                     self.batch.commit.has_finished_read,
                 ) = (true, true);
-                // A joined entry may also hold deltas that the store lacks.
-                for header in self
-                    .requested
-                    .iter()
-                    .flat_map(|download| &download.summary.blob_headers)
-                {
-                    self.blobs.add_header(header);
-                }
                 self.progress.downloads.append(&mut self.requested);
             }
             _ => return Err(SyncError::from_protocol_violation("unexpected frame")),
@@ -262,8 +260,13 @@ impl Inbox {
             }
             ItemHeader::Requested { end, uploaders } => {
                 self.progress.state.acknowledged.advance_to(end);
+                let download = create_download(bytes, &uploaders, None)?;
+                // After a restore, the other deltas of a later entry may depend on any before it.
                 self.requested
-                    .push(create_download(bytes, &uploaders, None)?)
+                    .extend(match end.offset > self.progress.state.downloaded.offset {
+                        true => truncate_download(download, &self.requested_lengths)?,
+                        false => Some(download),
+                    });
             }
             ItemHeader::Entry {
                 end,
@@ -389,4 +392,25 @@ fn create_download(
         uploaders: uploaders.list_records(&summary.ranges),
         summary,
     })
+}
+
+/// Keeps the deltas of `download` that are within the `lengths` of their actors, if there are any.
+fn truncate_download(
+    mut download: Download,
+    lengths: &FxHashMap<ActorId, u32>,
+) -> Result<Option<Download>, DecodeError> {
+    let get_length = |actor| lengths.get(&actor).copied().unwrap_or(0);
+    let (runs, _) = partition_runs(download.payload.into_runs()?, get_length)?;
+    if runs.is_empty() {
+        return Ok(None);
+    }
+    download.uploaders.retain_mut(|(range, _)| {
+        range.end = range.end.min(get_length(range.actor));
+        range.start < range.end
+    });
+    Ok(Some(Download {
+        summary: RunSummary::from_runs(&runs)?,
+        payload: Payload::Runs(runs),
+        uploaders: download.uploaders,
+    }))
 }

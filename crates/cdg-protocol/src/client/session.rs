@@ -153,6 +153,7 @@ impl Session {
                 store,
                 &urgent_deltas,
                 is_stream_finished,
+                &mut self.inbox.requested_lengths,
             )?;
         }
         Ok(())

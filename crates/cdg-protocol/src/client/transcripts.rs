@@ -1,8 +1,8 @@
 //! Fetches transcripts by their deltas: those that a caller needs at once, and those that the
 //! transcript stream could not supply because a redaction, a join or a restore changed their chunks.
 
-use cdg_graph::DeltaId;
-use rustc_hash::FxHashSet;
+use cdg_graph::{ActorId, DeltaId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inbox::Commit;
 use super::socket::Socket;
@@ -79,6 +79,7 @@ impl TranscriptFetcher {
     }
 
     /// Requests the chunks that hold `urgent_deltas`, or else any others if `is_stream_finished`.
+    /// Replaces `requested_lengths` by the end of each actor's requested deltas.
     pub fn send_request(
         &mut self,
         now_ms: u64,
@@ -86,6 +87,7 @@ impl TranscriptFetcher {
         store: &mut dyn ReplicaStore,
         urgent_deltas: &[DeltaId],
         is_stream_finished: bool,
+        requested_lengths: &mut FxHashMap<ActorId, u32>,
     ) -> Result<(), SyncError> {
         if self.retry_ms.is_some_and(|retry_ms| retry_ms <= now_ms) {
             self.retry_all();
@@ -116,7 +118,12 @@ impl TranscriptFetcher {
         }
         self.is_waiting = !ranges.is_empty();
         if self.is_waiting {
-            socket.send_frame(&ClientFrame::ReadDeltas(merge_ranges(ranges).into()));
+            let ranges = merge_ranges(ranges);
+            *requested_lengths = ranges
+                .iter()
+                .map(|range| (range.actor, range.end))
+                .collect();
+            socket.send_frame(&ClientFrame::ReadDeltas(ranges.into()));
         } else {
             self.retry_ms.get_or_insert(now_ms + RETRY_INTERVAL_MS);
         }

@@ -206,6 +206,28 @@ fn chunk_without_its_transcript_may_straddle_the_restored_log() {
 }
 
 #[test]
+fn pending_text_may_be_restored_in_an_entry_whose_dependencies_the_replica_lacks() {
+    let mut world = World::new_tiny();
+    let message = sync_messages(&mut world, 1).remove(0);
+    let reader = add_ready_replica(&mut world);
+    assert_eq!(count_pending(&world, reader), 1);
+    world.restore_backup(&Default::default());
+    let (mut parent_writer, mut child_writer) = (Writer::new(2), Writer::new(3));
+    for _ in 0..20 {
+        let parent = parent_writer.write_random_message(40_000);
+        child_writer.parent = Some(parent.header.id);
+        upload_runs(&mut world, WRITER_TOKEN, vec![parent]);
+    }
+    upload_runs(
+        &mut world,
+        WRITER_TOKEN,
+        vec![message, child_writer.write_message("child")],
+    );
+    assert_eq!(world.sync_replica(reader).unwrap().downloaded_count, 21);
+    assert_eq!(count_pending(&world, reader), 0);
+}
+
+#[test]
 fn new_files_do_not_wait_for_the_turn_of_their_sessions_transcripts() {
     let mut world = World::new();
     sync_messages(&mut world, 20);
