@@ -37,5 +37,11 @@ edit within a line, since two of those give a mixed line and a conflict by desig
 One report was the ledger's own fault. A sync that is killed in the middle of a move, and then `git stash`, leaves both paths, as
 an uninterrupted one does. The ledger took the second for a doubled file, and now accepts one more copy of a line that was absent when git ran.
 
+**Stale saves.** Seed 3238 lost a remote line. A save counted as stale only if the sizes of three line diffs added up exactly, but
+histogram diffs are not minimal, and align a moved line differently in each. The rule now compares hunks and the lines that are new to
+the file. A minimal diff was not tried, because it would not help where both sides insert a closing brace or edit one line. A review
+found two more losses of this kind: no older version was remembered for a checkout that was killed, or that wrote over 64 files.
+
 **Open fault.** Seed 3063 fails. A copy uploads an edit that was pending in the original, someone moves that line to another file,
 and then the original records the edit too. The first copy is deleted by then, so the second is not recognized, and the line is doubled.
+Matching deleted text as well would also delete an equal line that someone wrote independently, which is worse than a doubled one.

@@ -1,25 +1,62 @@
 //! Judges, from lines alone, which earlier content a saved file was edited from.
 
-use rustc_hash::FxHashSet;
+use std::borrow::Cow;
+use std::ops::Range;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 
-/// Returns the number of lines that must be deleted and inserted to turn `old` into `new`.
+/// Bounds the lines of each hunk that [`Hunk::revises`] compares pairwise.
+const MAX_COMPARED_LINE_COUNT: usize = 1000;
+
+/// Returns the number of lines that a diff deletes and inserts to turn `old` into `new`.
 pub fn measure_distance(old: Option<&FileContent>, new: &FileContent) -> usize {
-    LineDiff::new(old, new).get_size()
+    let (old, new) = (old.map(decode_text).unwrap_or_default(), decode_text(new));
+    diff_lines(&split_lines(&old), &split_lines(&new))
+        .iter()
+        .map(|replacement| replacement.old.len() + replacement.new.len())
+        .sum()
 }
 
-/// Returns whether `saved` is an edit of `source` rather than of `recorded`: it has a change of its
-/// own, and neither has nor revises any change from `source` to `recorded`.
+/// Returns whether `saved` is an edit of `source` rather than of `recorded`: it is closer to
+/// `source`, has a change of its own, and has no insertion from `source` to `recorded`.
+/// If it may have revised one of those hunks, it must also lack another one entirely.
 pub fn is_intermediate([recorded, source, saved]: [&FileContent; 3]) -> bool {
-    let (missing, own) = (
-        LineDiff::new(Some(source), recorded),
-        LineDiff::new(Some(source), saved),
-    );
-    missing.get_size().min(own.get_size()) > 0
-        && missing.get_size() + own.get_size() == measure_distance(Some(recorded), saved)
-        && !own.revises(&missing)
+    let [recorded_text, source_text, saved_text] = [recorded, source, saved].map(decode_text);
+    let missing = LineDiff::new(&source_text, &recorded_text);
+    let own = LineDiff::new(&source_text, &saved_text);
+    // Diff sizes are not additive: each diff may align moved or repeated lines differently.
+    let distance = measure_distance(Some(recorded), saved);
+    let has_own_change = has_own_line_count([&recorded_text, &source_text, &saved_text])
+        || (own.size > 0 && own.size + distance > missing.size);
+    // Common lines such as braces reduce `distance`, so distinctive lines take precedence.
+    let is_closer = own.size < distance
+        || missing
+            .hunks
+            .iter()
+            .all(|hunk| !hunk.distinctive_lines.is_empty());
+    if !has_own_change
+        || !is_closer
+        || missing.size == 0
+        || own.contains_insertion(&missing)
+        || missing.contains_insertion(&own)
+    {
+        return false;
+    }
+    let (mut has_revised_hunk, mut has_absent_hunk) = (false, false);
+    for hunk in &missing.hunks {
+        let own_hunks = own.find_adjacent_hunks(&hunk.old_range);
+        has_absent_hunk |= own_hunks.is_empty();
+        for own_hunk in own_hunks {
+            if !hunk.inserted_lines.is_empty() && own_hunk.inserted_lines == hunk.inserted_lines {
+                return false;
+            }
+            has_revised_hunk |= own_hunk.revises(hunk);
+        }
+    }
+    has_absent_hunk || !has_revised_hunk
 }
 
 /// Returns whether the lines that both have are at most a tenth of the shorter content.
@@ -40,63 +77,192 @@ pub fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {
         .collect()
 }
 
-struct LineDiff {
-    deleted_count: usize,
-    inserted_lines: Vec<String>,
+fn decode_text(content: &FileContent) -> Cow<'_, str> {
+    String::from_utf8_lossy(&content.bytes)
 }
 
-impl LineDiff {
-    /// Bounds the pairs of lines that [`Self::revises`] compares.
-    const MAX_COMPARED_LINE_COUNT: usize = 1000;
+fn split_lines(text: &str) -> Vec<&str> {
+    text.split_inclusive('\n').collect()
+}
 
-    fn new(old: Option<&FileContent>, new: &FileContent) -> Self {
-        let texts = [old, Some(new)]
-            .map(|content| String::from_utf8_lossy(content.map_or(&[], |content| &content.bytes)));
-        let [old_lines, new_lines] = texts
-            .each_ref()
-            .map(|text| Vec::from_iter(text.split_inclusive('\n')));
-        let replacements = diff_lines(&old_lines, &new_lines);
-        let inserted = replacements
-            .iter()
-            .flat_map(|replacement| &new_lines[replacement.new.clone()]);
-        Self {
-            deleted_count: replacements
-                .iter()
-                .map(|replacement| replacement.old.len())
-                .sum(),
-            inserted_lines: inserted.map(|line| line.trim().to_owned()).collect(),
+/// Returns whether some line occurs more often, or less often, in the last of `texts` than in both others.
+fn has_own_line_count(texts: [&str; 3]) -> bool {
+    let mut counts = FxHashMap::<&str, [usize; 3]>::default();
+    for (index, text) in texts.into_iter().enumerate() {
+        for line in split_lines(text) {
+            counts.entry(line).or_default()[index] += 1;
         }
     }
+    counts
+        .into_values()
+        .any(|[first, second, last]| last < first.min(second) || last > first.max(second))
+}
 
-    fn get_size(&self) -> usize {
-        self.deleted_count + self.inserted_lines.len()
-    }
+/// Returns whether `line` starts and ends with two thirds of `original`.
+fn is_revision(line: &str, original: &str) -> bool {
+    let is_equal = |(left, right): &(u8, u8)| left == right;
+    let prefix = line.bytes().zip(original.bytes());
+    let suffix = line.bytes().rev().zip(original.bytes().rev());
+    3 * (prefix.take_while(is_equal).count() + suffix.take_while(is_equal).count())
+        > 2 * original.len()
+}
 
-    /// Returns whether an inserted line starts and ends with two thirds of one that `other` inserts.
+/// One replacement of a diff. Its lines are trimmed.
+struct Hunk<'a> {
+    old_range: Range<usize>,
+    inserted_lines: Vec<&'a str>,
+    /// Those of `inserted_lines` that have a letter or digit, and do not occur in the old text.
+    distinctive_lines: Vec<&'a str>,
+}
+
+impl Hunk<'_> {
+    /// Returns whether both hunks replace one old line, or most lines of the shorter hunk are
+    /// revisions. Only the distinctive lines of a hunk count, if it has any.
     fn revises(&self, other: &Self) -> bool {
-        let is_revision = |line: &String, original: &String| {
-            let prefix_length = line
-                .bytes()
-                .zip(original.bytes())
-                .take_while(|(left, right)| left == right)
-                .count();
-            let suffix_length = line
-                .bytes()
-                .rev()
-                .zip(original.bytes().rev())
-                .take_while(|(left, right)| left == right)
-                .count();
-            3 * (prefix_length + suffix_length) > 2 * original.len()
-        };
-        let [lines, originals] = [self, other].map(|diff| {
-            diff.inserted_lines
-                .iter()
-                .take(Self::MAX_COMPARED_LINE_COUNT)
+        let [lines, originals] = [self, other].map(|hunk| {
+            let lines = match hunk.distinctive_lines.is_empty() {
+                true => &hunk.inserted_lines,
+                false => &hunk.distinctive_lines,
+            };
+            lines.iter().take(MAX_COMPARED_LINE_COUNT)
         });
-        lines.into_iter().any(|line| {
+        let shorter_count = lines.len().min(originals.len());
+        let revisions = lines.filter(|line| {
             originals
                 .clone()
                 .any(|original| is_revision(line, original))
+        });
+        self.old_range.start.max(other.old_range.start)
+            < self.old_range.end.min(other.old_range.end)
+            || 2 * revisions.count() > shorter_count
+    }
+}
+
+struct LineDiff<'a> {
+    hunks: Vec<Hunk<'a>>,
+    /// The number of deleted and inserted lines.
+    size: usize,
+}
+
+impl<'a> LineDiff<'a> {
+    fn new(old: &str, new: &'a str) -> Self {
+        let (old_lines, new_lines) = (split_lines(old), split_lines(new));
+        let known_lines = FxHashSet::from_iter(old_lines.iter().map(|line| line.trim()));
+        let (mut hunks, mut size) = (Vec::new(), 0);
+        for replacement in diff_lines(&old_lines, &new_lines) {
+            size += replacement.old.len() + replacement.new.len();
+            let lines = new_lines[replacement.new].iter().map(|line| line.trim());
+            hunks.push(Hunk {
+                old_range: replacement.old,
+                inserted_lines: lines.clone().collect(),
+                distinctive_lines: lines
+                    .filter(|line| {
+                        line.contains(char::is_alphanumeric) && !known_lines.contains(line)
+                    })
+                    .collect(),
+            });
+        }
+        Self { hunks, size }
+    }
+
+    /// Returns the hunks that overlap or adjoin `old_range`.
+    fn find_adjacent_hunks(&self, old_range: &Range<usize>) -> &[Hunk<'a>] {
+        let start = self
+            .hunks
+            .partition_point(|hunk| hunk.old_range.end < old_range.start);
+        let end = self
+            .hunks
+            .partition_point(|hunk| hunk.old_range.start <= old_range.end);
+        &self.hunks[start..end]
+    }
+
+    /// Returns whether this diff inserts, at any position, most distinctive lines of a hunk of `other`.
+    fn contains_insertion(&self, other: &Self) -> bool {
+        let lines =
+            FxHashSet::from_iter(self.hunks.iter().flat_map(|hunk| &hunk.distinctive_lines));
+        other.hunks.iter().any(|hunk| {
+            let shared_lines = hunk
+                .distinctive_lines
+                .iter()
+                .filter(|line| lines.contains(line));
+            2 * shared_lines.count() > hunk.distinctive_lines.len()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cdg_delta::FileMode;
+
+    use super::*;
+
+    /// Each word of the arguments is one line.
+    fn is_stale(source: &str, recorded: &str, saved: &str) -> bool {
+        let contents = [recorded, source, saved].map(|words| FileContent {
+            mode: FileMode::Regular,
+            bytes: (words.replace(' ', "\n") + "\n").into(),
+        });
+        is_intermediate(contents.each_ref())
+    }
+
+    #[test]
+    fn a_stale_save_is_detected_after_any_remote_line_move() {
+        let source = ["a", "b", "c", "d", "e", "f", "g"];
+        let insert_line = |lines: &[&str], index: usize, line: &str| {
+            [&lines[..index], &[line], &lines[index..]]
+                .concat()
+                .join(" ")
+        };
+        let list_pairs =
+            |count: usize| (0..count * count).map(move |index| (index / count, index % count));
+        for (old_index, new_index) in list_pairs(source.len()) {
+            let mut moved = source.to_vec();
+            let line = moved.remove(old_index);
+            moved.insert(new_index, line);
+            for (remote_index, own_index) in list_pairs(source.len() + 1) {
+                let recorded = insert_line(&moved, remote_index, "remote");
+                let recorded_lines = Vec::from_iter(recorded.split(' '));
+                for (saved, expected) in [
+                    (insert_line(&source, own_index, "own"), true),
+                    (insert_line(&recorded_lines, own_index, "own"), false),
+                    (moved.join(" "), false),
+                ] {
+                    assert_eq!(
+                        is_stale(&source.join(" "), &recorded, &saved),
+                        expected,
+                        "recorded: {recorded}, saved: {saved}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_stale_save_may_resemble_or_overlap_the_remote_change() {
+        for (recorded, saved) in [
+            ("a first{ } b c d", "a b c second{ } d"),
+            ("a b c d first{ }", "a b c d second{ }"),
+            ("a import_os b c d", "a b c import_re d"),
+            ("a b2 c d remote", "a b3 c d"),
+            ("b a c d remote", "a b2 c d"),
+            ("b c a d remote", "b own c d"),
+        ] {
+            assert!(is_stale("a b c d", recorded, saved), "saved: {saved}");
+        }
+    }
+
+    #[test]
+    fn an_edit_of_the_remote_change_is_not_stale() {
+        for (recorded, saved) in [
+            ("a remote b c d", "a b c d"),
+            ("a remote b c d", "a b c remote d"),
+            ("a timeout=1 b c d", "a timeout=2 b c d"),
+            ("a w x y z c d", "a own c d"),
+            ("a w x y z b c d", "a w b c d own"),
+            ("a w b c x y z d", "own a w b c d"),
+            ("b c x y z d", "b c d"),
+        ] {
+            assert!(!is_stale("a b c d", recorded, saved), "saved: {saved}");
+        }
     }
 }

@@ -15,6 +15,7 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::renames::match_renames;
+use super::state::BulkCheckout;
 use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
@@ -252,8 +253,24 @@ impl Recorder<'_> {
     }
 
     /// Remembers the versions that `paths` showed before a checkout, unless the user requested it.
-    pub(super) fn note_older_bases(&mut self, paths: &[String], is_requested: bool) {
+    pub(super) fn note_older_bases(
+        &mut self,
+        paths: &[String],
+        target: &Frontier,
+        is_requested: bool,
+    ) {
         let time_ms = get_time_ms();
+        let bulk_checkouts = &mut self.state.bulk_checkouts;
+        if !is_requested && paths.len() > MAX_OLDER_PATH_COUNT && !self.state.base.is_empty() {
+            bulk_checkouts.push(BulkCheckout {
+                time_ms,
+                base: self.state.base.clone(),
+                target: target.clone(),
+            });
+            if bulk_checkouts.len() > MAX_OLDER_BASE_COUNT {
+                bulk_checkouts.remove(0);
+            }
+        }
         for path in paths {
             if is_requested {
                 self.state.older_bases.remove(path);
@@ -292,6 +309,10 @@ impl Recorder<'_> {
     ) -> Result<Vec<&'c String>> {
         let mut paths = Vec::new();
         self.create_deferred_branch()?;
+        let time_ms = get_time_ms();
+        self.state
+            .bulk_checkouts
+            .retain(|checkout| time_ms.abs_diff(checkout.time_ms) <= MAX_STALE_SAVE_DELAY_MS);
         let moves = self.find_moves(changes)?;
         for FileChange { path, content } in changes {
             let older_bases = self.state.older_bases.remove(path).unwrap_or_default();
@@ -309,7 +330,9 @@ impl Recorder<'_> {
                         .is_none()
                         .then_some(head)
                 }
-                Some(content) if !older_bases.is_empty() => {
+                Some(content)
+                    if !older_bases.is_empty() || !self.state.bulk_checkouts.is_empty() =>
+                {
                     self.find_stale_base(path, content, older_bases)?
                 }
                 _ => None,
@@ -334,6 +357,8 @@ impl Recorder<'_> {
         let has_own_base = |change: &&FileChange| {
             state.older_bases.contains_key(&change.path)
                 || state.path_bases.contains_key(&change.path)
+                || !(state.bulk_checkouts.is_empty()
+                    || state.unverified_paths.contains(&change.path))
         };
         let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
         for FileChange { path, content } in changes.iter().filter(has_own_base) {
@@ -381,8 +406,8 @@ impl Recorder<'_> {
         Ok(closest.1)
     }
 
-    /// Returns the oldest of `older_bases` after which `saved` has none of the remote changes, if it
-    /// has a change of its own.
+    /// Returns the version closest to `saved`, of `older_bases` and the bases of bulk checkouts,
+    /// if `saved` is an edit of it rather than of the file's current base.
     fn find_stale_base(
         &mut self,
         path: &str,
@@ -399,24 +424,37 @@ impl Recorder<'_> {
             .state
             .list_open_call_paths(time_ms)
             .any(|named| named == path);
-        let Some(current) =
-            current.filter(|current| is_recent && !is_named && current.as_text().is_some())
+        let Some(current) = current.filter(|current| !is_named && current.as_text().is_some())
         else {
             return Ok(None);
         };
 
-        for (_, base) in older_bases {
-            let Some(older) = read_content(document, &base, path)? else {
-                continue;
-            };
-            if is_intermediate([&current, &older, saved]) {
-                let message = format!(
-                    "{path} was saved without a remote change, which is kept; delete it again if that was intended"
-                );
-                self.capture.get_database().add_warning(&message, 1)?;
-                return Ok(Some(base));
+        // Newest first.
+        let mut candidates = Vec::new();
+        for (_, base) in older_bases.iter().rev().filter(|_| is_recent) {
+            candidates.extend(read_content(document, base, path)?.map(|older| (base, older)));
+        }
+        for BulkCheckout { base, target, .. } in self.state.bulk_checkouts.iter().rev() {
+            // Other content at `target` means that the file has been saved since.
+            if let Some(written) = read_content(document, target, path)?
+                && (written == current || candidates.iter().any(|(_, older)| *older == written))
+            {
+                let older = read_content(document, base, path)?.filter(|older| *older != written);
+                candidates.extend(older.map(|older| (base, older)));
             }
         }
-        Ok(None)
+        let closest = candidates
+            .into_iter()
+            .min_by_key(|(_, older)| measure_distance(Some(older), saved));
+        let Some((base, _)) =
+            closest.filter(|(_, older)| is_intermediate([&current, older, saved]))
+        else {
+            return Ok(None);
+        };
+        let message = format!(
+            "{path} was saved without a remote change, which is kept; delete it again if that was intended"
+        );
+        self.capture.get_database().add_warning(&message, 1)?;
+        Ok(Some(base.clone()))
     }
 }

@@ -392,7 +392,7 @@ impl Recorder<'_> {
             });
             (branches.departure, branches.pinned_version) = (None, None);
         }
-        self.state.older_bases.clear();
+        self.state.clear_older_bases();
     }
 
     /// Continues `left`, and adds to `files` where the disk may differ from it, such
@@ -597,7 +597,7 @@ impl Recorder<'_> {
             let base = self.state.get_base(&path).clone();
             self.state.path_bases.insert(path, base);
         }
-        self.state.older_bases.clear();
+        self.state.clear_older_bases();
         let branches = &mut self.state.branches;
         (
             branches.deferred,

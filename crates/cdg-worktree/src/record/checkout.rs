@@ -202,7 +202,7 @@ impl Recorder<'_> {
             report.conflicted_paths =
                 self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
         }
-        self.note_older_bases(&report.updated_paths, is_requested);
+        self.note_older_bases(&report.updated_paths, &checkout.target, is_requested);
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
         Ok(report)

@@ -107,6 +107,7 @@ impl<'a> Recorder<'a> {
             _lock: lock,
         };
         recorder.select_branch()?;
+        recorder.recover_older_bases()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
         Ok(recorder)

@@ -23,4 +23,5 @@ mod random_sessions;
 mod random_workflows;
 mod repository;
 mod secrets;
+mod stale_saves;
 mod syncing;
