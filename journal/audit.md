@@ -5,7 +5,7 @@
 The simulator runs the state machines, but not the sockets, TLS, SQLite, backups or commands, and it
 was written together with the code that it checks. So a model that had written none of the product listed
 the promises of the requirements and the docs ([guarantees](../docs/guarantees.md)), and checked recorded client
-histories against them ([method](../docs/fault-testing.md)).
+histories against them ([method](../docs/internals/fault-testing.md)).
 
 ## Design of the checker
 

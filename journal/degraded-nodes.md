@@ -31,7 +31,7 @@ An earlier run with the slow link had a median of 0.58 s; its cause was not isol
 ## Demotion
 
 A token written at shutdown and groups of five voters both lost data in the model in their plain forms. Demotion holds with the two rules in
-[replication.md](../docs/replication.md#demotion). One condition was added for availability: a voter is not demoted while the other follower hears it. With one cut link,
+[replication.md](../docs/internals/replication.md#demotion). One condition was added for availability: a voter is not demoted while the other follower hears it. With one cut link,
 demotion would turn the leader's failure into an outage that two connected nodes could have survived.
 
 ## Spreading a failed node's load

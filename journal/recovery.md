@@ -4,7 +4,7 @@
 
 Raft loses an acknowledged entry when one of its two holders returns with an old disk while the other
 is down. The scenario `old_or_empty_disk_does_not_vote_before_both_peers_report` builds that case.
-`docs/replication.md` has the rules. This entry covers where they differ from the initial design, and
+`docs/internals/replication.md` has the rules. This entry covers where they differ from the initial design, and
 what was wrong in the first version.
 
 ## An empty disk keeps its replica ID

@@ -9,7 +9,7 @@ counts, page pointers, indexes and several columns had none.
 ## Finding the cause
 
 A campaign flipped one bit in every byte of the database of a store that the fault harness had left. After each flip it
-read, edited, redacted, synced, reopened and read again ([method](../docs/fault-testing.md#bit-flips)).
+read, edited, redacted, synced, reopened and read again ([method](../docs/internals/fault-testing.md#bit-flips)).
 
 | First wrong answer, in 68,608 flips | Before `dc53f7e` | With the position check of `dc53f7e` |
 | --- | --- | --- |

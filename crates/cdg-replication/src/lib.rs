@@ -2,7 +2,7 @@
 //!
 //! Each shard is one Raft group whose entries are opaque payloads. One more group, which the API
 //! never exposes, holds the member list and the placement of shards. [`Replication`] is the entry
-//! point, and `docs/replication.md` explains the protocols.
+//! point, and `docs/internals/replication.md` explains the protocols.
 //!
 //! Invariants:
 //! - A payload is applied only after a majority of its shard's voters has fsynced it.

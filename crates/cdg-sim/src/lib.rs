@@ -2,7 +2,7 @@
 //!
 //! [`cluster::Cluster`] runs nodes on virtual time, disks and links; tests can script it directly.
 //! [`run_seed`] adds a random workload, random faults and a check for each promise. One seed and
-//! one commit reproduce a run exactly. `docs/simulator.md` lists the faults and the checks.
+//! one commit reproduce a run exactly. `docs/internals/simulator.md` lists the faults and the checks.
 
 pub mod cluster;
 mod disasters;
