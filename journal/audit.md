@@ -229,6 +229,7 @@ download or retried a write. With those, 6 of its first 12 runs found a fault in
 | `cdg backup` never ended under low rate limits: every pass found a newly erased blob. | Harness, 2 of 20 later runs | At most three passes |
 | A replica that fetched text which was filled without a digest never showed `restored_by`. | A script of random restores with real stores | Requested entries carry their uploaders. |
 | After a restore, pending text came in an entry with deltas whose parents the store lacked, and the sync failed as `corrupt`. | That script, 1 of 75 runs | Of an entry beyond its cursor, the client keeps only deltas that it holds. |
+| Pending text that came in several entries was reassembled in the order of arrival, which left the store unreadable. | That script, 1 of 107 runs | A run is taken only after its dependencies. |
 | The project index of a node kept the prompts of a shard that had moved away, and missed their redactions. | Harness, 1 of 128 runs, and reading | The records are erased with the replica. |
 | A removed node kept the key of blob receipts. | Known | A receipt has a 64-bit code for each secret of a rotation. |
 

@@ -276,12 +276,22 @@ impl ChunkPlan {
 }
 
 impl PartialChunk {
-    /// Takes the parts of `runs` that continue the chunk. Returns whether it is complete.
+    fn lacks_delta(&self, id: DeltaId) -> bool {
+        let index = (self.missing_ranges).binary_search_by_key(&id.actor, |range| range.actor);
+        index.is_ok_and(|index| id.sequence >= self.missing_ranges[index].start)
+    }
+
+    /// Takes the parts of `runs` that continue the chunk in causal order. Returns whether it is complete.
     fn add_runs(&mut self, runs: &[Run]) -> bool {
         for run in select_runs(runs, &self.missing_ranges) {
             let index = (self.missing_ranges)
                 .binary_search_by_key(&run.header.id, |range| range.get_first_id());
-            if let Ok(index) = index {
+            if let Ok(index) = index
+                && !run
+                    .header
+                    .list_dependencies()
+                    .any(|id| self.lacks_delta(id))
+            {
                 self.missing_ranges[index].start = run.header.get_end_sequence();
                 self.runs.push(run);
             }

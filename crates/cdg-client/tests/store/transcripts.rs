@@ -136,6 +136,22 @@ fn complete_chunks_with_other_boundaries_fill_a_pending_one() {
 }
 
 #[test]
+fn chunks_that_fill_a_pending_one_may_arrive_in_any_order() {
+    let (_directory, store) = create_store();
+    let [parent, mut child] =
+        [1, 2].map(|actor| create_message(actor, 0, &generate_text(actor, 5000)));
+    child.header.parents = parent.header.id.into();
+    let runs = [parent, child];
+    commit_chunks(&store, &[Chunk::encode(&runs).split_transcript().0]);
+    commit_chunks(
+        &store,
+        &[1, 0, 1].map(|index| Chunk::encode(&runs[index..=index])),
+    );
+    store.check_integrity().unwrap();
+    assert!(read_all_runs(&store).unwrap() == runs);
+}
+
+#[test]
 fn a_late_transcript_is_redacted_in_every_chunk_that_holds_the_delta() {
     let (_directory, store) = create_store();
     let chunk = encode_stream(0..50);
