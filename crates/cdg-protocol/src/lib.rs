@@ -1,4 +1,4 @@
-//! Wire messages and the client and host sync state machines. `docs/protocol.md` describes the
+//! Wire messages and the client and host sync state machines. `docs/internals/protocol.md` describes the
 //! protocol.
 //!
 //! This crate has no sockets, files, threads or clocks. Drivers pass in bytes and the time, and
