@@ -33,6 +33,8 @@ use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone, SealedFile};
 const MAGIC: [u8; 8] = *b"cdg-node";
 const FORMAT_VERSION: u8 = 2;
 const MAX_LIST_LENGTH: usize = 1 << 24;
+/// Without this room, the fields after a large checkpoint would double the buffer.
+const RESERVED_LAYOUT_BYTES: usize = 1 << 20;
 
 pub(crate) struct Manifest {
     pub log_salt: u64,
@@ -99,7 +101,8 @@ impl Manifest {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = MAGIC.to_vec();
+        let mut bytes = Vec::with_capacity(self.checkpoint.bytes.len() + RESERVED_LAYOUT_BYTES);
+        bytes.extend_from_slice(&MAGIC);
         let output = &mut bytes;
         output.push(FORMAT_VERSION);
         output.extend_from_slice(&self.log_salt.to_le_bytes());
