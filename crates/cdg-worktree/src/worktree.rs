@@ -18,8 +18,7 @@ use crate::migration::finish_migration;
 use crate::record::state::RecorderState;
 use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
-    find_first_import, find_start_version, list_git_changes, list_suffixed_paths, read_content,
-    write_updates,
+    find_first_import, find_start_version, list_suffixed_paths, read_content, write_updates,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
@@ -193,10 +192,7 @@ impl Worktree {
 
     /// Returns the commit of the last import or git change in `version`.
     pub fn find_last_commit(&mut self, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
-        let last_change = list_git_changes(self.get_document(), version)?.pop();
-        Ok(last_change
-            .map(|(_, commit)| commit)
-            .or(self.get_document().get_import_commit(version)?))
+        crate::find_last_commit(self.get_document(), version)
     }
 
     /// Makes the recorder's state and the file index valid. Call it before the first scan.
