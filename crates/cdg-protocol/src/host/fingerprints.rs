@@ -192,6 +192,27 @@ fn create_redaction(user: &Arc<str>, time_ms: u64, ranges: &[TextRange]) -> Run 
     create_run(u128::from_le_bytes(hasher.finish()) as u64)
 }
 
+/// Removes those of `redactions` that erase nothing outside `redacted_ranges`, which are sorted.
+fn remove_redundant_redactions(redactions: &mut Vec<Run>, mut redacted_ranges: Vec<TextRange>) {
+    let get_start = |range: &TextRange| (range.delta, range.offset);
+    let get_end = |range: &TextRange| {
+        (
+            range.delta,
+            u64::from(range.offset) + u64::from(range.length),
+        )
+    };
+    // Without nested ranges, the ends are in ascending order too.
+    redacted_ranges.dedup_by(|range, previous| get_end(range) <= get_end(previous));
+    let is_redacted = |range: &TextRange| {
+        let count = redacted_ranges.partition_point(|other| get_start(other) <= get_start(range));
+        (redacted_ranges[..count].last()).is_some_and(|other| get_end(other) >= get_end(range))
+    };
+    redactions.retain(|run| {
+        let ranges = run.header.operation.list_redacted_ranges();
+        !ranges.iter().all(is_redacted)
+    });
+}
+
 impl Host {
     /// Returns a job that builds the write which adds the fingerprint of `text`, or removes it.
     pub(super) fn prepare_fingerprint(
@@ -278,17 +299,11 @@ impl Host {
             .thread
             .fingerprints
             .clone();
-        if !fingerprints.is_active(unix_ms) {
-            return resume(self);
-        }
-        let append_redactions = move |host: &mut Host, runs| {
-            host.append_redactions(connection, runs, own_item, Box::new(resume))
+        let has_no_match = |runs: Arc<Vec<Run>>| {
+            (fingerprints.create_redactions(&cluster, unix_ms, &runs)).is_empty()
         };
-        if let Some(runs) = live_runs {
-            return append_redactions(
-                self,
-                fingerprints.create_redactions(&cluster, unix_ms, &runs),
-            );
+        if !fingerprints.is_active(unix_ms) || live_runs.is_some_and(has_no_match) {
+            return resume(self);
         }
         let class = source.get_job_class();
         let run = move |log: &mut LogReader<'_>| -> Result<_, Refusal> {
@@ -297,10 +312,15 @@ impl Host {
                 .as_ref()
                 .map(decode_available_runs)
                 .transpose()?;
-            Ok(fingerprints.create_redactions(&cluster, unix_ms, &runs.unwrap_or_default()))
+            let mut redactions =
+                fingerprints.create_redactions(&cluster, unix_ms, &runs.unwrap_or_default());
+            if !redactions.is_empty() {
+                remove_redundant_redactions(&mut redactions, log.read_all_redacted_ranges()?);
+            }
+            Ok(redactions)
         };
         self.wait_for_job(connection, class, run, move |host, runs| {
-            append_redactions(host, runs?)
+            host.append_redactions(connection, runs?, own_item, Box::new(resume))
         })
     }
 

@@ -303,6 +303,36 @@ fn set_fingerprint(world: &mut World, text: &str, is_active: bool) {
 }
 
 #[test]
+fn fingerprint_adds_a_redaction_to_a_duplicate_only_for_unredacted_text() {
+    for (offset, length, expected_text, expected_run_count) in [
+        (4, 10, "key=**********;", 2),
+        (3, 12, "key************", 2),
+        (4, 9, "key=**********;", 3),
+        (5, 9, "key=**********;", 3),
+    ] {
+        let (mut world, mut writer) = (World::new(), Writer::new(1));
+        let author = world.add_replica();
+        let message = writer.write_message("key=secret-123;");
+        let redaction = write_redaction(&mut writer, message.header.id, offset, length);
+        world.save_run(author, message.clone());
+        world.sync_replica(author).unwrap();
+        world.save_run(author, redaction);
+        world.sync_replica(author).unwrap();
+        set_fingerprint(&mut world, "secret-123", true);
+
+        let reply = upload_runs(&mut world, WRITER_TOKEN, vec![message]);
+        assert!(matches!(reply, Some(ServerFrame::Acknowledged { .. })));
+        world.sync_replica(author).unwrap();
+        let runs = world.list_host_runs();
+        assert_eq!(
+            (runs[0].body.get_text(), runs.len()),
+            (expected_text, expected_run_count),
+            "offset {offset}, length {length}"
+        );
+    }
+}
+
+#[test]
 fn fingerprint_redacts_later_uploads_until_it_is_removed() {
     let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
     world.piece_bytes = 10_000;

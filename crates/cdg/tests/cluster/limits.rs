@@ -202,7 +202,16 @@ fn excess_connection_is_asked_to_retry() {
         connection.send_bytes(&encode_frame(ClientFrame::Route { thread }));
         connection.is_served().then_some(connection)
     };
-    let mut connections: Vec<_> = (0..10).map(|_| open_served_connection().unwrap()).collect();
+    let wait_for_admission = || {
+        wait_until(
+            "a connection is admitted",
+            DEFAULT_TIMEOUT,
+            open_served_connection,
+        )
+        .unwrap()
+    };
+    // A starting node uses one slot until it has registered the administrator token.
+    let mut connections: Vec<_> = (0..10).map(|_| wait_for_admission()).collect();
     let thread = THREAD.parse().unwrap();
     let refusal = RawConnection::open(&cluster)
         .send_bytes(&encode_frame(ClientFrame::Route { thread }))
@@ -221,12 +230,7 @@ fn excess_connection_is_asked_to_retry() {
     );
     check_node_still_serves(&cluster);
     connections.pop();
-    wait_until(
-        "a connection is admitted",
-        DEFAULT_TIMEOUT,
-        open_served_connection,
-    )
-    .unwrap();
+    wait_for_admission();
 }
 
 #[test]

@@ -94,7 +94,7 @@ fn redacted_text_leaves_every_store_and_does_not_come_back() {
         );
         replica.get_state_hash()
     });
-    assert!(hashes.iter().all(|hash| *hash == hashes[0]));
+    assert!(hashes.iter().all(|hash| *hash == hashes[0]), "{hashes:?}");
     assert_eq!(stores.map(is_secret_stored), [false; 3]);
     assert!(!is_secret_stored(new_directory.path()));
     assert_erased_from_nodes(&cluster);
