@@ -149,6 +149,7 @@ pub struct Checkpoint {
 /// new one would copy its content several times.
 pub(crate) fn take_bytes(buffer: &mut Vec<u8>) -> Bytes {
     if buffer.len() > MAX_REUSED_BUFFER_BYTES {
+        buffer.shrink_to_fit();
         return std::mem::take(buffer).into();
     }
     let bytes = Bytes::copy_from_slice(buffer);

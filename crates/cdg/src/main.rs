@@ -1,6 +1,7 @@
 //! The `cdg` command line: parses arguments and dispatches to one module per command group.
 
 mod cluster;
+mod heap;
 mod replica;
 mod web;
 mod worktree;
@@ -10,7 +11,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: heap::Heap = heap::Heap::new();
 
 /// Records every edit, links it to the message that caused it, and keeps replicas identical.
 #[derive(Parser)]

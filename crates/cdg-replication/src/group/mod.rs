@@ -42,6 +42,10 @@ use crate::format::record::StoredGroup;
 use crate::replica_set::{LogPosition, ReplicaSet};
 use crate::{Condition, GroupId, NodeId, Output, ShardLoad};
 
+/// An unsynced entry is in memory up to four times: in the group's log, its log record, a
+/// checkpoint and that checkpoint's manifest.
+const MAX_FOLLOWER_UNSYNCED_BYTES: usize = 48 << 20;
+
 pub(crate) struct Group {
     id: GroupId,
     raft: Raft<ReplicaLog>,
@@ -268,7 +272,9 @@ impl Group {
     fn handle_append(&mut self, context: &mut Context, message: RaftMessage) {
         self.discard_lost_entries(context, message.term, LogPosition::from(&message));
         // This bounds memory when the disk is full or slow. The leader sends the entries again.
-        let is_log_stalled = context.get_unsynced_bytes() / 2 > context.config.max_pending_bytes;
+        let unsynced_bytes = context.get_unsynced_bytes();
+        let is_log_stalled = unsynced_bytes > MAX_FOLLOWER_UNSYNCED_BYTES
+            || unsynced_bytes / 2 > context.config.max_pending_bytes;
         let refuses_data =
             context.is_store_stalled || is_log_stalled || self.must_preserve_disk_space(context);
         let mut entries = message.entries.iter();

@@ -18,6 +18,9 @@ mod up;
 
 use std::process::ExitCode;
 
+/// The total size of the large buffers whose memory a node reuses without page faults.
+const NODE_BUFFER_POOL_BYTES: usize = 96 << 20;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Sync scripted replicas on a temporary cluster, through a network cut and a host failure
@@ -67,7 +70,10 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Threads(arguments) => threads::run_threads_command(arguments),
-        Command::Serve(arguments) => return serve::run_node(arguments),
+        Command::Serve(arguments) => {
+            crate::ALLOCATOR.set_pool_limit(NODE_BUFFER_POOL_BYTES);
+            return serve::run_node(arguments);
+        }
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
         Command::Search(arguments) => search::run_search(arguments),
