@@ -32,3 +32,13 @@ fn a_voter_of_an_unknown_replica_set_stays_a_member() {
     let violations = run_seeds(seed..seed + 1).violations;
     assert!(violations.is_empty(), "{violations:#?}");
 }
+
+/// In these runs, one of two voters reports a divergent history and then discards it. The group is
+/// a shard in the first run, and only the membership group in the second.
+#[test]
+fn a_voter_is_queried_again_after_a_divergent_report() {
+    for seed in [127_835_524_906_759, 36_987_890_191_749] {
+        let violations = run_seeds(seed..seed + 1).violations;
+        assert!(violations.is_empty(), "{violations:#?}");
+    }
+}

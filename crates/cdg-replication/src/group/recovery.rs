@@ -172,8 +172,12 @@ impl Group {
     }
 
     pub(super) fn tick_recovery(&mut self, context: &mut Context) {
-        let had_diverged_peers = self.has_diverged_peers() || self.recovery.has_diverged_reports();
         let is_periodic = context.tick.is_multiple_of(ELECTION_TICKS);
+        // A peer that discards its history leaves `diverged_peers`, but its report stays divergent.
+        let had_diverged_peers = is_periodic
+            && (self.has_diverged_peers()
+                || self.recovery.has_diverged_reports()
+                || self.has_contradicting_report());
         if is_periodic {
             self.diverged_peers
                 .retain(|&peer| context.peers.is_reachable(peer));
@@ -228,6 +232,12 @@ impl Group {
         }
     }
 
+    /// Whether a report diverges from this replica's history.
+    fn has_contradicting_report(&self) -> bool {
+        let history = self.get_history();
+        !self.recovery.list_diverged_reporters(&history).is_empty()
+    }
+
     /// The reports that do not diverge from this replica's history.
     fn list_usable_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         let history = self.get_history();
@@ -270,10 +280,7 @@ impl Group {
             .list_usable_reports()
             .filter(|(node, _)| voters.contains(node));
         let floor = voter_reports.map(|(_, report)| report.position).max();
-        let is_contradicted = !self
-            .recovery
-            .list_diverged_reporters(&self.get_history())
-            .is_empty();
+        let is_contradicted = self.has_contradicting_report();
         let is_undecided = if is_contradicted {
             floor.is_none()
         } else {
