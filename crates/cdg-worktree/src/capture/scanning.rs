@@ -264,10 +264,9 @@ impl Capture {
     /// Lists the new files that may be the temporary copy of an ignored file, which a slow `sed -i`
     /// has closed and not yet renamed.
     fn list_recent_copies(&self, scan: &Scan) -> BTreeSet<String> {
-        // Both halves of a move must be in one scan.
-        if scan.changes.iter().any(|change| change.file.is_none()) {
-            return BTreeSet::new();
-        }
+        let removals = scan.changes.iter().filter(|change| change.file.is_none());
+        let removed_digests =
+            BTreeSet::from_iter(removals.filter_map(|change| Some(change.old_entry?.disk_digest)));
         let read_ignored_file = |path: &String| {
             let path = self.layout.get_root().join(path);
             path.metadata().ok().filter(|metadata| {
@@ -302,6 +301,8 @@ impl Capture {
                     .or_insert_with(|| Vec::from_iter(siblings.filter_map(read_ignored_file)))
                     .iter()
                     .any(|ignored| !is_unrelated(ignored, content))
+                // Both halves of a move must be in one scan, and its content is already recorded.
+                && !removed_digests.contains(&IndexEntry::new(content).disk_digest)
         });
         copies.map(|change| change.path.clone()).collect()
     }

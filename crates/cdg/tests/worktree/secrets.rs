@@ -302,3 +302,29 @@ fn the_closed_temporary_copy_of_an_ignored_file_is_not_recorded() {
     checkout.rename_file("sedAb12Cd", ".env");
     assert_not_stored(&checkout, SECRET);
 }
+
+#[test]
+fn the_temporary_copy_of_an_ignored_file_is_not_recorded_by_a_scan_with_a_removal() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("removed.txt", "unrelated text\n");
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("First");
+    checkout.write_file(".env", format!("KEY={SECRET}\nPORT=1\n"));
+    checkout.remove_file("removed.txt");
+    checkout.write_file("sedAb12Cd", format!("KEY={SECRET}\nPORT=2\n"));
+    agent.submit_prompt("Second");
+    checkout.rename_file("sedAb12Cd", ".env");
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn the_move_of_a_file_that_resembles_an_ignored_file_is_recorded_without_delay() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("defaults.txt", "KEY=\nPORT=1\n");
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("First");
+    checkout.write_file(".env", format!("KEY={SECRET}\nPORT=1\n"));
+    checkout.rename_file("defaults.txt", "template");
+    agent.submit_prompt("Second");
+    assert_eq!(checkout.run_cdg("show HEAD:template"), "KEY=\nPORT=1\n");
+}
