@@ -42,6 +42,10 @@ histogram diffs are not minimal, and align a moved line differently in each. The
 the file. A minimal diff was not tried, because it would not help where both sides insert a closing brace or edit one line. A review
 found two more losses of this kind: no older version was remembered for a checkout that was killed, or that wrote over 64 files.
 
+**A rename after `git clean`.** Seed 540786 lost a file. Any creation in a scan ruled out a person's `git clean`, so its removals
+reached other checkouts. A creation with the exact old content of a committed path is now explained as that path's move. Other
+creations still rule it out, because a scan has only hashes of the removed files and cannot recognize an edited move.
+
 **Open fault.** Seed 3063 fails. A copy uploads an edit that was pending in the original, someone moves that line to another file,
 and then the original records the edit too. The first copy is deleted by then, so the second is not recognized, and the line is doubled.
 Matching deleted text as well would also delete an equal line that someone wrote independently, which is worse than a doubled one.

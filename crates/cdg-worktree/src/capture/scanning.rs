@@ -282,11 +282,15 @@ impl Capture {
             let (None, Some((content, metadata))) = (&change.old_entry, &change.file) else {
                 return false;
             };
-            let directory = split_path(&change.path).0;
+            let (directory, name) = split_path(&change.path);
             let siblings = scan
                 .ignored_paths
                 .iter()
                 .filter(|path| split_path(path).0 == directory);
+            // The output of sed may share no line with its input.
+            let has_sed_name = name
+                .strip_prefix("sed")
+                .is_some_and(|suffix| suffix.len() == 6);
             // `mkstemp` ends a name with six letters and digits.
             change
                 .path
@@ -300,7 +304,7 @@ impl Capture {
                     .entry(directory)
                     .or_insert_with(|| Vec::from_iter(siblings.filter_map(read_ignored_file)))
                     .iter()
-                    .any(|ignored| !is_unrelated(ignored, content))
+                    .any(|ignored| has_sed_name || !is_unrelated(ignored, content))
                 // Both halves of a move must be in one scan, and its content is already recorded.
                 && !removed_digests.contains(&IndexEntry::new(content).disk_digest)
         });
@@ -492,11 +496,29 @@ impl Capture {
                 .flat_map(|command| command.split(['\n', ';', '&', '|']))
                 .any(|command| words.iter().all(|word| mentions_name(command, word)))
         };
-        // With a creation, a removal is rather half of a move.
-        Ok(has_words(&["git", "clean"])
-            || (!has_words(&["rm"])
-                && state.created_paths.is_empty()
-                && repository.was_cleaned(&paths, times)?))
+        if has_words(&["git", "clean"]) {
+            return Ok(true);
+        }
+        if has_words(&["rm"]) {
+            return Ok(false);
+        }
+        let old_paths: HashMap<_, _> = state
+            .old_blobs
+            .iter()
+            .map(|(path, blob)| (*blob, path.as_str()))
+            .collect();
+        let creations = state
+            .changes
+            .iter()
+            .filter(|change| state.created_paths.contains(&change.path));
+        let moves = creations.map(|change| {
+            let old_path = old_paths.get(&IndexEntry::new(change.content.as_ref()?).blob)?;
+            Some((change.path.as_str(), *old_path))
+        });
+        // A creation with an unknown source may be the edited half of a move of a removed file.
+        moves.collect::<Option<_>>().map_or(Ok(false), |moves| {
+            repository.was_cleaned(&paths, &moves, times)
+        })
     }
 
     /// Call this inside the database transaction that spools the changes of `state`.

@@ -4,6 +4,7 @@
 //! removes files. The access time of that file shows this, if it was reset beforehand: by default,
 //! file systems update only an access time that is older than the last modification.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::{File, FileTimes};
 use std::time::UNIX_EPOCH;
 
@@ -40,14 +41,24 @@ impl Repository {
     }
 
     /// Returns whether `git clean` explains the removal of those of `paths` that are not in `HEAD`.
-    pub(crate) fn was_cleaned(&self, paths: &[&str], times: RemovalTimes) -> Result<bool> {
-        let file_count = paths.len()
-            - self
-                .list_tree("HEAD", paths)
-                .unwrap_or_default()
-                .iter()
-                .filter(|entry| paths.binary_search(&entry.path.as_str()).is_ok())
-                .count();
+    /// `moves` maps each path that the same scan found created to its old path.
+    pub(crate) fn was_cleaned(
+        &self,
+        paths: &[&str],
+        moves: &HashMap<&str, &str>,
+        times: RemovalTimes,
+    ) -> Result<bool> {
+        let old_paths = Vec::from_iter(paths.iter().chain(moves.values()).copied());
+        let entries = self.list_tree("HEAD", &old_paths).unwrap_or_default();
+        let committed_paths: HashSet<_> = entries.iter().map(|entry| entry.path.as_str()).collect();
+        // The removal of a moved file must not be attributed to git.
+        if moves.values().any(|path| !committed_paths.contains(path)) {
+            return Ok(false);
+        }
+        let file_count = paths
+            .iter()
+            .filter(|path| !committed_paths.contains(*path))
+            .count();
         let is_immediate = times.delay_ms <= MAX_REMOVAL_DELAY_MS;
         if file_count == 0 || (file_count == 1 && !is_immediate) {
             return Ok(false);
@@ -73,6 +84,6 @@ impl Repository {
         Ok(split_fields(&output)
             .into_iter()
             .flatten()
-            .all(|path| path.ends_with('/')))
+            .all(|path| path.ends_with('/') || moves.contains_key(path)))
     }
 }

@@ -386,6 +386,37 @@ fn cleaning_some_untracked_files_leaves_the_other_checkout_unchanged() {
 }
 
 #[test]
+fn git_clean_followed_by_a_rename_removes_no_file_from_another_checkout() {
+    let (_cluster, origin) = create_origin();
+    for is_path_reused in [false, true] {
+        let checkouts = create_pair(&origin, &is_path_reused.to_string());
+        // With two removals, recognition does not depend on the delay before the rename.
+        checkouts[1].write_file("second.txt", "text\n");
+        sync_all(&checkouts);
+        checkouts[1].run_git("clean -f new.py second.txt");
+        checkouts[1].rename_file("tax.py", "moved.py");
+        if is_path_reused {
+            checkouts[1].write_file("tax.py", "unrelated\n");
+        }
+        sync_all(&checkouts);
+        assert_eq!(checkouts[0].read_file("new.py"), "pass\n");
+        assert_eq!(checkouts[0].read_file("second.txt"), "text\n");
+    }
+}
+
+#[test]
+fn the_rename_of_an_untracked_file_after_a_git_listing_reaches_another_checkout() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "rename");
+    sync_all(&checkouts);
+    checkouts[1].run_git("clean -n");
+    checkouts[1].rename_file("new.py", "moved.py");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("moved.py"), "pass\n");
+    assert!(!checkouts[0].root.join("new.py").exists());
+}
+
+#[test]
 fn concurrent_pulls_leave_each_checkout_with_one_copy_and_its_own_edit() {
     let (_cluster, upstream) = start_host();
     let checkouts = ["first", "second", "third"].map(|name| upstream.clone_repository(name, ""));

@@ -328,3 +328,13 @@ fn the_move_of_a_file_that_resembles_an_ignored_file_is_recorded_without_delay()
     agent.submit_prompt("Second");
     assert_eq!(checkout.run_cdg("show HEAD:template"), "KEY=\nPORT=1\n");
 }
+
+#[test]
+fn the_temporary_copy_of_an_ignored_file_is_not_recorded_if_sed_changes_every_line() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file(".env", format!("KEY={SECRET}\n"));
+    checkout.write_file("sedAb12Cd", format!("export KEY={SECRET}\n"));
+    checkout.start_agent("claude").submit_prompt("Unrelated");
+    checkout.rename_file("sedAb12Cd", ".env");
+    assert_not_stored(&checkout, SECRET);
+}
