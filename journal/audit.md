@@ -248,3 +248,17 @@ during its rewrite. Every zstd frame in the files of the nodes and of four store
 | --- | --- | --- | --- | --- |
 | 420 | 2.7 s | 105 MiB | 396 | 0 |
 | 4,200 (2.1 GB) | 36 s | 287 MiB | 4,222 | 0 |
+
+### Sweeps after the fixes
+
+| Build | Simulator seeds | Fault harness runs | Merge checks |
+| --- | --- | --- | --- |
+| 4a6dee8 | 644,497 of 644,500 | 520 of 520 | 130 of 130 |
+| d2e778e | 37,000 of 37,000 | 144 of 144 | 39 of 39 |
+
+Runs that were still in progress when a sweep ended are not counted. The three simulator failures were of liveness, after forced
+recoveries. fe51f57 fixes two; seed 204732698085979 still leaves a shard without a leader. The store's simulation passed 200,000
+seeds on 745be70.
+
+The harness excuses `unavailable` more widely than it needs to: for the rest of a process's life after one files-first sync, and on
+every store after a restore with such a process. So it does not yet prove that text which was in a backup survives that restore.

@@ -58,3 +58,23 @@ save that a range names is always in one run, and new ranges stay inside one del
 
 A faulty client can still name a range that overshoots its save. How much that erases then depends on how each holder has joined the
 runs. Released clients never write one, and the write role can already redact any text.
+
+## Message groups
+
+A profile of one `mixed` replica had 9% of its CPU in decoding headers, and 6% more in ingesting them, because nine tenths of the runs
+are messages. One header for each group of consecutive messages (f21aa31) cut the files parts from 30.2 to 27.7 MB. Its gain in CPU was
+not measured apart from the engine's changes of the same time.
+
+## The storm, step by step
+
+One run each, p99 in seconds.
+
+| Build | Raw egress, GB/s | Acknowledged | Ready | Rejoin | Change |
+| --- | --- | --- | --- | --- | --- |
+| f21aa31 | 1.95 | 4.3 | 37.7 | 37.7 | Joined runs; the benchmark did not ask for files first |
+| 3c92674 | 1.95 | 4.3 | 14.8 | 38.2 | Files first |
+| fb9f010 | 2.56 | 3.4 | 10.1 | 29.0 | Whole backlogs in one chunk, the furthest download first, transcripts held back |
+
+Zeroing new pages is a quarter of a `typing` replica's CPU. One run with a 20 s purge delay in the allocator took 2.5 s of CPU instead of
+3.9. That was a wrong lead: alternating runs gave 3.6 s with the delay and 3.4 without, and 3.7 without huge pages. The fast run had
+followed a larger storm, so the host probably still backed the machines' memory.

@@ -49,3 +49,15 @@ creations still rule it out, because a scan has only hashes of the removed files
 **Open fault.** Seed 3063 fails. A copy uploads an edit that was pending in the original, someone moves that line to another file,
 and then the original records the edit too. The first copy is deleted by then, so the second is not recognized, and the line is doubled.
 Matching deleted text as well would also delete an equal line that someone wrote independently, which is worse than a doubled one.
+
+## A sweep of 1,800 seeds
+
+On 745be70, 1,793 seeds passed. Seed 540786 lost a line, because a rename after `git clean` made the clean count as `rm`; b1fa686
+fixes that. The other six are open, and their causes are inferred from their steps, not confirmed.
+
+| Seeds | Failure | Likely cause |
+| --- | --- | --- |
+| 520684, 531089, 521061 | A doubled line, or a deleted one that returns | A copied checkout records a pending line again after its first copy was moved or deleted |
+| 520818 | A doubled line | Two checkouts move lines of one file at once, and both diffs insert the same line |
+| 540886 | A doubled line, in one run of six | A sync that is killed during a rename |
+| 530645 | An agent's line has no recorded call | A stash and pop, a killed watcher, and a rename that reuses the path |
