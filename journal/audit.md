@@ -5,7 +5,7 @@
 The simulator runs the state machines, but not the sockets, TLS, SQLite, backups or commands, and it
 was written together with the code that it checks. So a model that had written none of the product listed
 the promises of the requirements and the docs ([guarantees](../docs/guarantees.md)), and checked recorded client
-histories against them ([method](../docs/fault-testing.md)).
+histories against them ([method](../docs/internals/fault-testing.md)).
 
 ## Design of the checker
 
@@ -216,3 +216,49 @@ redactions on the idle cluster, one at a time. A new client also redacts a blob 
   failed on port collisions. The ports are now below 16,000.
 - Four paused clients died at one instant, which looked like a crash. The shell that had started the harness in the
   background had exited; a stopped `sleep` died in the same way.
+
+## Format 2
+
+A model that had written none of format 2 repeated the audit. The harness had no client that held files without their text, shared a
+download or retried a write. With those, 6 of its first 12 runs found a fault in the product.
+
+| Finding | Found by | Change |
+| --- | --- | --- |
+| A ready replica could not list conflicts offline. The rule for live typing read times, which are in the transcript. | Harness, 5 of 12 runs | Times are read only for concurrent single keystrokes on one branch, and a checkout never fails for them. |
+| A sync ended without `relayed_by` when another process had uploaded its saves after the barrier. | Harness, 1 of 12, once the checker compared the writer's store again | One more barrier in that case |
+| `cdg backup` never ended under low rate limits: every pass found a newly erased blob. | Harness, 2 of 20 later runs | At most three passes |
+| A replica that fetched text which was filled without a digest never showed `restored_by`. | A script of random restores with real stores | Requested entries carry their uploaders. |
+| After a restore, pending text came in an entry with deltas whose parents the store lacked, and the sync failed as `corrupt`. | That script, 1 of 75 runs | Of an entry beyond its cursor, the client keeps only deltas that it holds. |
+| Pending text that came in several entries was reassembled in the order of arrival, which left the store unreadable. | That script, 1 of 107 runs | A run is taken only after its dependencies. |
+| The project index of a node kept the prompts of a shard that had moved away, and missed their redactions. | Harness, 1 of 128 runs, and reading | The records are erased with the replica. |
+| A removed node kept the key of blob receipts. | Known | A receipt has a 64-bit code for each secret of a rotation. |
+
+Keystroke conflicts can still need the transcript. Dropping the time from the rule would hide a conflict between offline edits of `2.4.0` to
+`3.0.0` and `2.4.1`. Moving times to the files part would fix it, for about 0.2 B a keystroke before ready; that was not built.
+
+A backup can hold a blob's erasure without its delta, because the erasure commits first. In the other order, a client that died in between would
+leave the blob readable after an acknowledged redaction. The delta no longer comes with edits that restore the rest of the file, so it holds no content.
+
+One `cdg rpc` process that the harness had paused died of SIGHUP, which neither the product nor the harness sends. The harness now reports exit statuses.
+
+Redaction at scale, one run each on 32 shared cores with an optimized debug build, three nodes and `fleet --scale 0.005`. The host was killed
+during its rewrite. Every zstd frame in the files of the nodes and of four stores was then decompressed and searched.
+
+| Messages of 500 kB | `cdg redact --text` | Peak of the host | Copies on the killed host | Copies afterwards |
+| --- | --- | --- | --- | --- |
+| 420 | 2.7 s | 105 MiB | 396 | 0 |
+| 4,200 (2.1 GB) | 36 s | 287 MiB | 4,222 | 0 |
+
+### Sweeps after the fixes
+
+| Build | Simulator seeds | Fault harness runs | Merge checks |
+| --- | --- | --- | --- |
+| 4a6dee8 | 644,497 of 644,500 | 520 of 520 | 130 of 130 |
+| d2e778e | 37,000 of 37,000 | 144 of 144 | 39 of 39 |
+
+Runs that were still in progress when a sweep ended are not counted. The three simulator failures were of liveness, after forced
+recoveries. fe51f57 fixes two; seed 204732698085979 still leaves a shard without a leader. The store's simulation passed 200,000
+seeds on 745be70.
+
+The harness excuses `unavailable` more widely than it needs to: for the rest of a process's life after one files-first sync, and on
+every store after a restore with such a process. So it does not yet prove that text which was in a backup survives that restore.

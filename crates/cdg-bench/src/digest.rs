@@ -53,11 +53,11 @@ pub fn compute_hash(value: impl Hash) -> u64 {
 }
 
 /// Reads the whole text and provenance of one file.
-pub fn compute_file_digest(reader: &mut FileReader<'_>) -> FileDigest {
-    let mut digest = FileDigest::from_text(&reader.read_text());
-    let length = reader.get_length();
-    reader.visit_spans(0..length, |span| digest.add_span(span));
-    digest
+pub fn compute_file_digest(reader: &mut FileReader<'_>) -> cdg_core::Result<FileDigest> {
+    let mut digest = FileDigest::from_text(&reader.read_text()?);
+    let length = reader.get_length()?;
+    reader.visit_spans(0..length, |span| digest.add_span(span))?;
+    Ok(digest)
 }
 
 /// Reads the whole text and provenance of every file at `version`.
@@ -68,6 +68,14 @@ pub fn compute_tree_digest<S: Source>(
     Ok(compute_hash(
         document.map_files(version, compute_file_digest)?,
     ))
+}
+
+/// Returns a checksum of paths and their texts, in any order.
+pub fn compute_text_digest<'a>(files: impl IntoIterator<Item = (&'a str, &'a str)>) -> u64 {
+    let hashes = files
+        .into_iter()
+        .map(|(path, text)| compute_hash((path, crc32fast::hash(text.as_bytes()))));
+    hashes.fold(0, u64::wrapping_add)
 }
 
 #[cfg(test)]

@@ -5,10 +5,12 @@
 
 mod archive;
 mod combine;
+mod commit_links;
 mod deep_thread;
 mod digest;
 mod everyday;
 mod fleet;
+mod git_merges;
 mod local_store;
 mod merge;
 mod model;
@@ -19,6 +21,7 @@ mod replay;
 mod report;
 mod scaling;
 mod scratch;
+mod shapes;
 mod storm;
 mod system;
 mod target;
@@ -43,6 +46,8 @@ enum Command {
     Merge(merge::Arguments),
     /// Merge an input saved by `merge --save-input` once, in this process, for a profiler
     MergeInput(merge::InputArguments),
+    /// Replay the merges of a git repository on two forks, and compare the results with git
+    GitMerges(git_merges::Arguments),
     /// Time old versions, blame and ancestry on a long history
     DeepThread(deep_thread::Arguments),
     /// Time replica processes with offline work that rejoin one thread at once
@@ -53,6 +58,10 @@ enum Command {
     Everyday(everyday::Arguments),
     /// Time saves to one store from many processes, downloads, and a store of single keystrokes
     LocalStore(local_store::Arguments),
+    /// Replay a git repository's commits as agent tasks, and check the prompt behind every character
+    CommitLinks(commit_links::Arguments),
+    /// Search for the graph shape that is slowest to merge
+    Shapes(shapes::Arguments),
     /// Time difficult histories at 1x and 10x
     Scaling(scaling::Arguments),
     /// Run one case of `scaling` at one size, in this process, for a profiler
@@ -75,11 +84,14 @@ fn main() -> ExitCode {
         Command::Replay(arguments) => replay::run_command(&arguments),
         Command::Merge(arguments) => merge::run_command(&arguments),
         Command::MergeInput(arguments) => merge::run_worker(&arguments),
+        Command::GitMerges(arguments) => git_merges::run_command(&arguments),
         Command::DeepThread(arguments) => deep_thread::run_command(&arguments),
         Command::Storm(arguments) => storm::run_command(&arguments),
         Command::Fleet(arguments) => fleet::run_command(&arguments),
         Command::Everyday(arguments) => everyday::run_command(&arguments),
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
+        Command::CommitLinks(arguments) => commit_links::run_command(&arguments),
+        Command::Shapes(arguments) => shapes::run_command(&arguments),
         Command::Scaling(arguments) => scaling::run_command(&arguments),
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),

@@ -56,10 +56,13 @@ impl Model {
     ) -> Result<usize> {
         let clock = self.graph.get_clock(version)?;
         let actual = document.map_files(version, |reader| {
-            (reader.get_entry().file, compute_file_digest(reader))
+            Ok((reader.get_entry().file, compute_file_digest(reader)?))
         })?;
         let actual = BTreeMap::from_iter(actual);
         self.files.par_iter().try_for_each(|(file, tree)| {
+            if matches!(*file, FileId::Created(id) if !self.graph.includes(clock, id)) {
+                return Ok(());
+            }
             let actual = actual
                 .get(file)
                 .with_context(|| format!("file {file} is missing"))?;

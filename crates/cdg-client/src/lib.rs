@@ -25,7 +25,9 @@
 
 mod checkpoint;
 mod error;
+mod login;
 mod maintenance;
+mod origins;
 mod replica;
 mod store;
 pub mod sync;
@@ -33,11 +35,13 @@ mod verify;
 
 pub use cdg_core::ErrorKind;
 pub use error::Error;
-pub use maintenance::{SnapshotWorker, StateHashReporter};
-pub use replica::{Replica, get_default_author};
+pub use login::{Login, get_config_directory};
+pub use maintenance::Maintenance;
+pub use origins::{Authorship, TracedSpan, find_newest_span, trace_stored_origins};
+pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
-    ActorState, Batch, Commit, Counts, Listener, Store, StoreError, Upload, register_vfs,
-    reserve_checksum_bytes,
+    ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey, Store,
+    StoreError, Upload, register_vfs,
 };
 pub use verify::{VerifyReport, verify_store};
 

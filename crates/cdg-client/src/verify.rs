@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use cdg_core::{Options, StateHash};
-use cdg_delta::RunSeries;
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::{Error, Replica, Store};
 
 /// The number of past versions, evenly spaced over the history, whose states are compared.
-const SAMPLE_COUNT: usize = 4;
+const SAMPLE_COUNT: u64 = 4;
 
 /// The findings of [`verify_store`].
 #[derive(Clone, Debug, serde::Serialize)]
@@ -17,8 +16,8 @@ pub struct VerifyReport {
     pub delta_count: u64,
     /// The union of all branches.
     pub version: Frontier,
-    /// The replayed state at `version`.
-    pub hash: StateHash,
+    /// The replayed state at `version`, unless a transcript is pending.
+    pub hash: Option<StateHash>,
     pub snapshot_count: usize,
     /// Snapshot files that were torn or failed their checksums.
     pub damaged_snapshot_count: usize,
@@ -50,7 +49,8 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
         .filter(|name| store.read_snapshot(name).is_none())
         .count();
 
-    let mut versions = sample_versions(store)?;
+    let sampled_ids = store.sample_deltas(SAMPLE_COUNT)?.into_iter();
+    let mut versions: BTreeSet<_> = sampled_ids.map(Frontier::from).collect();
     let options = Options {
         reads_snapshots: false,
         ..Options::default()
@@ -60,15 +60,20 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
     let (version, delta_count) = (graph.get_frontier(), graph.get_delta_count());
     versions.insert(version.clone());
 
+    let has_transcripts = store.get_counts()?.pending_transcript_bytes == 0;
     let cached_hashes = compute_hashes(
         &mut Replica::from_store(store.clone(), "verify")?,
         &versions,
+        has_transcripts,
     )?;
     store.remove_snapshots()?;
     let report = VerifyReport {
         delta_count,
-        has_state_mismatch: compute_hashes(&mut replay, &versions)? != cached_hashes,
-        hash: replay.get_document().compute_state_hash(&version)?,
+        has_state_mismatch: compute_hashes(&mut replay, &versions, has_transcripts)?
+            != cached_hashes,
+        hash: has_transcripts
+            .then(|| replay.get_document().compute_state_hash(&version))
+            .transpose()?,
         invalid_deltas: replay.get_document().list_invalid_deltas()?,
         version,
         snapshot_count: snapshots.len(),
@@ -78,23 +83,17 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
     Ok(report)
 }
 
-fn sample_versions(store: &Store) -> Result<BTreeSet<Frontier>, Error> {
-    let mut ids = Vec::new();
-    store.read_series(0, |_, series| {
-        ids.extend(series.iter().map(RunSeries::get_last_id));
-        Ok::<_, Error>(())
-    })?;
-    let groups = ids.chunks(ids.len() / SAMPLE_COUNT + 1);
-    Ok(groups.map(|group| group[group.len() / 2].into()).collect())
-}
-
 fn compute_hashes(
     replica: &mut Replica,
     versions: &BTreeSet<Frontier>,
+    has_transcripts: bool,
 ) -> cdg_core::Result<Vec<StateHash>> {
     let document = replica.get_document();
     versions
         .iter()
-        .map(|version| document.compute_state_hash(version))
+        .map(|version| match has_transcripts {
+            true => document.compute_state_hash(version),
+            false => document.compute_file_hash(version),
+        })
         .collect()
 }

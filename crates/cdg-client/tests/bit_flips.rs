@@ -12,7 +12,7 @@ use cdg_delta::{Chunk, FileMode, Role, Run};
 use cdg_graph::ActorId;
 use cdg_protocol::Identity;
 use cdg_protocol::client::{ClientConfig, ClientOutput, ReplicaStore, SyncClient};
-use cdg_protocol::host::{Host, HostConfig, HostOutput, read_thread_chunks};
+use cdg_protocol::host::{Host, HostConfig, HostOutput, WORKER_COUNT, read_thread_chunks};
 use cdg_protocol::store::MemoryShards;
 use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder};
 use rand::distr::{Alphanumeric, SampleString};
@@ -143,6 +143,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
         shard_count: 1,
         ..HostConfig::default()
     });
+    host.set_cluster(Default::default());
     host.handle_leadership_gained(0);
     let (mut client, mut shards) = (SyncClient::new(config), MemoryShards::default());
     let mut codecs = FxHashMap::<_, (BytesMut, ServerDecoder, ServerEncoder)>::default();
@@ -163,7 +164,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                             ClientFrame::Hello { .. } => {
                                 host.handle_connect(socket, identity.clone())
                             }
-                            frame => host.handle_frame(&mut shards, socket, frame),
+                            frame => host.handle_frame(socket, frame),
                         }
                     }
                 }
@@ -173,7 +174,12 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                 }
             }
         }
-        host.run_deferred_work(&mut shards);
+        for worker in 0..WORKER_COUNT {
+            for job in host.poll_jobs(worker) {
+                host.handle_job_result(job.run(&mut shards));
+            }
+        }
+        host.run_deferred_work();
         while let Some(output) = host.poll_output() {
             match output {
                 HostOutput::Send { connection, frame } => {
@@ -191,7 +197,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                     host.handle_applied(shard, Some(proposal), &batch);
                 }
                 HostOutput::ReadIndex { shard, request } => {
-                    host.handle_read_confirmed(&mut shards, shard, request)
+                    host.handle_read_confirmed(shard, request)
                 }
                 _ => {}
             }
@@ -200,7 +206,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
 }
 
 fn read_image(directory: &Path) -> StoreImage {
-    let entries = [directory, &directory.join("snapshots")].map(fs::read_dir);
+    let entries = ["", "data", "snapshots"].map(|name| fs::read_dir(directory.join(name)));
     let paths = entries
         .into_iter()
         .flatten()
@@ -222,7 +228,9 @@ fn read_image(directory: &Path) -> StoreImage {
 /// Uses a copy of `image`, in which `flip` gives the index of a file and of a bit to invert.
 fn collect_answers(image: &StoreImage, flip: Option<(usize, usize)>) -> Vec<Option<Answer>> {
     let directory = tempfile::tempdir().unwrap();
-    fs::create_dir(directory.path().join("snapshots")).unwrap();
+    for name in ["data", "snapshots"] {
+        fs::create_dir(directory.path().join(name)).unwrap();
+    }
     let mut image = image.clone();
     if let Some((file_index, bit_index)) = flip {
         image[file_index].1[bit_index / 8] ^= 1 << (bit_index % 8);
@@ -327,7 +335,7 @@ fn flips_in_an_existing_store_give_no_wrong_answer() {
     let image = read_image(std::env::var("CDG_FLIP_STORE").unwrap().as_ref());
     let stride = std::env::var("CDG_FLIP_STRIDE").map_or(1, |value| value.parse().unwrap());
     let failures = flip_bits(&image, |path, bit_count| match path.to_str() {
-        Some("store.db" | "store.db-wal") => stride,
+        Some(name) if name.ends_with(".log") => stride,
         _ => bit_count / 2000,
     });
     assert!(failures.is_empty(), "{failures:#?}");

@@ -52,7 +52,7 @@ fn single_keystrokes_stay_addressable_after_repacking() {
     }
     let redaction = writer.get_document().locate_text(" 777 ").unwrap();
     writer
-        .write(|transaction| transaction.redact(redaction))
+        .write(|transaction| transaction.redact(redaction.clone()))
         .unwrap();
     let text = text.replace(" 777 ", "*****");
 
@@ -62,16 +62,17 @@ fn single_keystrokes_stay_addressable_after_repacking() {
         for (offset, &id) in ids.iter().enumerate().step_by(499) {
             assert_eq!(document.read_file(&[id], PATH).unwrap(), text[..=offset]);
             let run = document.get_run(id).unwrap();
+            let run = run.slice(id.sequence..id.sequence + 1);
             assert_eq!(
                 (run.header.id, run.body.get_text()),
                 (id, &text[offset..=offset])
             );
-            assert!(
-                document
-                    .list_history(&[id], HistoryFilter::All)
-                    .unwrap()
-                    .ends_with(&ids[..=offset])
-            );
+            let history = document.list_history(&[id], HistoryFilter::All).unwrap();
+            let runs = history
+                .iter()
+                .map(|&first| document.get_run_structure(first).unwrap());
+            let runs = Vec::from_iter(runs);
+            assert!((ids[..=offset].iter()).all(|&id| runs.iter().any(|run| run.contains(id))));
         }
     }
 }
@@ -189,7 +190,7 @@ fn a_blob_that_the_cluster_erased_reads_as_redacted_without_a_redaction_delta() 
         scalar_count,
     });
     replica
-        .write(|transaction| transaction.import_tree("commit", entries.into()))
+        .write(|transaction| transaction.import_tree("commit", entries.to_vec()))
         .unwrap();
 
     let head = replica.get_head().unwrap();
@@ -201,4 +202,64 @@ fn a_blob_that_the_cluster_erased_reads_as_redacted_without_a_redaction_delta() 
         );
     }
     assert!(replica.compute_state_hash(&head).unwrap().1.is_none());
+}
+
+#[test]
+fn an_altered_index_with_valid_checksums_is_ignored() {
+    let (directory, mut replica) = create_replica();
+    for offset in 0..700 {
+        insert_text(&mut replica, offset, "k");
+    }
+    replica.save_snapshots().unwrap();
+    let head = replica.get_head().unwrap();
+    let store = replica.get_store();
+    let blocks = store.read_snapshot("index").unwrap();
+    for offset in (0..blocks[1].len()).step_by(blocks[1].len().div_ceil(300)) {
+        let mut index = blocks[1].to_vec();
+        index[offset] ^= 1;
+        store
+            .write_snapshot("index", &[blocks[0].clone(), index.into()], 0)
+            .unwrap();
+        let mut reopened = open_replica(&directory);
+        assert_eq!(reopened.get_head().unwrap(), head);
+        assert_eq!(read_text(&mut reopened), "k".repeat(700));
+    }
+}
+
+#[test]
+fn a_merge_that_loses_a_race_reports_its_conflict_with_the_winner() {
+    let (directory, mut replica) = create_replica();
+    let mut winner = open_replica(&directory);
+    for branch in ["a", "b"] {
+        winner.fork_branch(None, branch, None, None).unwrap();
+        winner.use_branch(branch, |winner| insert_text(winner, 0, &branch.repeat(3)));
+    }
+    let conflicts = replica.write(|transaction| {
+        winner
+            .write(|transaction| transaction.merge_branch("a"))
+            .unwrap();
+        transaction.merge_branch("b")?;
+        transaction.list_merge_conflicts(None, Unit::Scalar)
+    });
+    assert_eq!(conflicts.unwrap().len(), 1);
+    assert_eq!(replica.get_head().unwrap().len(), 1);
+}
+
+#[test]
+fn a_replica_that_adopts_a_newer_checkpoint_keeps_its_own_writes() {
+    let (directory, mut leader) = create_replica();
+    let mut follower = open_replica(&directory);
+    let splices: Vec<_> = (0..1_100_000).map(|offset| (offset, 0, "k")).collect();
+    let message = follower.write(|transaction| {
+        leader
+            .write(|transaction| transaction.edit_file(PATH, &splices, Unit::Scalar))
+            .unwrap();
+        for _ in 0..600 {
+            insert_text(&mut leader, 0, "k");
+        }
+        leader.save_snapshots().unwrap();
+        transaction.append_message(cdg_delta::Role::User, "own", None, None)
+    });
+    assert_eq!(read_text(&mut follower).len(), 1_100_600);
+    assert!(follower.get_head().unwrap().contains(&message.unwrap()));
 }

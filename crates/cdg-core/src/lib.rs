@@ -32,8 +32,9 @@ pub use document::{Document, Options};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use query::{
-    BlameSpan, ChangeSpan, Comment, Conflict, ConflictKind, FileDiff, FileReader, HistoryFilter,
-    Message, OriginSpan, Redaction, StateHash,
+    BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
+    Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
+    MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, StateHash,
 };
 pub use source::{Source, SourceError};
 pub use tree::FileEntry;

@@ -4,13 +4,20 @@ use crate::DecodeError;
 
 /// The largest run: one message, comment or batch of splices.
 pub const MAX_RUN_BYTES: usize = 64 << 20;
+/// The size, counting one more byte for each delta, up to which runs are joined.
+pub const MAX_JOINED_RUN_BYTES: usize = 64 << 10;
+/// The most candidate causes of one run.
+pub const MAX_CANDIDATE_COUNT: usize = 1024;
 /// The largest chunk, encoded or decompressed.
 pub const MAX_CHUNK_BYTES: usize = 80 << 20;
 /// The largest decompressed header section of a chunk.
 pub const MAX_HEADER_SECTION_BYTES: usize = 16 << 20;
 /// The most runs in one chunk or stream batch.
 pub const MAX_CHUNK_RUN_COUNT: usize = 1 << 18;
-/// The uncompressed size at which [`crate::Chunk::encode_all`] starts a new chunk.
+/// The uncompressed size of message text at which [`crate::Chunk::encode_all`] starts a new chunk.
+/// It lets an agent's code, a ninth of its text, fill a block that compresses well.
+pub const TARGET_TRANSCRIPT_BYTES: usize = 3 << 20;
+/// The uncompressed size of all else at which [`crate::Chunk::encode_all`] starts a new chunk.
 pub const TARGET_CHUNK_BYTES: usize = 512 << 10;
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = 64 << 20;

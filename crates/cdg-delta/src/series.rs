@@ -1,44 +1,48 @@
-//! Series of runs: a summary of headers whose size does not grow with the number of keystrokes.
+//! The headers of a chunk as a table, which takes a fraction of the time of building each header.
 //!
-//! An editor saves each keystroke, and an agent each streamed line, as a run of its own. Those runs
-//! differ only in ID and time, so a store summarizes them and opens without reading each header.
-//!
-//! ```text
-//! summary = version compressed(count (header run_count)*) crc32
-//! ```
+//! The runs that share one header as their *template* form a series.
 
 use std::borrow::Cow;
 
-use cdg_graph::DeltaId;
+use cdg_graph::{ActorId, DeltaId};
 
-use crate::binary::{Reader, append_checksum, verify_checksum, write_compressed, write_varint};
-use crate::header_codec::{HeaderDecoder, HeaderEncoder};
-use crate::limits::{MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, check_limit};
-use crate::{DecodeError, Operation, RunHeader};
+use crate::binary::Reader;
+use crate::header_codec::HeaderDecoder;
+use crate::limits::{MAX_CHUNK_RUN_COUNT, check_limit};
+use crate::message_group::{GroupDecoder, GroupEnd};
+use crate::{DecodeError, GroupedMessage, Operation, Role, RunHeader};
 
-const FORMAT_VERSION: u8 = 1;
-const COMPRESSION_LEVEL: i32 = 1;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeriesKind {
+    Message(Role),
+    /// Chunks of the cause, if the template is a message.
+    MessageChunks,
+    /// The operation of the template.
+    Other,
+}
 
-/// Adjacent runs of one actor, each of which repeats the previous one and has it as its only parent.
+/// One run of a series, or one message group, which has the fields of its first message.
 #[derive(Clone, Copy, Debug)]
 pub struct RunSeries<'a> {
     /// The first delta and its parents.
     pub id: DeltaId,
     pub parents: &'a [DeltaId],
-    /// The number of deltas in each run.
-    pub run_length: u32,
-    /// At least 1.
-    pub run_count: u32,
-    /// The header of the first run, or of earlier splices with the same actor, names, cause and file.
+    run_length: u32,
+    pub kind: SeriesKind,
+    pub cause: DeltaId,
+    /// The header of this run, or of an earlier one with the same actor and names: for splices, one
+    /// that differs only in ID, parents and count, and for a message or its chunks, a message.
     pub template: &'a RunHeader,
     /// Below [`SeriesTable::get_template_count`].
     pub template_index: usize,
+    /// Every message of a group. It is empty for a single run.
+    pub messages: &'a [GroupedMessage],
 }
 
 impl<'a> RunSeries<'a> {
     #[inline]
     pub fn get_delta_count(self) -> u32 {
-        self.run_length * self.run_count
+        self.run_length
     }
 
     #[inline]
@@ -46,52 +50,98 @@ impl<'a> RunSeries<'a> {
         self.id.advance_by(self.get_delta_count() - 1)
     }
 
-    /// Returns the first run's header, with the template's `time_ms` and `is_cause_inferred`.
+    /// Returns the header of a grouped message, then that of its chunks if it has any.
+    fn list_message_headers(self, message: &GroupedMessage) -> impl Iterator<Item = RunHeader> {
+        let &GroupedMessage {
+            sequence,
+            chunk_count,
+            role,
+            cause,
+        } = message;
+        let message = DeltaId::new(self.id.actor, sequence);
+        let build_header = move |id: DeltaId, cause, operation| RunHeader {
+            id,
+            parents: match id == self.id {
+                true => self.parents.iter().copied().collect(),
+                false => DeltaId::new(id.actor, id.sequence - 1).into(),
+            },
+            branch: self.template.branch.clone(),
+            author: self.template.author.clone(),
+            cause,
+            attribution: None,
+            operation,
+            ..*self.template
+        };
+        (0..=chunk_count.min(1)).map(move |index| match index {
+            0 => build_header(
+                message,
+                cause,
+                Operation::Message {
+                    role,
+                    external_id: None,
+                },
+            ),
+            _ => build_header(
+                message.advance_by(1),
+                message,
+                Operation::ExtendMessage {
+                    message,
+                    count: chunk_count,
+                },
+            ),
+        })
+    }
+
+    /// Calls `visit` with the header of each run.
+    pub fn visit_headers(self, mut visit: impl FnMut(RunHeader)) {
+        if self.messages.is_empty() {
+            visit(self.get_header().into_owned());
+        }
+        for message in self.messages {
+            self.list_message_headers(message).for_each(&mut visit);
+        }
+    }
+
+    /// Returns the header of the run that holds `delta`, which must be one of the deltas.
+    pub fn find_header(self, delta: DeltaId) -> RunHeader {
+        let end = self
+            .messages
+            .partition_point(|message| message.sequence <= delta.sequence);
+        let mut headers = self.messages[..end]
+            .last()
+            .into_iter()
+            .flat_map(|message| self.list_message_headers(message));
+        headers
+            .find(|header| header.contains(delta))
+            .unwrap_or_else(|| self.get_header().into_owned())
+    }
+
+    /// Returns the first run's header, with the template's `time_ms`.
     #[inline]
     pub fn get_header(self) -> Cow<'a, RunHeader> {
-        match self.template.operation {
-            Operation::Splices { file, .. } if self.id != self.template.id => {
-                Cow::Owned(RunHeader {
-                    id: self.id,
-                    parents: self.parents.iter().copied().collect(),
-                    operation: Operation::Splices {
-                        file,
-                        count: self.run_length,
-                    },
-                    ..self.template.clone()
-                })
-            }
-            _ => Cow::Borrowed(self.template),
+        if self.id == self.template.id {
+            return Cow::Borrowed(self.template);
         }
+        let mut operation = match self.kind {
+            SeriesKind::Message(role) => Operation::Message {
+                role,
+                external_id: None,
+            },
+            SeriesKind::MessageChunks => Operation::ExtendMessage {
+                message: self.cause,
+                count: 0,
+            },
+            SeriesKind::Other => self.template.operation.clone(),
+        };
+        operation.set_delta_count(self.run_length);
+        Cow::Owned(RunHeader {
+            id: self.id,
+            parents: self.parents.iter().copied().collect(),
+            cause: self.cause,
+            operation,
+            ..self.template.clone()
+        })
     }
-
-    fn is_continued_by(self, next: &RunHeader) -> bool {
-        let (first, last_id) = (self.template, self.get_last_id());
-        is_repeatable(&next.operation)
-            && next.id == last_id.advance_by(1)
-            && next.parents[..] == [last_id]
-            && (&next.operation, next.cause, &next.branch)
-                == (&first.operation, first.cause, &first.branch)
-    }
-}
-
-/// Ignores the fields that splices take from any template.
-impl PartialEq for RunSeries<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        let mut header = self.get_header().into_owned();
-        if let Operation::Splices { .. } = header.operation {
-            header.time_ms = other.template.time_ms;
-            header.is_cause_inferred = other.template.is_cause_inferred;
-        }
-        self.run_count == other.run_count && header == *other.get_header()
-    }
-}
-
-fn is_repeatable(operation: &Operation) -> bool {
-    matches!(
-        operation,
-        Operation::Splices { .. } | Operation::ExtendMessage { .. }
-    )
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,83 +149,89 @@ struct Row {
     template_index: u32,
     sequence: u32,
     run_length: u32,
-    run_count: u32,
+    kind: SeriesKind,
+    cause_actor: ActorId,
+    cause_sequence: u32,
     /// The range in [`SeriesTable::parents`], unless the row is the first of its template.
     parents_start: u32,
     parents_end: u32,
+    /// The range in [`SeriesTable::messages`].
+    messages_start: u32,
+    messages_end: u32,
 }
 
-/// A list of series. Live co-editing starts one every few keystrokes, and those that differ only in
-/// ID, parents and length share one header.
+/// A list of runs and message groups.
 #[derive(Clone, Debug, Default)]
 pub struct SeriesTable {
     templates: Vec<RunHeader>,
     rows: Vec<Row>,
+    messages: Vec<GroupedMessage>,
     pub(crate) parents: Vec<DeltaId>,
 }
 
 impl SeriesTable {
-    /// Groups valid `headers` into maximal series, in order.
-    pub fn group_headers<'a>(headers: impl IntoIterator<Item = &'a RunHeader>) -> Self {
-        let mut table = Self::default();
-        for header in headers {
-            match table.rows.len().checked_sub(1) {
-                Some(last) if table.get_series(&table.rows[last]).is_continued_by(header) => {
-                    table.rows[last].run_count += 1
-                }
-                _ => table.push_template(header.clone()),
-            }
-        }
-        table
-    }
-
-    /// Decodes `count (header [run_count])*`.
-    pub(crate) fn decode(column: &[u8], has_run_counts: bool) -> Result<Self, DecodeError> {
-        let mut reader = Reader::new(column);
-        let row_count = reader.read_count()?;
-        check_limit("run count", row_count, MAX_CHUNK_RUN_COUNT)?;
+    /// Decodes the `run_count` runs of a chunk's header column and message groups.
+    pub(crate) fn decode(
+        headers: &[u8],
+        mut groups: GroupDecoder<'_>,
+        run_count: usize,
+    ) -> Result<Self, DecodeError> {
+        check_limit("run count", run_count, MAX_CHUNK_RUN_COUNT)?;
         let (mut table, mut decoder) = (Self::default(), HeaderDecoder::default());
-        table.rows.reserve_exact(row_count);
-        table.parents.reserve_exact(2 * row_count);
-        for _ in 0..row_count {
-            decoder.read_row(&mut reader, &mut table)?;
-            let run_count = if has_run_counts {
-                reader.read_u32()?
-            } else {
-                1
-            };
-            if run_count != 1 {
-                table.set_last_run_count(run_count)?;
-            }
+        let message_count = groups.get_message_count();
+        let capacity = (run_count.saturating_sub(2 * message_count)).min(headers.len());
+        table.rows.reserve_exact(capacity);
+        table.parents.reserve_exact(2 * capacity);
+        table.messages.reserve_exact(message_count);
+        let (mut reader, mut decoded_count) = (Reader::new(headers), 0);
+        while decoded_count < run_count {
+            decoded_count += decoder.read_row(&mut reader, &mut groups, &mut table)?;
         }
-        reader.expect_end().map(|()| table)
+        check_limit("decoded run count", decoded_count, run_count)?;
+        reader.expect_end().and(groups.expect_end()).map(|()| table)
     }
 
-    fn set_last_run_count(&mut self, run_count: u32) -> Result<(), DecodeError> {
+    /// Extends the last row to the message group that it starts.
+    pub(crate) fn read_group(
+        &mut self,
+        groups: &mut GroupDecoder<'_>,
+    ) -> Result<GroupEnd, DecodeError> {
         let row = self.rows.last_mut().expect("a row was decoded");
-        row.run_count = run_count;
-        let end_sequence =
-            u64::from(row.sequence) + u64::from(row.run_length) * u64::from(run_count);
-        let operation = &self.templates[row.template_index as usize].operation;
-        if run_count == 0 || end_sequence > u32::MAX.into() || !is_repeatable(operation) {
-            return Err(DecodeError::Invalid("run count of a series"));
-        }
-        Ok(())
+        let SeriesKind::Message(role) = row.kind else {
+            return Err(DecodeError::Invalid(
+                "a message group does not start with a message",
+            ));
+        };
+        let id = DeltaId::new(
+            self.templates[row.template_index as usize].id.actor,
+            row.sequence,
+        );
+        let cause = DeltaId::new(row.cause_actor, row.cause_sequence);
+        row.messages_start = self.messages.len() as u32;
+        let end = groups.read_group((id, role, cause), &mut self.messages)?;
+        row.messages_end = self.messages.len() as u32;
+        row.run_length = end.last_id.sequence + 1 - row.sequence;
+        Ok(end)
     }
 
-    /// Appends a series of the one run `header`.
+    /// Starts a series with the run `header`.
     pub(crate) fn push_template(&mut self, header: RunHeader) {
+        let kind = match header.operation {
+            Operation::Message { role, .. } => SeriesKind::Message(role),
+            _ => SeriesKind::Other,
+        };
         let (sequence, run_length) = (header.id.sequence, header.get_delta_count());
         self.push_row(
             self.templates.len(),
             sequence,
             run_length,
             self.parents.len(),
+            (kind, header.cause),
         );
         self.templates.push(header);
     }
 
-    /// Appends a series of one run, whose parents are the table's from `parents_start` on.
+    /// Appends a run, whose parents are the table's from `parents_start` on.
     #[inline]
     pub(crate) fn push_row(
         &mut self,
@@ -183,15 +239,33 @@ impl SeriesTable {
         sequence: u32,
         run_length: u32,
         parents_start: usize,
+        (kind, cause): (SeriesKind, DeltaId),
     ) {
         self.rows.push(Row {
             template_index: template_index as u32,
             sequence,
             run_length,
-            run_count: 1,
+            kind,
+            cause_actor: cause.actor,
+            cause_sequence: cause.sequence,
             parents_start: parents_start as u32,
             parents_end: self.parents.len() as u32,
+            messages_start: 0,
+            messages_end: 0,
         });
+    }
+
+    /// Returns the approximate heap size.
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.templates[..])
+            + size_of_val(&self.rows[..])
+            + size_of_val(&self.messages[..])
+            + size_of_val(&self.parents[..])
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Option<RunSeries<'_>> {
+        self.rows.get(index).map(|row| self.get_series(row))
     }
 
     pub fn get_template_count(&self) -> usize {
@@ -214,9 +288,11 @@ impl SeriesTable {
                 &self.parents[row.parents_start as usize..row.parents_end as usize]
             },
             run_length: row.run_length,
-            run_count: row.run_count,
+            kind: row.kind,
+            cause: DeltaId::new(row.cause_actor, row.cause_sequence),
             template,
             template_index: row.template_index as usize,
+            messages: &self.messages[row.messages_start as usize..row.messages_end as usize],
         }
     }
 }
@@ -232,104 +308,60 @@ impl FromIterator<RunHeader> for SeriesTable {
     }
 }
 
-/// Encodes the series of one chunk.
-pub fn encode_summary(table: &SeriesTable) -> Vec<u8> {
-    let mut encoder = HeaderEncoder::default();
-    let mut column = Vec::new();
-    write_varint(&mut column, table.rows.len() as u64);
-    for series in table.iter() {
-        encoder.write_header(&mut column, &series.get_header());
-        write_varint(&mut column, series.run_count.into());
-    }
-    let mut output = vec![FORMAT_VERSION];
-    write_compressed(&mut output, &column, COMPRESSION_LEVEL);
-    append_checksum(&mut output, 0);
-    output
-}
-
-pub fn decode_summary(summary: &[u8]) -> Result<SeriesTable, DecodeError> {
-    let mut reader = Reader::new(verify_checksum(summary)?);
-    reader.expect_version(FORMAT_VERSION)?;
-    let column = reader.read_compressed(MAX_CHUNK_BYTES)?;
-    reader.expect_end()?;
-    SeriesTable::decode(&column, true)
-}
-
 #[cfg(test)]
 mod tests {
-    use cdg_graph::ActorId;
-
     use super::*;
-    use crate::FileId;
+    use crate::{Certainty, Chunk, FileId, Run};
 
-    fn create_id(sequence: u32) -> DeltaId {
-        DeltaId::new(ActorId(1), sequence)
-    }
-
-    fn create_keystroke(sequence: u32) -> RunHeader {
+    /// Returns a run of one of two interleaved actors.
+    fn create_header(index: u32, cause: DeltaId, operation: Operation) -> RunHeader {
+        let [id, peer] = [index, index + 1]
+            .map(|actor| DeltaId::new(ActorId((actor % 2).into()), 10 + index / 2));
         RunHeader {
-            id: create_id(sequence),
-            parents: create_id(sequence - 1).into(),
+            id,
+            parents: DeltaId::new(peer.actor, index % 7).into(),
             branch: "main".into(),
-            author: "joelle".into(),
-            time_ms: sequence.into(),
-            cause: create_id(0),
-            is_cause_inferred: false,
-            operation: Operation::Splices {
-                file: FileId::Created(create_id(1)),
-                count: 1,
-            },
+            author: if index < 19 { "joelle" } else { "sam" }.into(),
+            time_ms: 0,
+            cause,
+            certainty: Certainty::Exact,
+            attribution: None,
+            operation,
         }
     }
 
-    #[test]
-    fn a_new_parent_or_cause_starts_a_series() {
-        let mut headers: Vec<_> = (10..20).map(create_keystroke).collect();
-        headers[3].parents = DeltaId::new(ActorId(2), 0).into();
-        headers[8].cause = create_id(2);
-        let series = SeriesTable::group_headers(&headers);
-        assert!(
-            series
-                .iter()
-                .map(|series| series.run_count)
-                .eq([3, 5, 1, 1])
-        );
-        assert_eq!(series.iter().nth(1).unwrap().get_last_id(), create_id(17));
-        let decoded = decode_summary(&encode_summary(&series)).unwrap();
-        assert!(decoded.iter().eq(series.iter()));
+    fn count_templates(headers: impl Iterator<Item = RunHeader>) -> usize {
+        let runs = Vec::from_iter(headers.map(Run::from));
+        let table = Chunk::encode(&runs).decode_series().unwrap();
+        let actual = table.iter().map(|run| run.get_header().into_owned());
+        assert!(actual.eq(runs.into_iter().map(|run| run.header)));
+        table.get_template_count()
     }
 
     #[test]
     fn interleaved_writers_share_one_template_each() {
-        let create_header = |index: u32| {
-            let [id, peer] = [index, index + 1]
-                .map(|actor| DeltaId::new(ActorId((actor % 2).into()), 10 + index / 2));
-            RunHeader {
-                id,
-                parents: [
-                    DeltaId::new(id.actor, 9),
-                    DeltaId::new(peer.actor, index % 7),
-                ]
-                .into_iter()
-                .collect(),
-                ..create_keystroke(10 + index)
-            }
+        let create_id = |sequence| DeltaId::new(ActorId(1), sequence);
+        let splices = Operation::Splices {
+            file: FileId::Created(create_id(1)),
+            count: 1,
         };
-        let mut headers: Vec<_> = (0..20).map(create_header).collect();
-        headers[19].cause = create_id(2);
-        let table = SeriesTable::group_headers(&headers);
-        let decoded = decode_summary(&encode_summary(&table)).unwrap();
-        assert!(decoded.iter().eq(table.iter()));
-        assert_eq!(decoded.get_template_count(), 3);
-    }
+        let headers = (0..20).map(|index| create_header(index, create_id(0), splices.clone()));
+        assert_eq!(count_templates(headers), 3);
 
-    #[test]
-    fn an_empty_or_overflowing_series_is_refused() {
-        for run_count in [0, u32::MAX] {
-            let mut table = SeriesTable::from_iter([create_keystroke(10)]);
-            table.rows[0].run_count = run_count;
-            let summary = encode_summary(&table);
-            assert!(decode_summary(&summary).is_err());
-        }
+        let headers = (0..20).map(|index| {
+            let message = create_id(index / 4);
+            create_header(
+                index,
+                message,
+                match index % 4 {
+                    0 | 1 => Operation::Message {
+                        role: Role::Tool,
+                        external_id: None,
+                    },
+                    _ => Operation::ExtendMessage { message, count: 1 },
+                },
+            )
+        });
+        assert_eq!(count_templates(headers), 3);
     }
 }

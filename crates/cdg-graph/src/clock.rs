@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use crate::labels::{Label, LabelArena};
+use crate::labels::{ActorSet, Label, LabelArena};
 
 /// The first `count` deltas of the actor with the number `actor`.
 #[derive(
@@ -42,48 +42,6 @@ impl Clock {
     #[inline]
     pub fn is_near(self, other: Self) -> bool {
         self.label == other.label
-    }
-
-    /// If `other` differs only in the counts of this clock's pair of actors, returns whether it
-    /// ends with a delta of the second of them, and its count for the remaining one.
-    #[inline]
-    pub fn match_pair(self, other: Self) -> Option<(bool, u32)> {
-        let is_second = other.own.actor != self.own.actor;
-        let other = if is_second { other.swap_pair() } else { other };
-        let is_match = (self.label == other.label)
-            & (self.own.actor == other.own.actor)
-            & (self.peer.actor == other.peer.actor);
-        is_match.then_some((
-            is_second,
-            if is_second {
-                other.own.count
-            } else {
-                other.peer.count
-            },
-        ))
-    }
-
-    /// Returns the union with `other`, for which [`Self::match_pair`] succeeds.
-    #[must_use]
-    #[inline]
-    pub fn join_matching_pair(mut self, other: Self) -> Self {
-        let other = if other.own.actor == self.own.actor {
-            other
-        } else {
-            other.swap_pair()
-        };
-        self.own.count = self.own.count.max(other.own.count);
-        self.peer.count = self.peer.count.max(other.peer.count);
-        self
-    }
-
-    #[inline]
-    fn swap_pair(self) -> Self {
-        Self {
-            own: self.peer,
-            peer: self.own,
-            ..self
-        }
     }
 
     #[inline]
@@ -147,15 +105,23 @@ impl Clock {
         }
     }
 
-    /// Calls `visit(actor, from_count, to_count)` once for each actor whose counts differ.
+    /// Calls `visit(actor, from_count, to_count)` once for each actor whose counts differ. Actors
+    /// outside `filter` may be omitted.
     #[inline]
-    pub(crate) fn diff(self, labels: &LabelArena, to: Self, mut visit: impl FnMut(u32, u32, u32)) {
+    pub(crate) fn diff(
+        self,
+        labels: &LabelArena,
+        to: Self,
+        filter: Option<&ActorSet>,
+        mut visit: impl FnMut(u32, u32, u32),
+    ) {
         let actors = [self.own.actor, self.peer.actor, to.own.actor, to.peer.actor];
         if self.label != to.label {
             labels.diff_labels(
                 self.label,
                 to.label,
                 0,
+                filter,
                 &mut |actor, from_count, to_count| {
                     if actors.iter().all(|&other| other != actor) {
                         visit(actor, from_count, to_count);

@@ -12,18 +12,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_protocol::host::{ConnectionId, Host, HostOutput};
-use cdg_protocol::store::WriteBatch;
+
 use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::{Refusal, get_thread_shard};
+use cdg_protocol::{ClusterIdentity, Refusal, get_thread_shard};
 use cdg_replication::{
-    ChunkRequest, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
+    Condition, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
-use cdg_storage::{Disk, Storage, StorageEvent};
+use cdg_storage::{Damage, Disk, SpaceLevel, Storage, StorageEvent};
 
 use crate::deferred_sessions::DeferredSessions;
+use crate::host_jobs::HostWorkers;
 use crate::load_meter::LoadMeter;
 use crate::routes::RouteTable;
+use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
+use crate::transfer::Transfers;
 use crate::{
     Job, JobResult, LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput,
     ShardRequest, ShardResponse,
@@ -42,6 +45,11 @@ pub(crate) struct Engine {
     pub store: ShardStore,
     pub outputs: VecDeque<NodeOutput>,
     pub commit_latency: LatencyHistogram,
+    /// Isolated by the next call of [`Self::advance`].
+    pub pending_damage: Vec<Damage>,
+    transfers: Transfers,
+    host_workers: HostWorkers,
+    scans: ScanQueue,
     routes: RouteTable,
     deferred_sessions: DeferredSessions,
     load_meter: LoadMeter,
@@ -73,15 +81,8 @@ enum Proposer {
 }
 
 enum Read {
-    Host {
-        request: u64,
-    },
-    Scan {
-        request_id: u64,
-        start: Bytes,
-        end: Option<Bytes>,
-        max_bytes: usize,
-    },
+    Host { request: u64 },
+    Scan(Scan),
 }
 
 pub(crate) fn create_retry_refusal(reason: impl Into<String>) -> Refusal {
@@ -112,6 +113,10 @@ impl Engine {
             store: ShardStore::new(storage),
             outputs: VecDeque::new(),
             commit_latency: LatencyHistogram::default(),
+            pending_damage: Vec::new(),
+            transfers: Transfers::new(config.replication.shard_count),
+            host_workers: HostWorkers::default(),
+            scans: ScanQueue::default(),
             routes: RouteTable::new(&config.replication),
             deferred_sessions: DeferredSessions::default(),
             load_meter: LoadMeter::new(config.replication.shard_count),
@@ -125,8 +130,8 @@ impl Engine {
     }
 
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
-        if let ClientFrame::Open { thread, .. } = &frame {
-            let shard = get_thread_shard(thread, self.pending.len() as u32);
+        if let ClientFrame::Open(request) = &frame {
+            let shard = get_thread_shard(&request.thread, self.pending.len() as u32);
             self.load_meter.add_session(connection, shard);
             self.routes
                 .update_leader(&self.replication, shard, &mut self.host);
@@ -137,7 +142,7 @@ impl Engine {
         }
         self.deferred_sessions
             .filter_frame(connection, frame, |frame| {
-                self.host.handle_frame(&mut self.store, connection, frame);
+                self.host.handle_frame(connection, frame);
             });
     }
 
@@ -150,9 +155,21 @@ impl Engine {
     pub fn handle_job_result(&mut self, result: JobResult) -> Result<(), NodeError> {
         let event = match result {
             JobResult::Storage(result) => self.store.storage.handle_job_result(result)?,
-            JobResult::Repack(result) => {
-                self.host.handle_repack_result(*result);
-                None
+            JobResult::Transfer(result) => {
+                return self.transfers.handle_result(&mut self.replication, *result);
+            }
+            JobResult::Scan(page) => {
+                let result = match &page {
+                    Ok(page) => Ok(ShardResponse::Page(page.clone())),
+                    Err(error) => Err(create_retry_refusal(error.to_string())),
+                };
+                if let Some(request_id) = self.scans.finish_job() {
+                    self.send_response(request_id, result);
+                }
+                return Ok(page.map(drop)?);
+            }
+            JobResult::Host(result) => {
+                return Ok(self.host_workers.handle_result(&mut self.host, *result)?);
             }
         };
         match event {
@@ -181,6 +198,8 @@ impl Engine {
     /// Returns whether the host has deferred work left.
     pub fn advance(&mut self, now: Duration) -> Result<bool, NodeError> {
         self.now = now;
+        self.replication.set_time(now);
+        self.start_repairs()?;
         let is_tick_due = poll_timer(&mut self.next_tick_time, TICK_INTERVAL, now);
         if is_tick_due {
             self.load_meter
@@ -202,27 +221,45 @@ impl Engine {
             self.host.handle_tick(now.as_millis() as u64);
             self.resume_sessions();
         }
-        let has_deferred_work = self.host.run_deferred_work(&mut self.store);
-        if let Some(job) = self.host.poll_repack_job(&mut self.store) {
-            self.outputs.push_back(NodeOutput::RunJob(Job::Repack(job)));
-        }
+        self.host.run_deferred_work();
         self.process_outputs()?;
 
-        self.begin_required_checkpoint();
-        self.replication
-            .set_store_stalled(self.store.storage.is_stalled());
+        self.begin_required_checkpoint()?;
+        self.report_storage_state();
+        if let Some(job) = self.transfers.poll_job() {
+            self.outputs
+                .push_back(NodeOutput::RunJob(Job::Transfer(job.into())));
+        }
+        if let Some(job) = self.scans.poll_job() {
+            self.outputs
+                .push_back(NodeOutput::RunJob(Job::Scan(job.into())));
+        }
         self.host.set_overload(self.get_overload_reason());
+        let lacks_disk_space = self.replication.lacks_disk_space();
+        self.host.set_upload_refusal(
+            lacks_disk_space.then_some("the disk of a node has reached its reserve"),
+        );
+        while let Some(batch) = self.host_workers.poll_batch(&mut self.host, |shard| {
+            (self.replication.is_readable(shard))
+                .then(|| self.store.storage.get_store().create_snapshot(shard))
+        }) {
+            self.outputs.push_back(NodeOutput::RunJob(Job::Host(batch)));
+        }
         while let Some(job) = self.store.storage.poll_job() {
             self.outputs
                 .push_front(NodeOutput::RunJob(Job::Storage(job)));
         }
-        Ok(has_deferred_work)
+        Ok(self.host.has_deferred_work())
     }
 
     /// Refuses all pending requests, because the engine will not be advanced again.
     pub fn cancel_requests(&mut self) {
         for shard in 0..self.pending.len() as ShardId {
             self.handle_leadership_lost(shard);
+        }
+        for request_id in self.scans.cancel_jobs() {
+            let refusal = create_retry_refusal("the storage of this node has failed");
+            self.send_response(request_id, Err(refusal));
         }
     }
 
@@ -257,13 +294,13 @@ impl Engine {
                 max_bytes,
                 ..
             } => {
-                let read = Read::Scan {
+                let scan = Scan {
                     request_id,
                     start,
                     end,
                     max_bytes,
                 };
-                self.request_read(shard, read);
+                self.request_read(shard, Read::Scan(scan));
             }
         }
         Ok(())
@@ -305,6 +342,17 @@ impl Engine {
                 self.load_meter.record_proposal(shard, &batch);
                 self.propose_payload(shard, batch.encode(), Proposer::Host { proposal });
             }
+            HostOutput::Forward {
+                id,
+                address,
+                connection,
+                request,
+            } => self.outputs.push_back(NodeOutput::Forward {
+                id,
+                address,
+                connection,
+                request,
+            }),
             HostOutput::ReadIndex { shard, request } => {
                 self.request_read(shard, Read::Host { request });
             }
@@ -325,17 +373,39 @@ impl Engine {
                 index,
                 payload,
             } => self.apply_entry(shard, index, &payload)?,
-            Output::LeadershipGained { shard } => self.host.handle_leadership_gained(shard),
+            Output::LeadershipGained { shard } => {
+                self.publish_cluster_identity();
+                self.host.handle_leadership_gained(shard);
+            }
             Output::LeadershipLost { shard } => self.handle_leadership_lost(shard),
             Output::ReadConfirmed { shard, read_id } => self.complete_read(shard, read_id)?,
-            Output::ReadChunk(request) => self.read_transfer_chunk(request)?,
-            Output::WriteChunk { shard, payload } => {
+            Output::ReadChunk(request) => self
+                .transfers
+                .add_request(self.store.storage.get_store(), request),
+            Output::AppendJournal(append) => self
+                .transfers
+                .append_journal(self.store.storage.get_store(), append)?,
+            Output::ClearJournal { shard } => self
+                .transfers
+                .clear_journal(self.store.storage.get_store(), shard),
+            Output::Superseded { number } => return Err(NodeError::Superseded { number }),
+            Output::WriteChunk {
+                shard,
+                replaced_keys,
+                payload,
+            } => {
+                self.routes
+                    .mark_unreadable(&self.replication, shard, &mut self.host);
+                if let Some(keys) = replaced_keys {
+                    self.store
+                        .erase_range(shard, &keys.start, keys.end.as_deref());
+                }
                 self.store.apply_payload(shard, &payload)?;
             }
             Output::ClearShard { shard } => {
                 self.routes
                     .mark_unreadable(&self.replication, shard, &mut self.host);
-                self.store.storage.get_store().erase_range(shard, &[], None);
+                self.store.erase_range(shard, &[], None);
             }
             Output::CheckpointRequired => self.is_checkpoint_requested = true,
         }
@@ -393,24 +463,11 @@ impl Engine {
     fn complete_read(&mut self, shard: ShardId, read_id: u64) -> Result<(), NodeError> {
         match self.pending[shard as usize].reads.remove(&read_id) {
             Some(Read::Host { request }) => {
-                self.host
-                    .handle_read_confirmed(&mut self.store, shard, request);
+                self.host.handle_read_confirmed(shard, request);
             }
-            Some(Read::Scan {
-                request_id,
-                start,
-                end,
-                max_bytes,
-            }) => {
-                let page = self
-                    .store
-                    .read_page(shard, &start, end.as_deref(), max_bytes);
-                let result = match &page {
-                    Ok(page) => Ok(ShardResponse::Page(page.clone())),
-                    Err(error) => Err(create_retry_refusal(error.to_string())),
-                };
-                self.send_response(request_id, result);
-                page?;
+            Some(Read::Scan(scan)) => {
+                let snapshot = self.store.storage.get_store().create_snapshot(shard);
+                self.scans.push(scan, snapshot);
             }
             None => {}
         }
@@ -432,23 +489,38 @@ impl Engine {
             }
         }
         for read in reads.into_values() {
-            if let Read::Scan { request_id, .. } = read {
+            if let Read::Scan(Scan { request_id, .. }) = read {
                 self.send_response(request_id, Err(refusal.clone()));
             }
         }
     }
 
-    fn read_transfer_chunk(&mut self, request: ChunkRequest) -> Result<(), NodeError> {
-        let page = self
-            .store
-            .read_page(request.shard, &request.cursor, None, request.max_bytes)?;
-        let mut batch = WriteBatch::default();
-        for (key, value) in page.entries {
-            batch.put(key, value);
+    fn start_repairs(&mut self) -> Result<(), NodeError> {
+        if self.pending_damage.is_empty() {
+            return Ok(());
         }
-        self.replication
-            .handle_chunk_read(request, batch.encode(), page.next_key);
+        // Reads that are already confirmed must fail on the damage, instead of skipping it.
+        self.process_outputs()?;
+        for damage in mem::take(&mut self.pending_damage) {
+            for shard in
+                self.transfers
+                    .start_repair(&mut self.store.storage, &mut self.replication, &damage)
+            {
+                self.routes
+                    .mark_unreadable(&self.replication, shard, &mut self.host);
+                self.handle_leadership_lost(shard);
+            }
+        }
         Ok(())
+    }
+
+    fn report_storage_state(&mut self) {
+        let (storage, replication) = (&self.store.storage, &mut self.replication);
+        let level = storage.get_space_level();
+        replication.set_store_stalled(storage.is_stalled());
+        replication.set_transfers_paused(storage.is_congested());
+        replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
+        replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
     }
 
     fn resume_sessions(&mut self) {
@@ -458,12 +530,20 @@ impl Engine {
             .take_ready_sessions(self.now, has_leader);
         for (connection, frames) in sessions.take(MAX_RESUMED_SESSION_COUNT) {
             for frame in frames {
-                self.host.handle_frame(&mut self.store, connection, frame);
+                self.host.handle_frame(connection, frame);
             }
         }
     }
 
+    fn publish_cluster_identity(&mut self) {
+        if let Some(timeline) = self.replication.get_timeline() {
+            let id = self.replication.get_cluster_id();
+            self.host.set_cluster(ClusterIdentity { id, timeline });
+        }
+    }
+
     fn apply_cluster_status(&mut self) {
+        self.publish_cluster_identity();
         let status = self.replication.get_status();
         if status.is_healthy {
             self.store.storage.remove_quarantined_files();
@@ -481,14 +561,18 @@ impl Engine {
         self.replication.set_handover_limit(shard_count as usize);
     }
 
-    fn begin_required_checkpoint(&mut self) {
+    fn begin_required_checkpoint(&mut self) -> Result<(), NodeError> {
         let storage = &mut self.store.storage;
         if !storage.is_checkpoint_running()
             && (mem::take(&mut self.is_checkpoint_requested) || storage.is_checkpoint_required())
         {
             let checkpoint = self.replication.create_checkpoint();
+            for append in checkpoint.journal_appends {
+                self.transfers.append_journal(storage.get_store(), append)?;
+            }
             storage.begin_checkpoint(checkpoint.id, checkpoint.bytes);
         }
+        Ok(())
     }
 
     fn get_overload_reason(&self) -> Option<&'static str> {

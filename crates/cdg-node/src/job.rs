@@ -1,6 +1,12 @@
 //! Work that would block the node's thread, as values that the driver runs on threads of its choice.
 
-use cdg_protocol::host::{RepackJob, RepackResult};
+use cdg_protocol::host::WORKER_COUNT;
+use cdg_storage::StorageError;
+
+use crate::Page;
+use crate::host_jobs::{HostBatch, HostBatchResult};
+use crate::scans::ScanJob;
+use crate::transfer::{ChunkJob, ChunkResult};
 
 /// At most one job of each kind is outstanding. Jobs of different kinds may run concurrently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -8,17 +14,39 @@ pub enum JobKind {
     Log,
     Flush,
     Compaction,
-    Repack,
+    Transfer,
+    Scan,
+    /// One worker of the host.
+    Host(u8),
 }
 
 impl JobKind {
-    pub const ALL: [Self; 4] = [Self::Log, Self::Flush, Self::Compaction, Self::Repack];
+    pub const ALL: [Self; 5 + WORKER_COUNT as usize] = {
+        use JobKind::{Compaction, Flush, Host, Log, Scan, Transfer};
+        [
+            Log,
+            Flush,
+            Compaction,
+            Transfer,
+            Scan,
+            Host(0),
+            Host(1),
+            Host(2),
+            Host(3),
+            Host(4),
+            Host(5),
+            Host(6),
+            Host(7),
+        ]
+    };
 }
 
 #[derive(Debug)]
 pub enum Job {
     Storage(cdg_storage::Job),
-    Repack(RepackJob),
+    Transfer(Box<ChunkJob>),
+    Scan(Box<ScanJob>),
+    Host(HostBatch),
 }
 
 /// Must be returned to the [`Node`](crate::Node) that issued the job.
@@ -26,7 +54,9 @@ pub enum Job {
 #[must_use]
 pub enum JobResult {
     Storage(cdg_storage::JobResult),
-    Repack(Box<RepackResult>),
+    Transfer(Box<ChunkResult>),
+    Scan(Result<Page, StorageError>),
+    Host(Box<HostBatchResult>),
 }
 
 impl Job {
@@ -37,14 +67,18 @@ impl Job {
                 cdg_storage::JobKind::Flush => JobKind::Flush,
                 cdg_storage::JobKind::Compaction => JobKind::Compaction,
             },
-            Self::Repack(_) => JobKind::Repack,
+            Self::Transfer(_) => JobKind::Transfer,
+            Self::Scan(_) => JobKind::Scan,
+            Self::Host(batch) => JobKind::Host(batch.worker),
         }
     }
 
     pub fn run(self) -> JobResult {
         match self {
             Self::Storage(job) => JobResult::Storage(job.run()),
-            Self::Repack(job) => JobResult::Repack(job.run().into()),
+            Self::Transfer(job) => JobResult::Transfer(job.run().into()),
+            Self::Scan(job) => JobResult::Scan(job.run()),
+            Self::Host(batch) => JobResult::Host(batch.run().into()),
         }
     }
 }

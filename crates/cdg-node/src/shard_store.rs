@@ -5,10 +5,12 @@ use cdg_protocol::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Storage, StorageError};
 
-use crate::{NodeError, Page};
+use crate::{NodeError, ThreadChanges};
 
 pub(crate) struct ShardStore {
     pub storage: Storage,
+    /// `None` until the driver first asks for changes.
+    pub changes: Option<ThreadChanges>,
     /// The first error of a [`ShardReader`] call. The host sees only its message.
     read_error: Option<StorageError>,
 }
@@ -17,6 +19,7 @@ impl ShardStore {
     pub fn new(storage: Storage) -> Self {
         Self {
             storage,
+            changes: None,
             read_error: None,
         }
     }
@@ -26,6 +29,9 @@ impl ShardStore {
         for operation in &batch.operations {
             match operation {
                 WriteOperation::Put { key, value } => {
+                    if let Some(changes) = &mut self.changes {
+                        changes.record_put(key, value);
+                    }
                     if batch.purge {
                         store.erase_key(shard, key);
                     }
@@ -40,6 +46,14 @@ impl ShardStore {
         }
     }
 
+    /// Erases keys that a transfer replaces, or that the node no longer replicates.
+    pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
+        self.storage.get_store().erase_range(shard, start, end);
+        if let Some(changes) = &mut self.changes {
+            changes.replaced_shards.insert(shard);
+        }
+    }
+
     /// Applies the encoded batch `payload`, and returns it decoded.
     pub fn apply_payload(
         &mut self,
@@ -50,28 +64,6 @@ impl ShardStore {
             .map_err(|source| NodeError::InvalidBatch { shard, source })?;
         self.apply_batch(shard, &batch);
         Ok(batch)
-    }
-
-    /// Reads entries from `start` until `end`, or until they have at least `max_bytes`.
-    pub fn read_page(
-        &mut self,
-        shard: ShardId,
-        start: &[u8],
-        end: Option<&[u8]>,
-        max_bytes: usize,
-    ) -> Result<Page, StorageError> {
-        let mut page = Page::default();
-        let mut byte_count = 0;
-        let store = self.storage.get_store();
-        store.scan(shard, start, end, |key, value| {
-            byte_count += key.len() + value.len();
-            page.entries.push((Bytes::copy_from_slice(key), value));
-            if byte_count >= max_bytes {
-                page.next_key = Some(cdg_storage::get_successor(key).into());
-            }
-            page.next_key.is_none()
-        })?;
-        Ok(page)
     }
 
     /// Fails if a [`ShardReader`] call has failed.

@@ -7,8 +7,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
 use cdg_protocol::store::WriteBatch;
-use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::{Cursor, Identity, Refusal, ThreadName, get_thread_shard};
+use cdg_protocol::wire::{ClientFrame, OpenRequest};
+use cdg_protocol::{Identity, Refusal, ThreadName, get_thread_shard};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
 use cluster::{Cluster, SHARD, SHARD_COUNT};
 
@@ -156,10 +156,12 @@ fn corruption_in_unread_data_is_found_and_repaired_on_each_node_in_turn() {
     for id in 1..=3 {
         let disk = cluster.disks[&id].clone();
         corrupt_segments(&disk);
-        cluster.wait_until("files are quarantined", |_| has_quarantined_files(&disk));
+        cluster.wait_until("no damaged file is left", |_| {
+            !disk.contains_bytes(b"damage")
+        });
         wait_for_entries(&mut cluster, 100);
-        cluster.wait_until("the files are removed", |_| !has_quarantined_files(&disk));
-        assert_eq!(cluster.nodes[&id].get_metrics().repair_count, 1);
+        let metrics = cluster.nodes[&id].get_metrics();
+        assert!(metrics.storage.damaged_block_count > 0 && metrics.repair_count == 0);
     }
 }
 
@@ -296,14 +298,9 @@ fn busy_shards_are_separated_while_a_node_is_down() {
         let thread: ThreadName = format!("project/{connection}").parse().unwrap();
         if node.get_leader(get_thread_shard(&thread, SHARD_COUNT)) == Some(successor) {
             node.handle_connect(connection, Identity::new_admin("user").into());
-            let (downloaded, acknowledged) = (Cursor::default(), Cursor::default());
             node.handle_frame(
                 connection,
-                ClientFrame::Open {
-                    thread,
-                    downloaded,
-                    acknowledged,
-                },
+                ClientFrame::Open(OpenRequest::new(thread).into()),
             );
         }
     }

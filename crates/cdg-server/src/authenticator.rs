@@ -34,6 +34,14 @@ pub(crate) struct Grant {
 }
 
 impl Grant {
+    pub fn new_permanent(identity: Arc<Identity>) -> Self {
+        Self {
+            identity,
+            lifetime: None,
+            revocation: CancellationToken::new(),
+        }
+    }
+
     pub async fn wait_until_invalid(&self) {
         let _ = tokio::time::timeout(
             self.lifetime.unwrap_or(Duration::MAX),
@@ -103,7 +111,6 @@ struct Refresher {
 }
 
 pub(crate) struct Authenticator {
-    node_token_hash: TokenHash,
     configured_identities: HashMap<TokenHash, Arc<Identity>>,
     cache: RwLock<TokenCache>,
     refresher: Arc<tokio::sync::Mutex<Refresher>>,
@@ -113,13 +120,13 @@ pub(crate) struct Authenticator {
 impl Authenticator {
     /// `client` must use the node token.
     pub fn new(config: &Config, client: AdminClient, counters: Arc<Counters>) -> Self {
-        let node_token_hash = TokenHash::compute(&config.cluster_secret.derive_node_token());
-        let configured_identities = [
-            (config.admin_token_hash, "admin"),
-            (node_token_hash, "node"),
-        ]
+        let node_tokens = config.get_member_secrets().list_node_tokens();
+        let configured_identities = (node_tokens
+            .iter()
+            .map(|token| (TokenHash::compute(token), "node")))
+        .chain([(config.admin_token_hash, "admin")])
         .map(|(hash, user)| (hash, Arc::new(Identity::new_admin(user))))
-        .into();
+        .collect();
         let refresher = Arc::new(
             Refresher {
                 client,
@@ -128,7 +135,6 @@ impl Authenticator {
             .into(),
         );
         Self {
-            node_token_hash,
             configured_identities,
             cache: RwLock::default(),
             refresher,
@@ -136,13 +142,10 @@ impl Authenticator {
         }
     }
 
-    pub fn is_node_token(&self, token: &str) -> bool {
-        TokenHash::compute(token) == self.node_token_hash
-    }
-
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {
         let hash = TokenHash::compute(token);
-        if let Some(identity) = self.configured_identities.get(&hash).cloned() {
+        let find_identity = |hash| self.configured_identities.get(&hash).cloned();
+        if let Some(identity) = TokenHash::compute_alternatives(token).find_map(find_identity) {
             return Ok(Grant {
                 identity,
                 lifetime: None,

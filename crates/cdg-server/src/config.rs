@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use cdg_client::sync::ServerConfig;
 use cdg_node::{NodeConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_text_file, write_private_file};
-use crate::secret::{ClusterSecret, TokenHash};
-use crate::{NodeAddress, ServerError};
+use crate::secret::{ClusterSecret, MemberSecrets, TokenHash};
+use crate::{ClusterId, NodeAddress, RestoreId, ServerError};
 
 pub(crate) const MIB: usize = 1 << 20;
+/// Beside a node's configuration file and in the cluster directory, after the first rotation.
+pub(crate) const SECRET_FILE: &str = "secret.toml";
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,7 +26,15 @@ pub struct Config {
     pub listen_ip: IpAddr,
     pub data_directory: PathBuf,
     pub shard_count: u32,
+    /// Absent in format 1; see [`Self::get_cluster_id`].
+    pub cluster_id: Option<ClusterId>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub restore_id: RestoreId,
+    /// After a rotation, it only keys blob receipts and fingerprints, and gives no access.
     pub cluster_secret: ClusterSecret,
+    /// The content of [`SECRET_FILE`].
+    #[serde(skip)]
+    pub rotated_secrets: Option<MemberSecrets>,
     /// The hash of the token that has every role and needs no quorum to be verified.
     pub admin_token_hash: TokenHash,
     /// Permits a non-loopback `listen_ip` without `tls`, for networks that encrypt by other means.
@@ -46,6 +57,8 @@ pub struct Config {
 pub struct Member {
     pub id: NodeId,
     pub address: NodeAddress,
+    /// Read only when the cluster is created.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,6 +147,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ServerError> {
         let mut config: Self = read_toml_file(path)?;
         let directory = path.parent().unwrap_or(Path::new(""));
+        config.rotated_secrets = read_rotated_secrets(directory)?;
         let tls_paths = config.tls.iter_mut().flat_map(|tls| {
             [
                 &mut tls.certificate_file,
@@ -147,6 +161,17 @@ impl Config {
         Ok(config)
     }
 
+    pub fn get_member_secrets(&self) -> MemberSecrets {
+        self.rotated_secrets
+            .clone()
+            .unwrap_or_else(|| self.cluster_secret.clone().into())
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+            .unwrap_or_else(|| self.cluster_secret.derive_format1_cluster_id())
+    }
+
     pub fn get_address(&self) -> Result<&NodeAddress, ServerError> {
         let member = self.nodes.iter().find(|member| member.id == self.node_id);
         member.map(|member| &member.address).ok_or_else(|| {
@@ -156,7 +181,7 @@ impl Config {
 
     /// Returns the settings with which this node is a client of its own cluster.
     pub(crate) fn create_client_config(&self) -> Result<ServerConfig, ServerError> {
-        let token = self.cluster_secret.derive_node_token();
+        let token = self.get_member_secrets().derive_node_token();
         let mut client = ServerConfig::new(&self.get_address()?.to_string(), &token);
         client.ca_file = self.tls.as_ref().map(|tls| tls.ca_file.clone());
         client.is_plaintext = self.tls.is_none();
@@ -169,12 +194,19 @@ impl Config {
             .nodes
             .iter()
             .map(|member| (member.id, member.address.to_string()));
-        let cluster_id = self.cluster_secret.derive_cluster_id();
+        let cluster_id = u128::from_le_bytes(self.get_cluster_id().0);
         let mut replication =
             cdg_replication::Config::new(cluster_id, self.node_id, seeds.collect());
         replication.shard_count = self.shard_count;
+        let zones = self
+            .nodes
+            .iter()
+            .filter_map(|member| Some((member.id, member.zone.clone()?)));
+        replication.zones = zones.collect();
+        replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
-        config.host.receipt_key = self.cluster_secret.derive_receipt_key();
+        config.host.receipt_keys = self.get_member_secrets().derive_receipt_keys();
+        config.host.start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         for (size_mib, size_bytes) in [
             (self.limits.backlog_mib, &mut config.host.max_pending_bytes),
             (
@@ -196,6 +228,14 @@ impl Config {
         }
         config
     }
+}
+
+pub(crate) fn read_rotated_secrets(directory: &Path) -> Result<Option<MemberSecrets>, ServerError> {
+    let path = directory.join(SECRET_FILE);
+    let exists = path
+        .try_exists()
+        .map_err(ServerError::wrap_file("read", &path))?;
+    exists.then(|| read_toml_file(&path)).transpose()
 }
 
 pub(crate) fn read_toml_file<T: serde::de::DeserializeOwned>(

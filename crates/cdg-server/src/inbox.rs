@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_node::{JobResult, Node, NodeId, ShardRequest, ShardResponse};
@@ -17,9 +17,11 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::bulk_pacer::Echo;
 use crate::client::Outbox;
+use crate::forwarding::RequestForwarder;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
 const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;
+const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY_MS: u32 = 200;
 
 pub(crate) type ShardReply = oneshot::Sender<Result<ShardResponse, Refusal>>;
@@ -29,11 +31,14 @@ pub(crate) enum Event {
         connection: ConnectionId,
         identity: Arc<Identity>,
         outbox: Arc<Outbox>,
+        forwarder: Arc<RequestForwarder>,
     },
     Frames {
         connection: ConnectionId,
         frames: Vec<ClientFrame>,
-        permit: OwnedSemaphorePermit,
+        byte_count: usize,
+        /// `None` for a request, whose task holds its permit.
+        _permit: Option<OwnedSemaphorePermit>,
     },
     Disconnected(ConnectionId),
     Packet {
@@ -55,6 +60,8 @@ pub(crate) enum Event {
 struct Queues {
     priority_events: Vec<Event>,
     client_events: VecDeque<Event>,
+    /// When the node thread last started a turn.
+    turn_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -85,16 +92,29 @@ impl Inbox {
         {
             self.event_added.wait_for(&mut queues, timeout);
         }
+        queues.turn_time = Some(Instant::now());
         events.append(&mut queues.priority_events);
         let mut byte_count = 0;
         while byte_count < MAX_CLIENT_BYTES_PER_TURN
             && let Some(event) = queues.client_events.pop_front()
         {
-            if let Event::Frames { permit, .. } = &event {
-                byte_count += permit.num_permits();
+            if let Event::Frames {
+                byte_count: frame_bytes,
+                ..
+            } = &event
+            {
+                byte_count += frame_bytes;
             }
             events.push(event);
         }
+    }
+
+    /// Returns whether the node thread is running, though it may have a backlog.
+    pub fn is_node_running(&self) -> bool {
+        self.queues
+            .lock()
+            .turn_time
+            .is_some_and(|time| time.elapsed() < MAX_TURN_INTERVAL)
     }
 
     pub fn get_client_event_count(&self) -> usize {

@@ -17,7 +17,8 @@ use crate::ServerError;
 use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
-use crate::inbox::{Event, Inbox, ShardReply};
+use crate::forwarding::{RequestForwarder, RoutePublisher};
+use crate::inbox::{Event, Inbox, ShardReply, create_retry_refusal};
 use crate::peer::PeerLinks;
 use crate::turn_pacer::TurnPacer;
 
@@ -38,6 +39,9 @@ struct NodeThread {
     request_count: u64,
     start_time: Instant,
     bulk_pacer: BulkPacer,
+    routes: RoutePublisher,
+    /// The key `None` has this node's token.
+    forwarders: FxHashMap<Option<ConnectionId>, Arc<RequestForwarder>>,
 }
 
 /// Runs `node` until [`Event::Stop`] or a fatal error, which the returned channel reports.
@@ -47,7 +51,8 @@ pub(crate) fn spawn_node_thread(
     counters: Arc<Counters>,
     peers: PeerLinks,
     bulk_pacer: BulkPacer,
-    client_runtime: Handle,
+    routes: RoutePublisher,
+    forwarder: RequestForwarder,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
     let job_queues = JobKind::ALL
         .into_iter()
@@ -63,7 +68,7 @@ pub(crate) fn spawn_node_thread(
         inbox,
         counters,
         peers,
-        client_runtime,
+        client_runtime: forwarder.runtime.clone(),
         job_queues,
         outboxes: FxHashMap::default(),
         outboxes_to_wake: Vec::new(),
@@ -71,6 +76,8 @@ pub(crate) fn spawn_node_thread(
         request_count: 0,
         start_time: Instant::now(),
         bulk_pacer,
+        routes,
+        forwarders: FxHashMap::from_iter([(None, forwarder.into())]),
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", || {
@@ -101,7 +108,10 @@ fn spawn_job_thread(
     Ok(sender)
 }
 
-fn spawn_thread(name: &str, function: impl FnOnce() + Send + 'static) -> Result<(), ServerError> {
+pub(crate) fn spawn_thread(
+    name: &str,
+    function: impl FnOnce() + Send + 'static,
+) -> Result<(), ServerError> {
     thread::Builder::new()
         .name(name.to_owned())
         .spawn(function)
@@ -134,6 +144,7 @@ impl NodeThread {
             }
             self.wake_writers();
             self.send_probe();
+            self.routes.publish_changes(&self.node, turn_start_time);
             let turn_duration = turn_start_time.elapsed();
             self.counters
                 .turn_durations
@@ -176,8 +187,10 @@ impl NodeThread {
                 connection,
                 identity,
                 outbox,
+                forwarder,
             } => {
                 self.outboxes.insert(connection, outbox);
+                self.forwarders.insert(Some(connection), forwarder);
                 self.node.handle_connect(connection, identity);
             }
             Event::Frames {
@@ -188,6 +201,7 @@ impl NodeThread {
                 }
             }
             Event::Disconnected(connection) => {
+                self.forwarders.remove(&Some(connection));
                 if self.outboxes.remove(&connection).is_some() {
                     self.node.handle_disconnect(connection);
                 }
@@ -225,6 +239,25 @@ impl NodeThread {
                 if let Some(address) = self.node.get_address(peer) {
                     self.peers.send_packet(peer, address, lane, packet);
                 }
+            }
+            NodeOutput::Forward {
+                id,
+                address,
+                connection,
+                request,
+            } => {
+                let forwarder = self.forwarders.get(&connection);
+                let response = forwarder.map(|forwarder| forwarder.send_request(&address, request));
+                let inbox = self.inbox.clone();
+                self.client_runtime.spawn(async move {
+                    let result = match response {
+                        Some(response) => response.await,
+                        None => Err(create_retry_refusal("the client has disconnected")),
+                    };
+                    inbox.push_event(Event::Call(Box::new(move |node| {
+                        node.handle_forwarded(id, result)
+                    })));
+                });
             }
             NodeOutput::RunJob(job) => {
                 let queue = &self.job_queues[&job.get_kind()];

@@ -1,29 +1,37 @@
 //! The operator's cluster directory, from which nodes are created.
 //!
 //! ```text
-//! cluster.toml       secret, settings and members; written last, so it marks a complete directory
+//! cluster.toml       secret, settings and a cache of the members; written last
 //! admin.token        the administrator token
+//! secret.toml        the secrets that replace the original one, after a rotation
 //! ca.pem, ca.key     the generated authority, if any
 //! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
 //! ```
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
-use cdg_node::{NodeBuilder, NodeId};
-use cdg_protocol::client::SyncError;
+use cdg_node::{ClusterStatus, NodeBuilder, NodeId};
+use cdg_replication::{MemberState, is_valid_zone};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Backup;
 use crate::certificates::{
     self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
 };
-use crate::config::{Config, Member, TlsConfig, read_toml_file, write_toml_file};
+use crate::config::{
+    Config, Member, SECRET_FILE, TlsConfig, read_rotated_secrets, read_toml_file, write_toml_file,
+};
 use crate::files::{create_private_directory, read_text_file, write_private_file};
-use crate::secret::{append_certificate_pin, generate_token_secret};
+use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
+use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
-use crate::{ClusterSecret, NodeAddress, ServerError, TokenHash};
+use crate::{
+    AddressError, ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash,
+};
 
 pub use cdg_replication::DEFAULT_SHARD_COUNT;
 
@@ -43,8 +51,33 @@ pub enum TlsMode {
     Supplied,
 }
 
+/// `[ZONE=]HOST:PORT`.
+#[derive(Clone)]
+pub struct NodeLocation {
+    pub zone: Option<String>,
+    pub address: NodeAddress,
+}
+
+impl FromStr for NodeLocation {
+    type Err = Box<dyn std::error::Error + Send + Sync>;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (zone, address) = match text.split_once('=') {
+            Some((zone, address)) if is_valid_zone(zone) => (Some(zone.to_owned()), address),
+            Some((zone, _)) => {
+                return Err(format!("invalid zone {zone:?}: expected 1 to 64 bytes").into());
+            }
+            None => (None, text),
+        };
+        Ok(Self {
+            zone,
+            address: address.parse()?,
+        })
+    }
+}
+
 pub struct ClusterSpec {
-    pub addresses: Vec<NodeAddress>,
+    pub nodes: Vec<NodeLocation>,
     pub tls_mode: TlsMode,
     pub content: InitialContent,
 }
@@ -55,13 +88,17 @@ pub enum InitialContent {
     },
     /// `previous_directory` supplies the authority and the administrator token of the lost cluster.
     Restored {
-        backup: Backup,
+        backup: Box<Backup>,
         previous_directory: Option<ClusterDirectory>,
     },
 }
 
 #[derive(Serialize, Deserialize)]
 struct ClusterRecord {
+    /// Absent in format 1.
+    cluster_id: Option<ClusterId>,
+    #[serde(default)]
+    restore_id: RestoreId,
     shard_count: u32,
     tls_mode: TlsMode,
     cluster_secret: ClusterSecret,
@@ -94,14 +131,31 @@ impl ClusterDirectory {
             InitialContent::Restored {
                 backup,
                 previous_directory,
-            } => (backup.get_shard_count(), Some(backup), previous_directory),
+            } => (backup.get_shard_count(), Some(*backup), previous_directory),
         };
         let nodes: Vec<_> = (1..)
-            .zip(spec.addresses)
-            .map(|(id, address)| Member { id, address })
+            .zip(spec.nodes)
+            .map(|(id, NodeLocation { zone, address })| Member { id, address, zone })
             .collect();
         check_addresses(&nodes)?;
+        let previous_id = previous_directory.as_ref().map(Self::get_cluster_id);
+        let backup_id = backup.as_ref().and_then(Backup::get_cluster_id);
+        if let Some((previous_id, backup_id)) = previous_id.zip(backup_id)
+            && previous_id != backup_id
+        {
+            return Err(ServerError::InvalidConfig(format!(
+                "the backup is of cluster {backup_id}, but the previous directory belongs to cluster {previous_id}"
+            )));
+        }
         let record = ClusterRecord {
+            cluster_id: Some(
+                backup_id
+                    .or(previous_id)
+                    .unwrap_or_else(|| ClusterId(rand::random())),
+            ),
+            restore_id: backup
+                .as_ref()
+                .map_or_else(RestoreId::default, |_| RestoreId(rand::random())),
             shard_count,
             tls_mode: spec.tls_mode,
             cluster_secret: ClusterSecret::generate(),
@@ -132,6 +186,13 @@ impl ClusterDirectory {
         }
         cluster.save_record()?;
         Ok(cluster)
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        let record = &self.record;
+        record
+            .cluster_id
+            .unwrap_or_else(|| record.cluster_secret.derive_format1_cluster_id())
     }
 
     pub fn list_members(&self) -> &[Member] {
@@ -165,44 +226,130 @@ impl ClusterDirectory {
             .to_owned())
     }
 
-    /// Calls `request_membership` with the ID for `address`, then writes the node's directory unless
-    /// an earlier call did. Its data directory is empty: peers fill it.
-    pub fn add_member(
-        &mut self,
-        address: &NodeAddress,
-        mut members: Vec<Member>,
-        request_membership: impl FnOnce(NodeId) -> Result<(), SyncError>,
-    ) -> Result<NodeId, ServerError> {
-        let last_id = members
-            .iter()
-            .map(|member| member.id)
-            .fold(self.record.last_node_id, NodeId::max);
-        let known_member = members
-            .iter()
-            .chain(&self.record.nodes)
-            .find(|member| member.address == *address);
-        let member = known_member.cloned().unwrap_or(Member {
-            id: last_id + 1,
-            address: address.clone(),
-        });
-        if !members.contains(&member) {
-            members.push(member.clone());
-        }
-        check_addresses(&members)?;
-        request_membership(member.id)?;
-        if !self.record.nodes.contains(&member) {
-            self.record.last_node_id = last_id.max(member.id);
-            self.record.nodes = members;
-            self.write_node_files(&member)?;
-            self.save_record()?;
-        }
-        Ok(member.id)
+    /// Fails unless `status` is from the cluster, and the restore of it, that this directory created.
+    pub fn check_cluster(&self, status: &ClusterStatus) -> Result<(), ServerError> {
+        let (expected, actual) = (self.get_cluster_id(), ClusterId(status.cluster_id));
+        let problem = if expected != actual {
+            format!("belongs to cluster {expected}, but the server is in cluster {actual}")
+        } else if self.record.restore_id.0 != status.restore_id.to_le_bytes() {
+            "is not the directory of the server's restore; use the --output-dir of that restore"
+                .to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(ServerError::InvalidConfig(format!(
+            "{} {problem}",
+            self.path.display()
+        )))
     }
 
-    /// Forgets a node that has left the cluster. Its files are kept.
-    pub fn remove_member(&mut self, id: NodeId) -> Result<(), ServerError> {
-        self.record.nodes.retain(|member| member.id != id);
+    /// Returns the ID of the member with `address`, or else an ID that no member has ever had.
+    pub fn choose_node_id(
+        &self,
+        status: &ClusterStatus,
+        address: &NodeAddress,
+    ) -> Result<NodeId, ServerError> {
+        if let Some(node) = status
+            .nodes
+            .iter()
+            .find(|node| node.address == address.to_string())
+        {
+            return Ok(node.id);
+        }
+        let id = status.last_node_id.max(self.record.last_node_id) + 1;
+        let mut members = list_peers(status)?;
+        members.push(Member {
+            id,
+            address: address.clone(),
+            zone: None,
+        });
+        check_addresses(&members).map(|()| id)
+    }
+
+    /// Replaces the cached members by those of `status`, which a quorum has confirmed.
+    pub fn update_members(&mut self, status: &ClusterStatus) -> Result<(), ServerError> {
+        self.record.nodes = list_peers(status)?;
+        self.record.last_node_id = self.record.last_node_id.max(status.last_node_id);
         self.save_record()
+    }
+
+    /// Writes the directory of the member `id`, unless it exists. Peers fill its data directory.
+    pub fn create_node_directory(&self, id: NodeId) -> Result<(), ServerError> {
+        match self.record.nodes.iter().find(|member| member.id == id) {
+            Some(member) if !self.get_config_path(id).exists() => self.write_node_files(member),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_secret_path(&self) -> PathBuf {
+        self.path.join(SECRET_FILE)
+    }
+
+    /// Adds a new cluster secret beside the current one, unless a rotation has already begun.
+    pub fn begin_secret_rotation(&self) -> Result<(), ServerError> {
+        let mut secrets = read_rotated_secrets(&self.path)?
+            .unwrap_or_else(|| self.record.cluster_secret.clone().into());
+        if secrets.previous_secret.is_none() {
+            secrets.previous_secret = Some(std::mem::replace(
+                &mut secrets.secret,
+                ClusterSecret::generate(),
+            ));
+        }
+        self.write_secrets(&secrets)
+    }
+
+    /// Drops the previous secret, once `check_nodes` has accepted the node token of the new one.
+    pub fn finish_secret_rotation<E: From<ServerError>>(
+        &self,
+        check_nodes: impl FnOnce(String) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let secrets = read_rotated_secrets(&self.path)?;
+        let secrets = secrets.ok_or_else(|| {
+            ServerError::InvalidConfig("no rotation of the secret has begun".to_owned())
+        })?;
+        let secrets = MemberSecrets::from(secrets.secret);
+        check_nodes(secrets.derive_node_token())?;
+        Ok(self.write_secrets(&secrets)?)
+    }
+
+    /// Also updates the directories of members that have not been moved to another machine.
+    fn write_secrets(&self, secrets: &MemberSecrets) -> Result<(), ServerError> {
+        write_toml_file(&self.get_secret_path(), secrets)?;
+        let directories = self
+            .list_members()
+            .iter()
+            .map(|member| self.get_node_directory(member.id));
+        directories
+            .filter(|directory| directory.exists())
+            .try_for_each(|directory| write_toml_file(&directory.join(SECRET_FILE), secrets))
+    }
+
+    /// Writes the directory of the site node `id`, unless it exists.
+    pub fn create_site_directory(
+        &self,
+        id: NodeId,
+        address: &NodeAddress,
+    ) -> Result<(), ServerError> {
+        if self.get_config_path(id).exists() {
+            return Ok(());
+        }
+        let config = SiteConfig {
+            upstream: self
+                .list_members()
+                .iter()
+                .map(|member| member.address.clone())
+                .collect(),
+            address: address.clone(),
+            listen_ip: choose_listen_ip(address),
+            shard_count: NonZeroU32::new(self.record.shard_count).unwrap_or(NonZeroU32::MIN),
+            allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,
+            cache_mib: None,
+            tls: self.prepare_node_directory(id, address)?,
+            limits: Default::default(),
+            log: Default::default(),
+            address_map: Default::default(),
+        };
+        write_toml_file(&self.get_config_path(id), &config)
     }
 
     /// Gives the members, in order, new addresses on the same hosts. All nodes must be stopped.
@@ -280,28 +427,49 @@ impl ClusterDirectory {
         )
     }
 
-    fn write_node_files(&self, member: &Member) -> Result<(), ServerError> {
-        let directory = self.get_node_directory(member.id);
+    /// Creates the directory of node `id` with its certificate, and returns its TLS settings.
+    fn prepare_node_directory(
+        &self,
+        id: NodeId,
+        address: &NodeAddress,
+    ) -> Result<Option<TlsConfig>, ServerError> {
+        let (directory, tls_mode) = (self.get_node_directory(id), self.record.tls_mode);
         create_private_directory(&directory)?;
-        let tls_mode = self.record.tls_mode;
         if tls_mode == TlsMode::Generated {
-            certificates::issue_certificate(&self.path, &member.address, &directory)?;
+            certificates::issue_certificate(&self.path, address, &directory)?;
         }
-        let config = Config {
-            node_id: member.id,
-            listen_ip: choose_listen_ip(&member.address),
-            data_directory: "data".into(),
-            shard_count: self.record.shard_count,
-            cluster_secret: self.record.cluster_secret.clone(),
-            admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
-            allow_plaintext: tls_mode == TlsMode::Plaintext,
-            nodes: self.record.nodes.clone(),
-            tls: matches!(tls_mode, TlsMode::Generated | TlsMode::Supplied).then(|| TlsConfig {
+        Ok(
+            matches!(tls_mode, TlsMode::Generated | TlsMode::Supplied).then(|| TlsConfig {
                 certificate_file: NODE_CERTIFICATE_FILE.into(),
                 key_file: NODE_KEY_FILE.into(),
                 ca_file: CA_CERTIFICATE_FILE.into(),
                 pin_ca: tls_mode == TlsMode::Generated,
             }),
+        )
+    }
+
+    fn write_node_files(&self, member: &Member) -> Result<(), ServerError> {
+        let tls = self.prepare_node_directory(member.id, &member.address)?;
+        let rotated_secrets = read_rotated_secrets(&self.path)?;
+        if let Some(secrets) = &rotated_secrets {
+            write_toml_file(
+                &self.get_node_directory(member.id).join(SECRET_FILE),
+                secrets,
+            )?;
+        }
+        let config = Config {
+            rotated_secrets,
+            node_id: member.id,
+            listen_ip: choose_listen_ip(&member.address),
+            data_directory: "data".into(),
+            shard_count: self.record.shard_count,
+            cluster_id: Some(self.get_cluster_id()),
+            restore_id: self.record.restore_id,
+            cluster_secret: self.record.cluster_secret.clone(),
+            admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
+            allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,
+            nodes: self.record.nodes.clone(),
+            tls,
             limits: Default::default(),
             log: Default::default(),
             address_map: Default::default(),
@@ -312,6 +480,23 @@ impl ClusterDirectory {
     fn save_record(&self) -> Result<(), ServerError> {
         write_toml_file(&self.path.join(RECORD_FILE), &self.record)
     }
+}
+
+fn list_peers(status: &ClusterStatus) -> Result<Vec<Member>, ServerError> {
+    let peers = status
+        .nodes
+        .iter()
+        .filter(|node| node.state != MemberState::NoReplicas);
+    let members = peers.map(|node| {
+        Ok(Member {
+            id: node.id,
+            address: node.address.parse()?,
+            zone: node.zone.clone(),
+        })
+    });
+    members
+        .collect::<Result<_, AddressError>>()
+        .map_err(|error| ServerError::InvalidConfig(error.to_string()))
 }
 
 fn check_addresses(members: &[Member]) -> Result<(), ServerError> {

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use cdg_node::Node;
+use cdg_replication::Condition;
 use cdg_storage::RealDisk;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -13,13 +14,15 @@ use tokio::runtime::{Builder, Runtime};
 use crate::admin::{AdminClient, AdminService};
 use crate::authenticator::Authenticator;
 use crate::bulk_pacer::BulkPacer;
-use crate::client::{ClientContext, ReceiveBudgets, serve_clients};
+use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::fit_descriptor_limit;
-use crate::http::{HttpContext, serve_http};
+use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
+use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
-use crate::node_thread::spawn_node_thread;
+use crate::index::IndexService;
+use crate::node_thread::{spawn_node_thread, spawn_thread};
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::tls::Tls;
 use crate::transport::bind_listener;
@@ -29,7 +32,8 @@ use crate::{ServerError, Service};
 /// More workers than this only contend for the one node thread.
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
 const PEER_WORKER_COUNT: usize = 2;
-const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(10);
+const CERTIFICATE_WARNING_TIME: Duration = Duration::from_secs(14 * 24 * 60 * 60);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -37,6 +41,7 @@ const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub fn run_server(
     config: &Config,
     create_viewer_command: WorkerCommandFactory,
+    create_index_command: WorkerCommandFactory,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let address = config.get_address()?;
@@ -67,7 +72,7 @@ pub fn run_server(
     let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
     let peer_context = Arc::new(PeerContext {
         node_id: config.node_id,
-        secret: config.cluster_secret.clone(),
+        secrets: config.get_member_secrets(),
         tls: tls.clone(),
         address_map: config.address_map.clone(),
         inbox: inbox.clone(),
@@ -79,24 +84,45 @@ pub fn run_server(
         create_viewer_command,
     )?);
     let http_context = Arc::new(HttpContext {
+        authenticator: authenticator.clone(),
         inbox: inbox.clone(),
         counters: counters.clone(),
         threads: threads.clone(),
         is_stopping: false.into(),
     });
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
-    let client_context = Arc::new(ClientContext {
-        limits,
-        tls: tls.clone(),
-        inbox: inbox.clone(),
+    let routes = Routes::new(config.shard_count);
+    let links: Arc<Links> = Links::new(tls.clone(), config.address_map.clone()).into();
+    let [forwarder, index_forwarder] = std::array::from_fn(|_| {
+        let (_runtime, token) = (
+            client_runtime.enter(),
+            config.get_member_secrets().derive_node_token(),
+        );
+        RequestForwarder::new(links.clone(), routes.clone(), &token)
+    });
+    let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
             inbox: inbox.clone(),
+            index: IndexService::start(
+                config,
+                inbox.clone(),
+                index_forwarder,
+                create_index_command,
+            )
+            .into(),
             certificate_pin,
         },
-        budgets: ReceiveBudgets::new(&limits, worker_count),
-        counters: counters.clone(),
-    });
+        inbox: inbox.clone(),
+    };
+    let client_context = ClientContext::new(
+        backend,
+        limits,
+        links,
+        routes.clone(),
+        counters.clone(),
+        worker_count,
+    );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
     let node_result = spawn_node_thread(
@@ -105,14 +131,25 @@ pub fn run_server(
         counters,
         peers,
         BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64),
-        client_runtime.handle().clone(),
+        RoutePublisher::new(routes, config.node_id),
+        forwarder,
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
-    client_runtime.spawn(serve_clients(client_listener, client_context));
-    client_runtime.spawn(serve_http(http_listener, tls, limits, http_context.clone()));
+    client_runtime.spawn(serve_clients(client_listener, client_context.clone()));
+    client_runtime.spawn(serve_http(
+        http_listener,
+        create_router(http_context.clone()),
+        client_context,
+    ));
+    if let Some((tls, files)) = tls.zip(config.tls.clone()) {
+        let (monitored, context) = (tls.clone(), http_context.clone());
+        let report = move |is_valid| report_certificate(&context, &monitored, is_valid);
+        client_runtime.spawn(tls.monitor_certificate(files, address.clone(), report));
+    }
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
+    spawn_admin_token_registration(config)?;
 
     let stop_node = async {
         stop_signal.await;
@@ -137,6 +174,30 @@ pub(crate) fn open_disk(config: &Config) -> Result<Arc<RealDisk>, ServerError> {
     RealDisk::open(path)
         .map(Arc::new)
         .map_err(ServerError::wrap_file("open", path))
+}
+
+/// Ends the access of the previous administrator token, as soon as the token shard has a host.
+fn spawn_admin_token_registration(config: &Config) -> Result<(), ServerError> {
+    let mut client = AdminClient::new(config.create_client_config()?, TOKEN_READ_TIMEOUT)?;
+    let hash = config.admin_token_hash;
+    spawn_thread("cdg-admin-token", move || {
+        while let Err(error) = client.register_admin_token(hash) {
+            tracing::debug!(%error, "cannot register the administrator token yet");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    })
+}
+
+fn report_certificate(context: &HttpContext, tls: &Tls, is_valid: bool) {
+    let expiry_time = tls.get_expiry_time();
+    *context.counters.certificate_expiry_time.lock() = expiry_time;
+    let is_expiring =
+        expiry_time.is_some_and(|time| time < SystemTime::now() + CERTIFICATE_WARNING_TIME);
+    context.inbox.push_event(Event::Call(Box::new(move |node| {
+        let replication = node.get_replication();
+        replication.set_condition(Condition::InvalidCertificate, !is_valid);
+        replication.set_condition(Condition::ExpiringCertificate, is_valid && is_expiring);
+    })));
 }
 
 async fn hand_over_leadership(inbox: &Inbox) {

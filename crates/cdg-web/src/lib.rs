@@ -1,20 +1,25 @@
 //! The read-only web viewer: a JSON API over replicas, and the page that uses it.
 //!
-//! `cdg web` serves one local store, and each node serves the threads of its cluster. They differ
-//! only in their [`ThreadSource`]. The page is plain JavaScript in `assets/`, embedded as it is.
+//! `cdg web` serves local stores, and each node serves the threads of its cluster. They differ
+//! only in their [`ThreadSource`]. The page is TypeScript in `page/`; its bundle is committed.
 
 mod assets;
 mod error;
+mod import_links;
 mod link;
+mod origin_sources;
 mod query;
 mod response;
 mod router;
+mod view;
 
 pub use error::WebError;
 pub use link::Link;
-pub use query::{Query, ThreadView};
+pub use origin_sources::{GitTextLinks, ImportTracer, IndexResult, OriginSources, ProjectIndex};
+pub use query::Query;
 pub use response::JsonResponse;
-pub use router::{ThreadSource, create_router};
+pub use router::{IndexSearch, ThreadFilter, ThreadSource, create_router, get_bearer_token};
+pub use view::{Connection, ThreadView};
 
 /// The address on which `cdg web` listens by default.
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7480";

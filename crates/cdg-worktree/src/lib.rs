@@ -13,31 +13,48 @@
 //! Edits always come from the disk; hooks only name their cause. Recording never waits for the network.
 
 mod agent_trace;
+mod automatic;
 mod capture;
 mod clock;
 pub mod diff;
 mod digest;
 mod disk;
+mod editor;
 mod error;
 mod export;
 mod git;
 pub mod hooks;
 mod json;
 mod layout;
+mod lineage;
+mod lock_timeout;
+mod migration;
 mod nested;
+mod origins;
+mod other_directories;
+mod other_threads;
+mod platform;
 mod record;
 mod setup;
+mod threads;
 mod watch;
 mod worktree;
 
 pub use agent_trace::build_agent_trace;
+pub use automatic::{
+    disable_repository, enable_repository, find_enabled_project, find_project, list_setup_warnings,
+};
 pub use capture::Warning;
 pub use disk::content::encode_mode;
 pub use disk::is_within_path;
+pub use editor::EditorBuffer;
 pub use error::{Error, Result};
 pub use export::export_commit;
 pub use layout::Layout;
-pub use record::{BlockedFile, CheckoutReport};
+pub use origins::{TracedSpan, find_last_commit};
+pub use other_threads::OtherThreads;
+pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};
 pub use setup::{InitOutcome, clone_thread, fork_worktree, init_worktree};
-pub use watch::{WatchEvent, watch_worktree};
+pub use threads::LocalThread;
+pub use watch::{WatchEvent, watch_repository};
 pub use worktree::{Worktree, start_sync_driver};

@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, Operation, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
-use cdg_protocol::client::{Payload, Progress, ReplicaStore, StoreError, SyncState};
+use cdg_protocol::client::{
+    Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
+};
+use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
 use rustc_hash::FxHashMap;
 
 use crate::digest::compute_hash;
@@ -26,7 +28,7 @@ pub struct CheckingStore {
     /// Whether a read returns several saves, which the client then sends as one upload.
     pub merges_saves: bool,
     pub frontier: Vec<DeltaId>,
-    /// Covers every stored run, in any order.
+    /// Covers every stored delta, in any order and any division into runs.
     pub checksum: u64,
     /// Scheduled times of this replica's newly acknowledged uploads.
     pub acknowledged_times: Vec<u64>,
@@ -41,8 +43,12 @@ pub fn set_scheduled_time(runs: &mut [Run], scheduled_us: u64) {
         .for_each(|run| run.header.time_ms = scheduled_us);
 }
 
-fn get_scheduled_time(header: &RunHeader) -> Option<u64> {
-    matches!(header.operation, Operation::Splices { .. }).then_some(header.time_ms)
+/// Lists the scheduled time of each upload that `run` joins.
+fn list_scheduled_times(run: &Run) -> impl Iterator<Item = u64> {
+    let is_scheduled = matches!(run.header.operation, Operation::Splices { .. });
+    let mut previous = None;
+    let times = run.list_deltas().map(|delta| delta.time_ms);
+    times.filter(move |&time| is_scheduled && previous.replace(time) != Some(time))
 }
 
 impl CheckingStore {
@@ -70,7 +76,7 @@ impl CheckingStore {
         self.uploads.push_back(Upload {
             chunk: chunk.clone(),
             end_sequence: self.get_length(self.actor),
-            scheduled_us: runs.last().and_then(|run| get_scheduled_time(&run.header)),
+            scheduled_us: runs.last().and_then(|run| list_scheduled_times(run).next()),
         });
         Ok(chunk)
     }
@@ -79,13 +85,9 @@ impl CheckingStore {
         self.lengths.get(&actor).copied().unwrap_or(0)
     }
 
-    /// Returns false for a known run.
-    fn add_run(&mut self, run: &Run) -> Result<bool, StoreError> {
+    fn add_run(&mut self, run: &Run) -> Result<(), StoreError> {
         let header = &run.header;
         let is_known = |id: &DeltaId| id.sequence < self.get_length(id.actor);
-        if is_known(&header.id) {
-            return Ok(false);
-        }
         if let Some(missing) = header.list_dependencies().find(|id| !is_known(id)) {
             return Err(StoreError::Corrupt(format!(
                 "run {} arrived before {missing}",
@@ -96,17 +98,15 @@ impl CheckingStore {
             .insert(header.id.actor, header.get_end_sequence());
         self.frontier.retain(|tip| !header.parents.contains(tip));
         self.frontier.push(header.get_last_id());
-        let hash = compute_hash((
-            header.id,
-            &header.parents,
-            header.cause,
-            run.body.get_text(),
-        ));
-        let hash = run.body.list_splices().fold(hash, |hash, splice| {
-            compute_hash((hash, splice.offset, splice.delete_count))
-        });
-        self.checksum = self.checksum.wrapping_add(hash);
-        Ok(true)
+        let mut parents = header.parents.clone();
+        for (delta, index) in run.list_deltas().zip(0..) {
+            let (id, splice) = (header.id.advance_by(index), delta.splice);
+            let content = (splice.offset, splice.delete_count, splice.text);
+            let hash = compute_hash((id, &parents, header.cause, content));
+            self.checksum = self.checksum.wrapping_add(hash);
+            parents = id.into();
+        }
+        Ok(())
     }
 }
 
@@ -130,7 +130,7 @@ impl ReplicaStore for CheckingStore {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>, StoreError> {
+    ) -> Result<Vec<Payload>, StoreError> {
         let sent_length = get_sent_length(self.actor);
         let start = self
             .uploads
@@ -146,6 +146,7 @@ impl ReplicaStore for CheckingStore {
             .range(start..)
             .map(|upload| upload.chunk.clone())
             .take_while(is_within_limit)
+            .map(Payload::Chunk)
             .collect())
     }
 
@@ -156,22 +157,40 @@ impl ReplicaStore for CheckingStore {
         Ok(Vec::new())
     }
 
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64, StoreError> {
+    fn read_payload(&mut self, _: DeltaId) -> Result<Option<Payload>, StoreError> {
+        Ok(None)
+    }
+
+    fn list_uploaders(
+        &mut self,
+        _: DeltaRange,
+    ) -> Result<Vec<(DeltaRange, UploaderRecord)>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64, StoreError> {
         if !self.state.merge(&progress.state) {
             return Err(StoreError::Stale);
         }
         let mut new_count = 0;
-        for download in progress.downloads {
-            let runs = match download.payload {
-                Payload::Runs(runs) => runs,
-                Payload::Chunk { chunk, .. } => chunk
-                    .decode_runs()
-                    .map_err(|error| StoreError::Corrupt(error.to_string()))?,
-            };
-            for run in &runs {
-                if self.add_run(run)? {
-                    new_count += u64::from(run.header.get_delta_count());
-                    self.received_times.extend(get_scheduled_time(&run.header));
+        for download in &progress.downloads {
+            for run in &download.payload.clone().into_runs()? {
+                let id = run.header.id;
+                let start = self.get_length(id.actor).max(id.sequence);
+                let sequences = start..run.header.get_end_sequence();
+                if !sequences.is_empty() {
+                    new_count += sequences.len() as u64;
+                    let run = run.slice(sequences);
+                    self.add_run(&run)?;
+                    self.received_times.extend(list_scheduled_times(&run));
                 }
             }
         }
@@ -191,7 +210,7 @@ impl ReplicaStore for CheckingStore {
         Ok(new_count)
     }
 
-    fn reset_progress(&mut self) -> Result<(), StoreError> {
+    fn reset_progress(&mut self, _: ClusterId) -> Result<(), StoreError> {
         Err(StoreError::Corrupt(
             "the host lost acknowledged history".to_owned(),
         ))

@@ -5,14 +5,19 @@
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
-use cdg_delta::{BlobId, Chunk, Run, RunHeader};
+use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
-use cdg_protocol::client::{self, Progress, ReplicaStore, SyncState};
+use cdg_protocol::client::{self, Payload, PendingTranscript, Progress, ReplicaStore, SyncState};
+use cdg_protocol::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
 
-use super::{Batch, Store, StoreError, Upload};
+use super::chunks::report_corrupt_chunk;
+use super::commit::PreparedBatch;
+use super::outline::ChunkOutline;
+use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
-const STATE_KEY: &str = "sync/state";
+pub(super) const STATE_KEY: &str = "sync/state";
+
+pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 
 type Result<T> = std::result::Result<T, client::StoreError>;
 
@@ -30,20 +35,16 @@ impl Store {
     /// of new deltas. Starts again when another process changes the state in between.
     fn commit_with_state(
         &self,
-        batch: &Batch,
-        mut headers: Vec<Vec<RunHeader>>,
+        mut batch: PreparedBatch,
         update: impl Fn(&mut SyncState) -> Result<()>,
     ) -> Result<u64> {
+        self.wait_for_write_lease();
         loop {
             let stored = self.get_metadata(STATE_KEY)?;
             let mut state = decode_state(stored.as_deref())?;
             update(&mut state)?;
-            let mut batch = batch.clone();
-            batch.expected_metadata.push((STATE_KEY.into(), stored));
-            batch
-                .metadata
-                .push((STATE_KEY.into(), Some(state.to_bytes())));
-            match self.commit_with_headers(batch, std::mem::take(&mut headers)) {
+            batch.swap_metadata(STATE_KEY, stored, state.to_bytes());
+            match batch.commit(None) {
                 Err(StoreError::MetadataChanged(_)) => {}
                 result => return Ok(result?.new_delta_count),
             }
@@ -76,8 +77,9 @@ impl ReplicaStore for Store {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
-    ) -> Result<Vec<Chunk>> {
-        Ok(self.read_unsent_chunks(get_sent_length, max_bytes)?)
+    ) -> Result<Vec<Payload>> {
+        let chunks = self.read_unsent_chunks(get_sent_length, max_bytes)?;
+        Ok(chunks.into_iter().map(Payload::Chunk).collect())
     }
 
     fn read_unacknowledged_redactions(
@@ -87,27 +89,68 @@ impl ReplicaStore for Store {
         Ok(self.read_unsent_redactions(get_sent_length)?)
     }
 
-    fn commit_progress(&mut self, progress: Progress) -> Result<u64> {
-        let mut batch = Batch::default();
-        let mut headers = Vec::new();
-        for download in progress.downloads {
-            let (chunk, chunk_headers) = download.payload.into_chunk();
-            batch.chunks.push(chunk);
-            headers.push(chunk_headers);
-            for (DeltaRange { actor, start, end }, uploader) in download.uploaders {
-                batch.uploads.push(Upload {
-                    actor,
-                    sequences: start..end,
-                    uploader,
-                });
-            }
+    fn read_payload(&mut self, id: DeltaId) -> Result<Option<Payload>> {
+        match self.find_chunk(id, true) {
+            Err(StoreError::UnknownDelta(_)) => Ok(None),
+            chunk => Ok(Some(Payload::Chunk(chunk?))),
         }
-        for (actor, length) in progress.acknowledged {
+    }
+
+    fn list_uploaders(&mut self, range: DeltaRange) -> Result<Vec<(DeltaRange, UploaderRecord)>> {
+        let state = self.lock_state()?;
+        let spans = state.users.list_spans(range.into());
+        let records = spans.map(|(range, users)| {
+            let (user, restored_by) = (users.uploader.clone(), users.restorer.clone());
+            (range.into(), UploaderRecord { user, restored_by })
+        });
+        Ok(records.collect())
+    }
+
+    fn list_pending_transcripts(&mut self) -> Result<Vec<PendingTranscript>> {
+        Ok(Store::list_pending_transcripts(self)?)
+    }
+
+    fn acquire_download_lease(&mut self) -> bool {
+        self.download_lease.take_if(|lease| !lease.renew());
+        if self.download_lease.is_none() {
+            // Without a lease file, downloading twice is better than not at all.
+            let Ok(lease) = self.try_acquire_lease(LeaseKind::Download) else {
+                return true;
+            };
+            self.download_lease = lease.map(Into::into);
+        }
+        self.download_lease.is_some()
+    }
+
+    fn release_download_lease(&mut self) {
+        self.download_lease = None;
+    }
+
+    fn commit_progress(&mut self, progress: &Progress) -> Result<u64> {
+        let downloads = progress.downloads.iter();
+        let uploaders = (progress.uploaders.iter())
+            .chain(downloads.clone().flat_map(|download| &download.uploaders));
+        let uploads = uploaders.map(|(range, record)| Upload {
+            actor: range.actor,
+            sequences: range.start..range.end,
+            uploader: record.user.clone(),
+            restorer: record.restored_by.clone(),
+        });
+        let mut batch = Batch {
+            transcripts: progress.transcripts.clone(),
+            uploads: uploads.collect(),
+            ..Batch::default()
+        };
+        for &(actor, length) in &progress.acknowledged {
             batch
                 .acknowledged
                 .extend(length.checked_sub(1).map(|last| DeltaId::new(actor, last)));
         }
-        self.commit_with_state(&batch, headers, |state| {
+        let mut batch = self.prepare_batch(batch)?;
+        batch.outlines = Vec::from_iter(downloads.map(|download| {
+            ChunkOutline::new(download.payload.to_chunk(), download.summary.clone())
+        }));
+        self.commit_with_state(batch, |state| {
             state
                 .merge(&progress.state)
                 .then_some(())
@@ -115,16 +158,40 @@ impl ReplicaStore for Store {
         })
     }
 
-    fn reset_progress(&mut self) -> Result<()> {
+    fn reset_progress(&mut self, cluster: ClusterId) -> Result<()> {
         let batch = Batch {
             should_reset_acknowledgements: true,
             ..Batch::default()
         };
-        self.commit_with_state(&batch, Vec::new(), |state| {
-            state.reset();
+        self.commit_with_state(self.prepare_batch(batch)?, |state| {
+            state.reset(cluster);
             Ok(())
         })?;
         Ok(())
+    }
+
+    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
+        Ok(self.shared.log.retry_read(|| {
+            let (entries, mut headers) = (self.lock_state()?.chunks.clone(), Vec::new());
+            for entry in entries {
+                let summary = RunSummary::from_chunk(&entry.read_chunk(&self.shared.files, false)?)
+                    .map_err(|error| report_corrupt_chunk(&entry, error))?;
+                headers.extend(summary.blob_headers);
+                headers.extend(summary.redactions.into_iter().map(|run| run.header));
+            }
+            Ok(headers)
+        })?)
+    }
+
+    fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {
+        let path = self.get_directory().join(PARTIAL_DOWNLOAD_FILE);
+        if bytes.is_none_or(|bytes| std::fs::write(&path, bytes).is_err()) {
+            std::fs::remove_file(path).ok();
+        }
+    }
+
+    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
+        std::fs::read(self.get_directory().join(PARTIAL_DOWNLOAD_FILE)).ok()
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool> {
@@ -139,8 +206,22 @@ impl ReplicaStore for Store {
         Ok(Store::has_blobs(self)?)
     }
 
-    fn erase_blobs(&mut self, ids: &[BlobId]) -> Result<()> {
-        Ok(Store::erase_blobs(self, ids)?)
+    fn list_blob_ranges(&mut self, id: &BlobId) -> Result<Vec<BlobRange>> {
+        Ok(Store::list_blob_ranges(self, *id)?)
+    }
+
+    fn erase_blobs(&mut self, ids: &[BlobId], ranges: &[BlobRange]) -> Result<()> {
+        let mut batch = Batch {
+            erased_blob_ranges: ranges.to_vec(),
+            ..Batch::default()
+        };
+        for &id in ids {
+            if self.has_blob(id)? && !self.is_blob_redacted(id)? {
+                batch.erased_blobs.push(id);
+            }
+        }
+        self.commit_unsynced(batch)?;
+        Ok(())
     }
 
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<()> {

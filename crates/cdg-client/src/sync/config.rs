@@ -4,10 +4,11 @@ use std::env;
 use std::path::PathBuf;
 
 use super::SyncError;
+use crate::Login;
 
 #[derive(Clone, Default)]
 pub struct ServerConfig {
-    /// The `host:port` of any nodes.
+    /// The `host:port` of any nodes or TCP load balancers, or the `https://` URL of an HTTP ingress.
     pub servers: Vec<String>,
     /// `SECRET`, or `SECRET.PIN` to require TLS with the certificate authority that `PIN` names.
     pub token: String,
@@ -17,6 +18,10 @@ pub struct ServerConfig {
     pub address_map: Vec<(String, String)>,
     /// Turns TLS off. Otherwise only loopback addresses are ever dialed without it.
     pub is_plaintext: bool,
+    /// The `http://` URL of a CONNECT proxy, which is raced with the direct route.
+    pub proxy: Option<String>,
+    /// The comma-separated hosts, domains and networks for which `proxy` is not used.
+    pub no_proxy: String,
 }
 
 impl ServerConfig {
@@ -29,28 +34,78 @@ impl ServerConfig {
         }
     }
 
-    /// Reads `CDG_SERVER` (unless `servers` is given), `CDG_TOKEN`, `CDG_CA_FILE`,
-    /// `CDG_ADDRESS_MAP` and `CDG_PLAINTEXT`.
+    /// Reads `CDG_SERVER` (unless `servers` is given) and `CDG_TOKEN`, with the saved [`Login`] as
+    /// their default, and then calls [`Self::apply_environment`].
     pub fn from_environment(servers: Option<&str>) -> Result<Self, SyncError> {
-        let read_variable = |name| env::var(name).unwrap_or_default();
+        Self::find(servers)?.ok_or_else(|| {
+            SyncError::Unavailable(
+                "no server is configured: run `cdg login`, set CDG_SERVER or pass --server".into(),
+            )
+        })
+    }
+
+    /// As [`Self::from_environment`], but returns `None` if no server is configured.
+    pub fn find(servers: Option<&str>) -> Result<Option<Self>, SyncError> {
+        let servers = servers
+            .map(str::to_owned)
+            .or_else(|| env::var("CDG_SERVER").ok());
         let mut config = Self::new(
-            servers.unwrap_or(&read_variable("CDG_SERVER")),
+            servers.as_deref().unwrap_or_default(),
             &read_variable("CDG_TOKEN"),
         );
+        if servers.is_none() || config.token.is_empty() {
+            let login = Login::load().map_err(|error| {
+                SyncError::Invalid(format!("cannot read the saved login: {error}"))
+            })?;
+            login
+                .into_iter()
+                .for_each(|login| config.apply_login(login, servers.is_none()));
+        }
         if config.servers.is_empty() {
-            return Err(SyncError::Unavailable(
-                "no server is configured: set CDG_SERVER or pass --server".into(),
-            ));
+            return Ok(None);
         }
         if config.token.is_empty() {
             return Err(SyncError::Unauthorized(
-                "no token is configured: set CDG_TOKEN".into(),
+                "no token is configured: set CDG_TOKEN or run `cdg login`".into(),
             ));
         }
+        config.apply_environment().map(Some)
+    }
+
+    /// A saved token is never sent to other servers than its own.
+    fn apply_login(&mut self, login: Login, needs_servers: bool) {
+        let saved = Self::new(&login.servers, &login.token);
+        if needs_servers {
+            self.servers.clone_from(&saved.servers);
+        }
+        if self
+            .servers
+            .iter()
+            .all(|server| saved.servers.contains(server))
+        {
+            (self.ca_file, self.is_plaintext) = (login.ca_file, login.is_plaintext);
+            if self.token.is_empty() {
+                self.token = saved.token;
+            }
+        }
+    }
+
+    /// Reads `CDG_CA_FILE`, `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY` and `NO_PROXY`.
+    pub fn apply_environment(self) -> Result<Self, SyncError> {
+        let mut config = self;
         config.ca_file = env::var_os("CDG_CA_FILE")
             .filter(|path| !path.is_empty())
-            .map(PathBuf::from);
-        config.is_plaintext = read_variable("CDG_PLAINTEXT") == "1";
+            .map(PathBuf::from)
+            .or(config.ca_file);
+        config.is_plaintext |= read_variable("CDG_PLAINTEXT") == "1";
+        let read_first = |names: [&'static str; 2]| {
+            names
+                .map(read_variable)
+                .into_iter()
+                .find(|value| !value.is_empty())
+        };
+        config.proxy = read_first(["HTTPS_PROXY", "https_proxy"]);
+        config.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
         for pair in split_list(&read_variable("CDG_ADDRESS_MAP")) {
             let (advertised, reachable) = pair.split_once('=').ok_or_else(|| {
                 SyncError::Invalid(format!(
@@ -73,23 +128,12 @@ impl ServerConfig {
     }
 }
 
+fn read_variable(name: &str) -> String {
+    env::var(name).unwrap_or_default()
+}
+
 fn split_list(list: &str) -> impl Iterator<Item = &str> {
     list.split(',')
         .map(str::trim)
         .filter(|item| !item.is_empty())
-}
-
-/// Returns the host of `host:port`, without the brackets of an IPv6 address.
-pub(super) fn parse_host(address: &str) -> Result<&str, SyncError> {
-    address
-        .rsplit_once(':')
-        .filter(|(host, port)| {
-            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
-        })
-        .map(|(host, _)| host.trim_matches(['[', ']']))
-        .ok_or_else(|| {
-            SyncError::Invalid(format!(
-                "invalid server address {address:?}: expected HOST:PORT"
-            ))
-        })
 }

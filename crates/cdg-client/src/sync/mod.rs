@@ -4,11 +4,14 @@
 mod config;
 mod connection;
 mod driver;
+mod endpoint;
+mod layers;
 mod network;
 mod requests;
+pub mod resolver;
 mod tls;
 
-pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus};
+pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
 pub use cdg_protocol::wire::StateHashReport;
 pub use config::ServerConfig;
 pub use driver::SyncDriver;

@@ -1,7 +1,5 @@
 //! A redaction leaves no copy of its target in any file of the store.
 
-use std::io::Write;
-
 use bytes::Bytes;
 use cdg_delta::{BlobId, TextRange};
 
@@ -16,6 +14,7 @@ fn create_redaction(ranges: &[TextRange], blobs: &[BlobId]) -> Batch {
         0,
         ranges,
         blobs,
+        &[],
     )])
 }
 
@@ -26,7 +25,7 @@ fn a_redaction_erases_a_run_that_is_stored_later() {
         let batch = create_batch(&[create_message(1, 0, &generate_text(0, length as usize))]);
         let bytes = batch.chunks[0].as_bytes().clone();
         let range = TextRange {
-            run: create_id(1, 0),
+            delta: create_id(1, 0),
             offset: 0,
             length,
         };
@@ -69,7 +68,7 @@ fn redacted_text_leaves_repacked_and_packed_chunks() {
 
     let ranges: Vec<_> = (0..=100)
         .map(|sequence| TextRange {
-            run: create_id(1, sequence),
+            delta: create_id(1, sequence),
             offset: 0,
             length: if sequence < 100 {
                 SECRET.len() as u32
@@ -106,11 +105,7 @@ fn a_redacted_blob_leaves_snapshots_and_the_remains_of_a_crashed_commit() {
         store.write_snapshot("file", &[SECRET.into()], 0).unwrap();
     };
     store_copies();
-    let mut pack = fs::File::options()
-        .append(true)
-        .open(directory.path().join("pack"))
-        .unwrap();
-    pack.write_all(SECRET.as_bytes()).unwrap();
+    fs::write(directory.path().join("data/0123456789abcdef"), SECRET).unwrap();
 
     store.commit(create_redaction(&[], &[blob])).unwrap();
     store_copies();
@@ -118,4 +113,16 @@ fn a_redacted_blob_leaves_snapshots_and_the_remains_of_a_crashed_commit() {
     assert!(!contains_bytes(directory.path(), SECRET.as_bytes()));
     assert!(store.has_blob(blob).unwrap() && store.is_blob_redacted(blob).unwrap());
     assert_eq!(store.read_blob(blob).unwrap(), None);
+}
+
+#[test]
+fn a_redaction_erases_the_pieces_of_an_unfinished_download() {
+    use cdg_protocol::client::ReplicaStore;
+    let (directory, mut store) = create_store();
+    store.replace_partial_download(Some(SECRET.as_bytes()));
+    assert!(contains_bytes(directory.path(), SECRET.as_bytes()));
+    store
+        .commit(create_redaction(&[], &[BlobId([1; 32])]))
+        .unwrap();
+    assert!(!contains_bytes(directory.path(), SECRET.as_bytes()));
 }

@@ -3,10 +3,14 @@
 mod commits;
 mod damage;
 mod erasure;
+mod migration;
+mod sharing;
 mod snapshots;
+mod transcripts;
 
+use std::collections::HashMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cdg_client::{Batch, Store, StoreError};
 use cdg_delta::{Chunk, Operation, Role, Run, RunBody, RunHeader};
@@ -41,7 +45,8 @@ fn create_message(actor: u64, sequence: u32, text: &str) -> Run {
         author: "joelle".into(),
         time_ms: 0,
         cause: id,
-        is_cause_inferred: false,
+        certainty: Default::default(),
+        attribution: None,
         operation: Operation::Message {
             role: Role::User,
             external_id: None,
@@ -66,12 +71,36 @@ fn generate_text(seed: u64, length: usize) -> String {
 }
 
 fn read_all_runs(store: &Store) -> Result<Vec<Run>, StoreError> {
-    let mut runs = Vec::new();
-    store.read_series(0, |positions, _| {
-        runs.extend(store.read_chunk(positions.start)?.1.decode_runs().unwrap());
-        Ok::<_, StoreError>(())
-    })?;
-    Ok(runs)
+    let (mut runs, mut lengths) = (Vec::<Run>::new(), HashMap::new());
+    loop {
+        let known_count = lengths.values().map(|&length| u64::from(length)).sum();
+        let get_length = |actor| lengths.get(&actor).copied().unwrap_or(0);
+        let new = store.read_new_chunks(known_count, &get_length)?;
+        for chunk in new.chunks {
+            let id = chunk.decode_structure().unwrap()[0].id;
+            runs.extend(store.find_chunk(id, true)?.decode_runs().unwrap());
+        }
+        if !new.has_more {
+            return Ok(runs);
+        }
+        lengths
+            .extend((runs.iter()).map(|run| (run.header.id.actor, run.header.get_end_sequence())));
+    }
+}
+
+fn find_only_file(directory: &Path, extension: Option<&str>) -> PathBuf {
+    let paths = (fs::read_dir(directory).unwrap()).map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.extension() == extension.map(AsRef::as_ref));
+    let [path] = Vec::from_iter(paths).try_into().unwrap();
+    path
+}
+
+fn find_data_file(store: &Path) -> PathBuf {
+    find_only_file(&store.join("data"), None)
+}
+
+fn find_log_file(store: &Path) -> PathBuf {
+    find_only_file(store, Some("log"))
 }
 
 /// Returns whether any file below `path` contains `pattern`.

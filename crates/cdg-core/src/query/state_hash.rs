@@ -5,8 +5,8 @@
 //! ```text
 //! 'F' path mode blob-or-nothing            each file, by path
 //! 'T' BLAKE3(text provenance)              each text file, by path
-//! 'M' sum                                  all messages
-//! 'C' id path offset length author text    each comment, in order
+//! 'M' sum                                  the listed messages; 0 in the file hash
+//! 'C' id path offset length author text    each comment on a text file, between its anchors
 //! ```
 //!
 //! `sum` adds the first 128 bits of each message's `BLAKE3(depth id role parent-or-id author text)`,
@@ -15,14 +15,19 @@
 //! Provenance is the greedy partition of the characters into [`OriginSpan`]s, so it does not depend
 //! on how a replica's weave happens to be fragmented.
 
+use std::collections::hash_map::Entry;
 use std::fmt;
 
 use cdg_delta::binary::write_varint;
-use cdg_graph::{DeltaId, Frontier};
+use cdg_delta::{Operation, RunHeader};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cache::Overflow;
+use crate::cache::ChunkPart;
+use crate::index::Index;
 use crate::tree::FileState;
-use crate::{Document, FileReader, Message, OriginSpan, Result, Source, Unit};
+use crate::{Document, FileReader, Message, OriginSpan, Result, Source};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -48,7 +53,7 @@ impl serde::Serialize for StateHash {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct RecordHasher {
     hasher: blake3::Hasher,
     buffer: Vec<u8>,
@@ -94,9 +99,12 @@ impl RecordHasher {
         self.buffer.clear();
     }
 
-    fn finish(mut self) -> [u8; 32] {
+    /// Returns the hash of the records so far, and starts again.
+    fn finish(&mut self) -> [u8; 32] {
         self.flush();
-        self.hasher.finalize().into()
+        let digest = self.hasher.finalize();
+        self.hasher.reset();
+        digest.into()
     }
 }
 
@@ -127,11 +135,11 @@ fn extend_span(span: &mut OriginSpan, next: &mut OriginSpan) {
     }
 }
 
-fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
+fn hash_text_file(reader: &mut FileReader<'_>) -> Result<[u8; 32]> {
     let mut hasher = RecordHasher::default();
-    hasher.write_bytes(reader.read_text());
+    hasher.write_bytes(reader.read_text()?);
     let mut pending = None;
-    let length = reader.get_length();
+    let length = reader.get_length()?;
     reader.visit_spans(0..length, |mut span| {
         if let Some(pending) = &mut pending {
             extend_span(pending, &mut span);
@@ -142,24 +150,36 @@ fn hash_text_file(reader: &mut FileReader<'_>) -> [u8; 32] {
         {
             hasher.write_span(finished);
         }
-    });
+    })?;
     if let Some(finished) = pending {
         hasher.write_span(finished);
     }
-    hasher.finish()
+    Ok(hasher.finish())
 }
 
-fn hash_message(depth: u64, message: &Message) -> u128 {
-    let mut hasher = RecordHasher::default();
-    hasher
-        .write_integer(depth)
-        .write_id(message.message)
-        .write_integer(message.role as u8)
-        .write_id(message.parent.unwrap_or(message.message))
-        .write_bytes(&*message.author)
-        .write_bytes(&message.text);
-    let digest = hasher.finish();
-    u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+/// Adds up the hashes of messages.
+#[derive(Default)]
+struct MessageHasher {
+    sum: u128,
+    record: RecordHasher,
+}
+
+impl MessageHasher {
+    fn compute_hash(&mut self, index: &Index, message: &Message) -> u128 {
+        self.record
+            .write_integer(index.get_order_key(message.message).0)
+            .write_id(message.message)
+            .write_integer(message.role as u8)
+            .write_id(message.parent.unwrap_or(message.message))
+            .write_bytes(&*message.author)
+            .write_bytes(&message.text);
+        let digest = self.record.finish();
+        u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+    }
+
+    fn add_message(&mut self, index: &Index, message: &Message) {
+        self.sum = self.sum.wrapping_add(self.compute_hash(index, message));
+    }
 }
 
 impl<S: Source> Document<S> {
@@ -176,8 +196,99 @@ impl<S: Source> Document<S> {
         key
     }
 
-    /// Hashes the paths, contents, provenance, messages and comments of `version`.
+    /// Hashes the paths, contents, provenance, comments and messages of `version`.
     pub fn compute_state_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
+        Ok(self.compute_file_and_state_hashes(version)?.1)
+    }
+
+    /// Returns the results of [`Self::compute_file_hash`] and [`Self::compute_state_hash`].
+    pub fn compute_file_and_state_hashes(
+        &mut self,
+        version: &[DeltaId],
+    ) -> Result<(StateHash, StateHash)> {
+        let clock = self.get_clock(version)?;
+        let message_sum = self.sum_message_hashes(clock)?;
+        Ok(self.hash_records(version, [0, message_sum])?.into())
+    }
+
+    /// As [`Self::compute_state_hash`], without the messages. It reads no transcript.
+    pub fn compute_file_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
+        Ok(self.hash_records(version, [0])?[0])
+    }
+
+    /// Decodes each chunk once. Only the messages whose chunks are scattered, that have a late parent
+    /// or that may be hidden are loaded again.
+    fn sum_message_hashes(&mut self, clock: Clock) -> Result<u128> {
+        let (mut hasher, mut scattered_ids, mut external_ids) =
+            (MessageHasher::default(), Vec::new(), Vec::new());
+        // Each actor's last message, and the end of the chunks that directly follow it.
+        let mut open_messages = FxHashMap::<ActorId, (Message, u32)>::default();
+        self.visit_message_runs(Some(clock), |index, run, sequences| {
+            let RunHeader { id, cause, .. } = run.header;
+            if let Operation::Message { role, external_id } = &run.header.operation {
+                external_ids.extend(
+                    external_id
+                        .as_ref()
+                        .map(|name| (xxh3_64(name.as_bytes()), id)),
+                );
+                if index.later_chunks.contains_key(&id) || index.parent_writes.contains_key(&id) {
+                    return scattered_ids.push(id);
+                }
+                let (parent, author) = (
+                    (cause != id).then(|| index.get_cause(cause)),
+                    run.header.author.clone(),
+                );
+                let message = Message {
+                    message: id,
+                    role: *role,
+                    text: String::new(),
+                    parent,
+                    author,
+                    time: 0,
+                };
+                let delta_count = index
+                    .list_message_ranges(id, Some(clock))
+                    .map(|(_, count)| count)
+                    .sum::<u32>();
+                open_messages.insert(id.actor, (message, id.sequence + delta_count));
+            }
+            if let Entry::Occupied(mut entry) = open_messages.entry(id.actor) {
+                let (message, end_sequence) = entry.get_mut();
+                if sequences.len() == run.header.get_delta_count() as usize {
+                    message.text.push_str(run.body.get_text());
+                } else {
+                    message
+                        .text
+                        .push_str(run.slice(sequences.clone()).body.get_text());
+                }
+                if sequences.end >= *end_sequence {
+                    hasher.add_message(index, &entry.remove().0);
+                }
+            }
+        })?;
+        for id in scattered_ids {
+            let (message, _) = self.load_message(id, Some(clock))?;
+            hasher.add_message(&self.index, &message);
+        }
+        external_ids.sort_unstable_by_key(|entry| entry.0);
+        let groups = external_ids.chunk_by(|left, right| left.0 == right.0);
+        for &(_, id) in groups.filter(|group| group.len() > 1).flatten() {
+            if self.load_listed_messages(&[id], clock)?.is_empty() {
+                let (message, _) = self.load_message(id, Some(clock))?;
+                hasher.sum = hasher
+                    .sum
+                    .wrapping_sub(hasher.compute_hash(&self.index, &message));
+            }
+        }
+        Ok(hasher.sum)
+    }
+
+    /// Returns the hash of `version` for each of `message_sums`.
+    fn hash_records<const N: usize>(
+        &mut self,
+        version: &[DeltaId],
+        message_sums: [u128; N],
+    ) -> Result<[StateHash; N]> {
         let mut hasher = RecordHasher::default();
         let clock = self.check_out(version)?;
         let states = self.tree.list_states();
@@ -188,28 +299,48 @@ impl<S: Source> Document<S> {
                 .write_integer(entry.mode as u8);
             hasher.write_bytes(entry.blob.as_ref().map_or(&[][..], |blob| &blob.0));
         }
-        for digest in self.map_visible_texts(states, clock, Overflow::Save, hash_text_file)? {
-            hasher.write_integer(b'T').write_bytes(digest);
-        }
-        let mut message_sum = 0u128;
-        self.visit_messages(clock, |depth, message| {
-            message_sum = message_sum.wrapping_add(hash_message(depth, message));
+        let files = self.map_text_files(states, clock, |reader| {
+            Ok((
+                hash_text_file(reader)?,
+                reader.state.entry.path.clone(),
+                reader.map_comment_anchors()?,
+            ))
         })?;
-        hasher
-            .write_integer(b'M')
-            .write_bytes(message_sum.to_le_bytes());
-        for comment in self.list_comments(version, None, Unit::Scalar)? {
-            hasher
-                .write_integer(b'C')
-                .write_id(comment.comment)
-                .write_bytes(&*comment.path);
-            hasher
-                .write_integer(comment.offset)
-                .write_integer(comment.length);
-            hasher
-                .write_bytes(&*comment.author)
-                .write_bytes(&comment.text);
+        let mut comments = Vec::new();
+        for (digest, path, ranges) in files {
+            hasher.write_integer(b'T').write_bytes(digest);
+            for (comment, range) in ranges {
+                comments.push((
+                    self.index.get_order_key(comment.delta),
+                    path.clone(),
+                    range,
+                    None,
+                ));
+            }
         }
-        Ok(StateHash(hasher.finish()))
+        // In this order, each chunk is decoded once.
+        comments
+            .sort_by_cached_key(|((_, id), ..)| (self.index.graph.get_actor_number(id.actor), *id));
+        for ((_, id), _, _, content) in &mut comments {
+            let run = self.loader.load_run(&self.index, *id, ChunkPart::Files)?;
+            *content = Some([run.header.author, run.body.get_text().into()]);
+        }
+        comments.sort_unstable_by_key(|(key, ..)| *key);
+        Ok(message_sums.map(|sum| {
+            let mut hasher = hasher.clone();
+            hasher.write_integer(b'M').write_bytes(sum.to_le_bytes());
+            for ((_, id), path, range, content) in &comments {
+                hasher
+                    .write_integer(b'C')
+                    .write_id(*id)
+                    .write_bytes(&**path)
+                    .write_integer(range.start)
+                    .write_integer(range.end - range.start);
+                for field in content.iter().flatten() {
+                    hasher.write_bytes(&**field);
+                }
+            }
+            StateHash(hasher.finish())
+        }))
     }
 }

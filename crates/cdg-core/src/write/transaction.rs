@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_delta::limits::{MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT, check_limit};
-use cdg_delta::{BlobId, FileId, Operation, Role, Run, RunBody, RunHeader};
+use cdg_delta::limits::{
+    MAX_CANDIDATE_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT,
+    check_limit,
+};
+use cdg_delta::{
+    Attribution, BlobId, Certainty, FileId, GitRecord, Operation, Origin, Role, Run, RunBody,
+    RunHeader,
+};
 use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{PendingText, TreeStatus};
+use crate::query::MergeCheck;
 use crate::{Document, Error, Redaction, Result, Source, Writer};
-
-/// The most ranges in one [`Transaction::redact`]. Their deltas fit in a frame beside any chunk.
-const MAX_TOTAL_RANGE_COUNT: usize = 1 << 18;
 
 /// The result of a transaction. The caller saves the blobs and runs, and then ingests the runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,6 +25,25 @@ pub struct Commit {
     pub blobs: Vec<(BlobId, Bytes)>,
     /// The last delta written other than a redaction, or the parents if there is none.
     pub version: Frontier,
+}
+
+/// The message behind a write, and the evidence for it.
+#[derive(Clone, Default)]
+pub(super) struct Cause {
+    /// `None` stands for a `system` message that names the author.
+    message: Option<DeltaId>,
+    certainty: Certainty,
+    attribution: Attribution,
+}
+
+impl Cause {
+    fn new(message: DeltaId, certainty: Certainty) -> Self {
+        Self {
+            message: Some(message),
+            certainty,
+            attribution: Attribution::default(),
+        }
+    }
 }
 
 /// A chain of writes, each of which sees the earlier ones.
@@ -37,13 +60,14 @@ pub struct Transaction<'a, S> {
     redactions: Vec<Run>,
     time_ms: u64,
     author: Arc<str>,
-    /// The cause of the next writes, and whether it is inferred.
-    cause: Option<(DeltaId, bool)>,
+    /// The cause of the next writes.
+    pub(super) cause: Cause,
     default_cause: Option<(DeltaId, Arc<str>)>,
     new_messages: FxHashSet<DeltaId>,
     new_external_ids: FxHashMap<Arc<str>, DeltaId>,
     pub(super) tree_status: TreeStatus,
     pub(super) pending_texts: FxHashMap<FileId, PendingText>,
+    pub(super) merge_check: Option<MergeCheck>,
 }
 
 impl<S: Source> Document<S> {
@@ -111,19 +135,47 @@ impl<'a, S: Source> Transaction<'a, S> {
             },
             redactions: Vec::new(),
             time_ms,
-            cause: None,
+            cause: Cause::default(),
             default_cause,
             new_messages: FxHashSet::default(),
             new_external_ids: FxHashMap::default(),
             tree_status: TreeStatus::Unloaded,
             pending_texts: FxHashMap::default(),
+            merge_check: None,
         })
     }
 
     /// Sets the cause of the later writes. With `None`, it is a `system` message that names the author.
     pub fn set_cause(&mut self, cause: Option<DeltaId>, is_inferred: bool) -> Result<()> {
-        cause.map_or(Ok(()), |cause| self.check_message(cause))?;
-        self.cause = cause.map(|cause| (cause, is_inferred));
+        let certainty = if is_inferred && cause.is_some() {
+            Certainty::Inferred
+        } else {
+            Certainty::Exact
+        };
+        self.set_attributed_cause(cause, certainty, &[])
+    }
+
+    /// As [`Self::set_cause`], with the `certainty` of the link and the `candidates` for it.
+    pub fn set_attributed_cause(
+        &mut self,
+        cause: Option<DeltaId>,
+        certainty: Certainty,
+        candidates: &[DeltaId],
+    ) -> Result<()> {
+        check_limit("candidate count", candidates.len(), MAX_CANDIDATE_COUNT)
+            .map_err(Error::InvalidWrite)?;
+        for &message in cause.iter().chain(candidates) {
+            self.check_message(message)?;
+        }
+        let attribution = Attribution {
+            candidates: candidates.into(),
+            origin: None,
+        };
+        self.cause = Cause {
+            message: cause,
+            certainty,
+            attribution,
+        };
         Ok(())
     }
 
@@ -133,11 +185,24 @@ impl<'a, S: Source> Transaction<'a, S> {
     }
 
     /// Returns the message that has `external_id`, in this transaction or on any branch.
-    pub fn find_external_message(&self, external_id: &str) -> Option<DeltaId> {
-        self.new_external_ids
-            .get(external_id)
-            .copied()
-            .or_else(|| self.document.find_external_message(external_id))
+    pub fn find_external_message(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
+        self.find_scoped_message(external_id, None)
+    }
+
+    /// As [`Self::find_external_message`], among the ancestors of the next write.
+    pub fn find_external_ancestor(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
+        self.find_scoped_message(external_id, Some(self.clock))
+    }
+
+    fn find_scoped_message(
+        &mut self,
+        external_id: &str,
+        scope: Option<Clock>,
+    ) -> Result<Option<DeltaId>> {
+        match self.new_external_ids.get(external_id) {
+            Some(&message) => Ok(Some(message)),
+            None => self.document.find_scoped_message(external_id, scope),
+        }
     }
 
     /// Adds a message and returns its ID. If a message has `external_id` already, returns that one.
@@ -148,22 +213,32 @@ impl<'a, S: Source> Transaction<'a, S> {
         parent: Option<DeltaId>,
         external_id: Option<&str>,
     ) -> Result<DeltaId> {
-        if let Some(message) =
-            external_id.and_then(|external_id| self.find_external_message(external_id))
+        if let Some(external_id) = external_id
+            && let Some(message) = self.find_external_message(external_id)?
         {
             return Ok(message);
         }
+        self.create_message(role, text, parent, external_id)
+    }
+
+    /// As [`Self::append_message`], but adds the message even if another one has `external_id`.
+    pub fn create_message(
+        &mut self,
+        role: Role,
+        text: &str,
+        parent: Option<DeltaId>,
+        external_id: Option<&str>,
+    ) -> Result<DeltaId> {
         parent.map_or(Ok(()), |parent| self.check_message(parent))?;
         let external_id = external_id.map(Arc::<str>::from);
-        let mut run = self.build_run(
+        let run = self.build_run(
             Operation::Message {
                 role,
                 external_id: external_id.clone(),
             },
             RunBody::from_text(text),
         )?;
-        run.header.cause = parent.unwrap_or(run.header.id);
-        let message = self.push_run(run);
+        let message = self.push_run(run, parent);
         self.new_messages.insert(message);
         self.new_external_ids
             .extend(external_id.map(|external_id| (external_id, message)));
@@ -173,81 +248,78 @@ impl<'a, S: Source> Transaction<'a, S> {
     pub fn extend_message(&mut self, message: DeltaId, text: &str) -> Result<()> {
         self.check_message(message)?;
         self.add_caused_run(
-            Operation::ExtendMessage { message },
+            Operation::ExtendMessage { message, count: 1 },
             RunBody::from_text(text),
-            Some((message, false)),
+            Cause::new(message, Certainty::Exact),
         )?;
         Ok(())
     }
 
-    /// Merges the head of `branch`. Returns `false`, and writes nothing, if it is already merged.
-    /// It must be the first write.
-    pub fn merge_branch(&mut self, branch: &str) -> Result<bool> {
-        let source_head = self.document.get_head(branch)?;
-        if source_head
-            .iter()
-            .all(|&id| self.document.index.graph.includes(self.clock, id))
-        {
-            return Ok(false);
-        }
-        if !self.commit.runs.is_empty() {
-            return Err(Error::MergeAfterWrite);
-        }
-        let parents: Frontier = self
-            .commit
-            .version
-            .iter()
-            .chain(&*source_head)
-            .copied()
-            .collect();
-        let merged_clock = self.document.get_clock(&parents)?;
-        let target_head = std::mem::replace(&mut self.commit.version, parents);
-        self.add_marker(
-            Operation::Merge {
-                source_branch: branch.into(),
-            },
-            &source_head,
-        )
-        .inspect_err(|_| self.commit.version = target_head)?;
-        self.clock = merged_clock;
-        self.tree_status = TreeStatus::Unloaded;
-        Ok(true)
+    /// Gives `message` the `parent` that was unknown when it was written.
+    pub fn set_message_parent(
+        &mut self,
+        message: DeltaId,
+        parent: DeltaId,
+        certainty: Certainty,
+    ) -> Result<()> {
+        self.check_message(message)?;
+        self.check_message(parent)?;
+        let operation = Operation::SetMessageParent { message };
+        self.add_caused_run(operation, RunBody::default(), Cause::new(parent, certainty))?;
+        Ok(())
+    }
+
+    /// Records a change that git made, which the message `parent` may have led to. Without a
+    /// parent, the returned ID is a cause of its own; with one, it stands for that parent.
+    pub fn add_git_record(
+        &mut self,
+        record: GitRecord,
+        parent: Option<DeltaId>,
+    ) -> Result<DeltaId> {
+        parent.map_or(Ok(()), |parent| self.check_message(parent))?;
+        let run = self.build_run(Operation::Git(record.into()), RunBody::default())?;
+        let id = self.push_run(run, parent);
+        self.new_messages.insert(id);
+        Ok(id)
     }
 
     /// Erases text and blobs from every version on every branch, and returns the redaction deltas.
     /// They have no parents, so they become further tips of `main`.
     pub fn redact(&mut self, redaction: Redaction) -> Result<Frontier> {
-        check_limit(
-            "redacted range count",
-            redaction.ranges.len(),
-            MAX_TOTAL_RANGE_COUNT,
-        )
-        .map_err(Error::InvalidWrite)?;
         let index = &self.document.index;
         for range in &redaction.ranges {
-            index.get_run(range.run)?;
+            index.check_delta(range.delta)?;
         }
         let manifest_parts: FxHashSet<_> = index
             .imports
             .iter()
             .flat_map(|import| &import.manifest)
             .collect();
-        if let Some(&blob) = redaction
+        let mut blobs = redaction
             .blobs
             .iter()
-            .find(|blob| manifest_parts.contains(blob))
-        {
+            .chain(redaction.blob_ranges.iter().map(|range| &range.blob));
+        if let Some(&blob) = blobs.find(|blob| manifest_parts.contains(blob)) {
             return Err(Error::ManifestRedaction(blob));
         }
         let range_batches = redaction.ranges.chunks(MAX_REDACTED_RANGE_COUNT);
         let blob_batches = redaction.blobs.chunks(MAX_REFERENCE_COUNT);
         let mut runs = Vec::new();
-        for (ranges, blobs) in range_batches
-            .map(|ranges| (ranges, &[][..]))
-            .chain(blob_batches.map(|blobs| (&[][..], blobs)))
+        let blob_range_batches = redaction.blob_ranges.chunks(MAX_REDACTED_RANGE_COUNT);
+        for (ranges, blobs, blob_ranges) in range_batches
+            .map(|ranges| (ranges, &[][..], &[][..]))
+            .chain(blob_batches.map(|blobs| (&[][..], blobs, &[][..])))
+            .chain(blob_range_batches.map(|ranges| (&[][..], &[][..], ranges)))
         {
             let actor = self.writer.create_redaction_actor();
-            let run = Run::new_redaction(actor, self.author.clone(), self.time_ms, ranges, blobs);
+            let run = Run::new_redaction(
+                actor,
+                self.author.clone(),
+                self.time_ms,
+                ranges,
+                blobs,
+                blob_ranges,
+            );
             run.validate().map_err(Error::InvalidWrite)?;
             runs.push(run);
         }
@@ -275,41 +347,86 @@ impl<'a, S: Source> Transaction<'a, S> {
 
     fn check_message(&self, message: DeltaId) -> Result<()> {
         if !self.new_messages.contains(&message) {
-            self.document.index.get_message_number(message)?;
+            self.document.index.check_message(message)?;
         }
         Ok(())
     }
 
-    /// Adds a fork or merge marker. A marker must not change the state, so without a cause it
-    /// takes the message behind the last delta of `version` instead of adding a `system` message.
-    fn add_marker(&mut self, operation: Operation, version: &[DeltaId]) -> Result<DeltaId> {
+    pub(super) fn add_marker(
+        &mut self,
+        operation: Operation,
+        version: &[DeltaId],
+    ) -> Result<DeltaId> {
+        self.add_caused_run(
+            operation,
+            RunBody::default(),
+            self.get_marker_cause(version),
+        )
+    }
+
+    /// A fork or a merge must not add a `system` message, so without a cause it takes the message
+    /// behind the last delta of `version`.
+    pub(super) fn get_marker_cause(&self, version: &[DeltaId]) -> Cause {
         let index = &self.document.index;
-        let last_delta = version.iter().max_by_key(|&&id| index.get_order_key(id));
-        let inferred_cause =
-            last_delta.map(|&id| (index.messages[index.runs[id].message].id, true));
-        self.add_caused_run(operation, RunBody::default(), self.cause.or(inferred_cause))
+        match version.iter().max_by_key(|&&id| index.get_order_key(id)) {
+            Some(&id) if self.cause.message.is_none() => {
+                Cause::new(self.get_stored_cause(id), Certainty::Inferred)
+            }
+            _ => self.cause.clone(),
+        }
+    }
+
+    fn get_stored_cause(&self, id: DeltaId) -> DeltaId {
+        self.document.index.get_cause(id)
     }
 
     /// Validates and adds a run with the current cause. Returns the ID of its first delta.
     pub(super) fn add_run(&mut self, operation: Operation, body: RunBody) -> Result<DeltaId> {
-        self.add_caused_run(operation, body, self.cause)
+        self.add_run_with_origin(operation, body, None)
+    }
+
+    pub(super) fn add_run_with_origin(
+        &mut self,
+        operation: Operation,
+        body: RunBody,
+        origin: Option<Origin>,
+    ) -> Result<DeltaId> {
+        if let Some(origin) = origin.as_ref().filter(|origin| origin.thread.is_none()) {
+            self.check_message(origin.message)?;
+            let delta = origin.character.delta;
+            if let Err(error) = self.document.index.check_delta(delta)
+                && !self
+                    .commit
+                    .runs
+                    .iter()
+                    .any(|run| run.header.contains(delta))
+            {
+                return Err(error);
+            }
+        }
+        let mut cause = self.cause.clone();
+        cause.attribution.origin = origin;
+        self.add_caused_run(operation, body, cause)
     }
 
     fn add_caused_run(
         &mut self,
         operation: Operation,
         body: RunBody,
-        cause: Option<(DeltaId, bool)>,
+        cause: Cause,
     ) -> Result<DeltaId> {
         // Validation comes first, so that a refused write does not leave a `system` message.
         let mut run = self.build_run(operation, body)?;
-        (run.header.cause, run.header.is_cause_inferred) = match cause {
-            Some(cause) => cause,
-            None => (self.ensure_default_cause()?, false),
+        run.header.certainty = cause.certainty;
+        if cause.attribution != Attribution::default() {
+            run.header.attribution = Some(cause.attribution.into());
+            run.validate().map_err(Error::InvalidWrite)?;
+        }
+        let message = match cause.message {
+            Some(message) => message,
+            None => self.ensure_default_cause()?,
         };
-        run.header.id = self.get_next_id();
-        run.header.parents = self.commit.version.clone();
-        Ok(self.push_run(run))
+        Ok(self.push_run(run, Some(message)))
     }
 
     fn ensure_default_cause(&mut self) -> Result<DeltaId> {
@@ -333,17 +450,18 @@ impl<'a, S: Source> Transaction<'a, S> {
         }
     }
 
-    /// Returns the next run, validated, with itself as the cause.
+    /// Returns a validated run, which [`Self::push_run`] completes.
     fn build_run(&mut self, operation: Operation, body: RunBody) -> Result<Run> {
         let id = self.get_next_id();
         let header = RunHeader {
             id,
-            parents: self.commit.version.clone(),
+            parents: Frontier::default(),
             branch: self.writer.get_branch().clone(),
             author: self.author.clone(),
-            time_ms: self.time_ms,
+            time_ms: operation.round_time(self.time_ms),
             cause: id,
-            is_cause_inferred: false,
+            certainty: Default::default(),
+            attribution: None,
             operation,
         };
         let run = Run { header, body };
@@ -351,10 +469,36 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(run)
     }
 
-    fn push_run(&mut self, run: Run) -> DeltaId {
-        let id = run.header.id;
-        self.commit.version = run.header.get_last_id().into();
+    /// Appends `run` to the chain of writes. Without `cause`, it is its own cause.
+    fn push_run(&mut self, mut run: Run, cause: Option<DeltaId>) -> DeltaId {
+        if self.commit.version.len() > MAX_PARENT_COUNT {
+            self.merge_tips(&run.header);
+        }
+        let id = self.get_next_id();
+        run.header.id = id;
+        run.header.cause = cause.unwrap_or(id);
+        run.header.parents =
+            std::mem::replace(&mut self.commit.version, run.header.get_last_id().into());
         self.commit.runs.push(run);
         id
+    }
+
+    /// Joins parents that are too many for the first write, `header`, with a chain of merge markers.
+    fn merge_tips(&mut self, header: &RunHeader) {
+        // The first marker may not descend from the last delta of the current actor.
+        self.writer.rotate_actor();
+        let tips = std::mem::take(&mut self.commit.version);
+        for stage in tips.chunks(MAX_PARENT_COUNT - 1) {
+            self.commit.version = self.commit.version.iter().chain(stage).copied().collect();
+            let marker = RunHeader {
+                certainty: Certainty::Inferred,
+                attribution: None,
+                operation: Operation::Merge {
+                    source_branch: header.branch.clone(),
+                },
+                ..header.clone()
+            };
+            self.push_run(marker.into(), Some(self.get_stored_cause(stage[0])));
+        }
     }
 }

@@ -18,8 +18,8 @@ pub struct Delta {
     ancestors: BTreeSet<DeltaId>,
     depth: u64,
     offset: usize,
-    delete_count: usize,
-    text: Vec<char>,
+    pub delete_count: usize,
+    pub text: Vec<char>,
     /// The offset of `text` in the text of the run.
     text_offset: u32,
 }
@@ -29,6 +29,7 @@ pub struct Model {
     pub deltas: BTreeMap<DeltaId, Delta>,
     pub blobs: HashMap<BlobId, Bytes>,
     redacted_blobs: BTreeSet<BlobId>,
+    redacted_blob_ranges: Vec<cdg_delta::BlobRange>,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +46,7 @@ pub struct Character {
 
 pub struct File {
     pub id: FileId,
+    is_removed: bool,
     pub claimed_path: String,
     pub path_write: DeltaId,
     pub mode: FileMode,
@@ -99,12 +101,26 @@ impl Model {
             );
             (parents, id) = (id.into(), id.advance_by(1));
         }
-        if let Operation::Redact { ranges, blobs } = &run.header.operation {
+        if let Operation::Redact {
+            ranges,
+            blobs,
+            blob_ranges,
+        } = &run.header.operation
+        {
             self.redacted_blobs.extend(blobs);
+            self.redacted_blob_ranges.extend(blob_ranges);
+            let ranges = Vec::from_iter(ranges.iter().map(|range| {
+                let target = &self.deltas[&range.delta];
+                cdg_delta::TextRange {
+                    delta: target.header.id,
+                    offset: target.text_offset + range.offset,
+                    ..*range
+                }
+            }));
             for delta in self.deltas.values_mut() {
                 for (character, offset) in delta.text.iter_mut().zip(delta.text_offset..) {
                     if ranges.iter().any(|range| {
-                        range.run == delta.header.id
+                        range.delta == delta.header.id
                             && (range.offset..range.offset + range.length).contains(&offset)
                     }) {
                         *character = '*';
@@ -245,6 +261,34 @@ impl FugueTree {
 }
 
 impl File {
+    /// Returns the current bounds of a range at the parents of `delta`.
+    pub fn map_range(&self, delta: &Delta, offset: u32, length: u32) -> (u64, u64) {
+        let old_text: Vec<_> = self
+            .characters
+            .iter()
+            .filter(|character| character.is_visible_before(delta))
+            .collect();
+        let get_start = |anchor: &Character| {
+            let before = self
+                .characters
+                .iter()
+                .take_while(|other| (other.origin, other.index) != (anchor.origin, anchor.index));
+            before
+                .filter(|character| character.deleters.is_empty())
+                .count() as u64
+        };
+        let get_end =
+            |anchor: &Character| get_start(anchor) + u64::from(anchor.deleters.is_empty());
+        match old_text
+            .get(..(offset + length) as usize)
+            .and_then(<[_]>::last)
+        {
+            None => (0, 0),
+            Some(last) if length == 0 => (get_end(last), get_end(last)),
+            Some(last) => (get_start(old_text[offset as usize]), get_end(last)),
+        }
+    }
+
     pub fn list_visible(&self) -> impl Iterator<Item = &Character> {
         self.characters
             .iter()
@@ -286,7 +330,10 @@ pub fn is_removal(operation: &Operation) -> bool {
 pub fn is_change(operation: &Operation) -> bool {
     !matches!(
         operation,
-        Operation::RemoveFile { .. } | Operation::Comment { .. } | Operation::Resolve { .. }
+        Operation::RemoveFile { .. }
+            | Operation::Comment { .. }
+            | Operation::Resolve { .. }
+            | Operation::MarkConflict { .. }
     )
 }
 
@@ -331,16 +378,15 @@ impl Version<'_> {
             .collect()
     }
 
-    fn build_file(&self, id: FileId, imported: Option<(DeltaId, ManifestEntry)>) -> Option<File> {
+    fn build_file(&self, id: FileId, imported: Option<(DeltaId, ManifestEntry)>) -> File {
         let removals = self.list_file_deltas(id, is_removal);
         let is_covered = |&change: &DeltaId| {
             removals
                 .iter()
                 .any(|&removal| self.model.is_ancestor(change, removal))
         };
-        if !removals.is_empty() && self.list_file_deltas(id, is_change).iter().all(is_covered) {
-            return None;
-        }
+        let is_removed =
+            !removals.is_empty() && self.list_file_deltas(id, is_change).iter().all(is_covered);
         let mut path = self.list_writes(id, get_written_path).pop();
         let mut mode = self.list_writes(id, get_written_mode).pop();
         let mut blob = self.list_writes(id, get_written_blob).pop();
@@ -357,6 +403,14 @@ impl Version<'_> {
                 if self.model.redacted_blobs.contains(&entry.blob) {
                     text.fill('*');
                 }
+                for range in self
+                    .model
+                    .redacted_blob_ranges
+                    .iter()
+                    .filter(|range| range.blob == entry.blob)
+                {
+                    text[range.offset as usize..][..range.length as usize].fill('*');
+                }
                 tree.insert_text(0, RIGHT, None, &text);
             }
         }
@@ -364,8 +418,9 @@ impl Version<'_> {
             tree.apply_splice(&self.model.deltas[&splice]);
         }
         let (path_write, path) = path.unwrap();
-        Some(File {
+        File {
             id,
+            is_removed,
             claimed_path: path.to_string(),
             path_write,
             mode: mode.unwrap().1,
@@ -375,11 +430,11 @@ impl Version<'_> {
                 .iter()
                 .map(|&node| tree.0[node].clone())
                 .collect(),
-        })
+        }
     }
 
-    /// Returns the visible files by path.
-    pub fn list_files(&self) -> BTreeMap<String, File> {
+    /// Lists the files, removed ones included.
+    fn list_all_files(&self) -> Vec<File> {
         let mut origins = BTreeMap::new();
         for id in BTreeSet::from_iter(self.deltas.iter().map(|delta| delta.id)) {
             match &self.model.deltas[&id].header.operation {
@@ -397,10 +452,16 @@ impl Version<'_> {
                 _ => {}
             }
         }
-        let files: Vec<_> = origins
+        origins
             .into_iter()
-            .filter_map(|(id, imported)| self.build_file(id, imported))
-            .collect();
+            .map(|(id, imported)| self.build_file(id, imported))
+            .collect()
+    }
+
+    /// Returns the visible files by path.
+    pub fn list_files(&self) -> BTreeMap<String, File> {
+        let mut files = self.list_all_files();
+        files.retain(|file| !file.is_removed);
         let claims: Vec<_> = files.iter().map(|file| file.claimed_path.clone()).collect();
         let is_directory = |path: &str| {
             claims
@@ -427,36 +488,24 @@ impl Version<'_> {
         }
     }
 
-    fn resolve_alias(&self, message: DeltaId) -> DeltaId {
-        let external_id = self.get_external_id(message);
-        let ids = self.deltas.iter().map(|delta| delta.id);
-        ids.filter(|&id| external_id.is_some() && self.get_external_id(id) == external_id)
-            .min()
-            .unwrap_or(message)
-    }
-
     /// Returns the message that caused `id`.
     pub fn get_cause(&self, id: DeltaId) -> DeltaId {
         let cause = self.model.deltas[&id].header.cause;
         match self.model.deltas[&cause].header.operation {
-            Operation::Message { .. } => self.resolve_alias(cause),
-            Operation::Redact { .. } => cause,
+            Operation::Message { .. } | Operation::Redact { .. } => cause,
+            Operation::Git(_) if cause == id => cause,
             _ => self.get_cause(cause),
         }
     }
 
     pub fn list_messages(&self) -> Vec<Message> {
         let mut messages = Vec::new();
-        for delta in self
-            .deltas
-            .iter()
-            .filter(|delta| self.resolve_alias(delta.id) == delta.id)
-        {
+        for delta in &self.deltas {
             let Operation::Message { role, .. } = delta.header.operation else {
                 continue;
             };
             let chunks = self.deltas.iter().filter(|chunk| {
-                matches!(chunk.header.operation, Operation::ExtendMessage { message } if self.resolve_alias(message) == delta.id)
+                matches!(chunk.header.operation, Operation::ExtendMessage { message, .. } if message == delta.id)
             });
             messages.push(Message {
                 message: delta.id,
@@ -471,11 +520,24 @@ impl Version<'_> {
                 time: delta.header.time_ms,
             });
         }
+        let is_hidden = |message: &Message| {
+            let external_id = self.get_external_id(message.message);
+            messages.iter().any(|other| {
+                external_id.is_some()
+                    && self.get_external_id(other.message) == external_id
+                    && other.text.starts_with(&message.text)
+                    && (other.text != message.text || other.message < message.message)
+            })
+        };
         messages
+            .iter()
+            .filter(|message| !is_hidden(message))
+            .cloned()
+            .collect()
     }
 
     pub fn list_comments(&self, files: &BTreeMap<String, File>) -> Vec<Comment> {
-        let mut comments = Vec::new();
+        let (mut comments, all_files) = (Vec::new(), self.list_all_files());
         for delta in &self.deltas {
             let Operation::Comment {
                 file: id,
@@ -485,36 +547,46 @@ impl Version<'_> {
             else {
                 continue;
             };
-            let Some((path, file)) = files
-                .iter()
-                .find(|(_, file)| file.id == id && file.blob.is_none())
-            else {
+            let Some(file) = all_files.iter().find(|file| file.id == id) else {
                 continue;
             };
-            let old_text: Vec<_> = file
+            let path = files
+                .iter()
+                .find(|(_, file)| file.id == id)
+                .map_or(&file.claimed_path, |(path, _)| path);
+            let is_hidden = file.is_removed || file.blob.is_some();
+            let (start, end) = if is_hidden {
+                (0, 0)
+            } else {
+                file.map_range(delta, offset, length)
+            };
+            let covered = file.list_visible().take(end as usize).skip(start as usize);
+            let (kept, new): (Vec<_>, Vec<_>) =
+                covered.partition(|character| character.is_inserted_before(delta));
+            let [kept_count, new_count] = [&kept, &new].map(|part| {
+                part.iter()
+                    .filter(|character| character.value.is_alphanumeric())
+                    .count()
+            });
+            let is_deleted = is_hidden
+                || (length > 0 && kept.is_empty())
+                || (kept.len() < length as usize
+                    && new_count > kept_count
+                    && 4 * kept_count < length as usize);
+            let old_text = file
                 .characters
                 .iter()
                 .filter(|character| character.is_visible_before(delta))
-                .collect();
-            let get_start = |anchor: &Character| {
-                let before = file.characters.iter().take_while(|other| {
-                    (other.origin, other.index) != (anchor.origin, anchor.index)
-                });
-                before
-                    .filter(|character| character.deleters.is_empty())
-                    .count() as u64
-            };
-            let get_end =
-                |anchor: &Character| get_start(anchor) + u64::from(anchor.deleters.is_empty());
-            let (start, end) = match old_text
-                .get(..(offset + length) as usize)
-                .and_then(<[_]>::last)
-            {
-                None => (0, 0),
-                Some(last) if length == 0 => (get_end(last), get_end(last)),
-                Some(last) => (get_start(old_text[offset as usize]), get_end(last)),
-            };
+                .map(|character| character.value);
+            let deleted_text = is_deleted.then(|| {
+                old_text
+                    .skip(offset as usize)
+                    .take(length as usize)
+                    .collect()
+            });
+            let end = if is_deleted { start } else { end };
             comments.push(Comment {
+                deleted_text,
                 comment: delta.id,
                 path: path.as_str().into(),
                 offset: start,

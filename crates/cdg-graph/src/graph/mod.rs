@@ -9,21 +9,22 @@ mod append;
 mod bounds;
 
 use std::cmp::Reverse;
-use std::hash::BuildHasher;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::append::LastMerge;
 use self::bounds::ActorBounds;
 use crate::clock::{Clock, Prefix};
-use crate::labels::{Label, LabelArena};
+use crate::labels::{ActorSet, Label, LabelArena};
 use crate::replay_order::GroupGraph;
 use crate::{ActorId, DeltaId, Frontier};
 
 const MAX_JOINED_CLOCK_COUNT: usize = 256;
 /// Up to this many groups of segments replay in arrival order, which needs no traversal.
 const MAX_UNORDERED_GROUP_COUNT: usize = 16;
+/// Scanning this many groups takes about as long as one change to a distant version.
+const MAX_SCANNED_GROUPS_PER_ITEM: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {
@@ -33,14 +34,6 @@ pub enum GraphError {
     OutOfOrder { id: DeltaId, expected: u32 },
     #[error("run {id} has the invalid delta count {count}")]
     InvalidCount { id: DeltaId, count: u32 },
-}
-
-/// The position of a delta's segment in this replica's order of arrival. Every ancestor outside the
-/// segment has a rank of at most `latest_parent_rank`.
-#[derive(Clone, Copy)]
-pub struct Arrival {
-    pub rank: u32,
-    pub latest_parent_rank: Option<u32>,
 }
 
 /// What the index knows about one delta.
@@ -183,6 +176,11 @@ impl Graph {
             .map_or(0, |&number| self.chains[number as usize].length)
     }
 
+    /// Returns the position of `actor` in the order of arrival.
+    pub fn get_actor_number(&self, actor: ActorId) -> Option<u32> {
+        self.actor_numbers.get(&actor).copied()
+    }
+
     /// Lists each actor with its number of deltas, in order of arrival.
     pub fn list_actors(
         &self,
@@ -290,97 +288,62 @@ impl Graph {
         Some(segment.get_clock(number, id.sequence))
     }
 
-    /// Returns a key that is close for deltas whose actors last merged similar versions.
-    pub fn get_fork_key(&self, id: DeltaId) -> Option<impl Ord + use<>> {
-        let (_, segment) = self.find_segment(id)?;
-        Some((segment.start_depth, segment.latest_parent_group))
-    }
-
-    pub fn get_arrival(&self, id: DeltaId) -> Option<Arrival> {
-        let (_, segment) = self.find_segment(id)?;
-        Some(Arrival {
-            rank: segment.group,
-            latest_parent_rank: (segment.start_depth > 0).then_some(segment.latest_parent_group),
-        })
-    }
-
-    /// Reorders `ids`, in which ancestors come first, so that branches also stay together. Returns
-    /// the index in `ids` and the parent clock of each. Unknown IDs are omitted.
-    pub fn sort_for_replay(
-        &self,
-        ids: impl Iterator<Item = DeltaId>,
-    ) -> impl Iterator<Item = (usize, Clock)> {
-        struct Entry {
-            rank: u32,
-            index: u32,
-            actor: u32,
-            sequence: u32,
-            segment: u32,
-        }
-        // IDs mostly ascend within an actor, so each search starts where the actor's last one ended.
-        let mut hints = [(usize::MAX, 0); 64];
-        let mut entries = Vec::with_capacity(ids.size_hint().0);
-        for (index, id) in ids.enumerate() {
-            let (actor, segment) = &mut hints[FxBuildHasher.hash_one(id.actor) as usize % 64];
-            if self
-                .chains
-                .get(*actor)
-                .is_none_or(|chain| chain.actor != id.actor)
-            {
-                let Some(&number) = self.actor_numbers.get(&id.actor) else {
-                    continue;
-                };
-                *actor = number as usize;
-            }
-            let chain = &self.chains[*actor];
-            if id.sequence < chain.length {
-                *segment = chain.find_segment_from(*segment, id.sequence);
-                entries.push(Entry {
-                    rank: chain.segments[*segment].group,
-                    index: index as u32,
-                    actor: *actor as u32,
-                    sequence: id.sequence,
-                    segment: *segment as u32,
-                });
-            }
-        }
-        if entries
-            .chunk_by(|left, right| left.rank == right.rank)
-            .nth(MAX_UNORDERED_GROUP_COUNT)
-            .is_some()
-        {
-            let (first, last) = entries.iter().fold((u32::MAX, 0), |(first, last), entry| {
-                (entry.rank.min(first), entry.rank.max(last))
-            });
-            let order = self.groups.get_order(first, last);
-            entries
-                .iter_mut()
-                .for_each(|entry| entry.rank = order.get_rank(entry.rank));
-        }
-        entries.sort_by_key(|entry| entry.rank);
-        entries.into_iter().map(|entry| {
-            let segment = &self.chains[entry.actor as usize].segments[entry.segment as usize];
-            (
-                entry.index as usize,
-                segment.get_clock(entry.actor, entry.sequence),
-            )
-        })
-    }
-
-    /// Returns, for each of the non-empty `clock`'s pair of actors, the first ID that it lacks.
-    pub fn get_pair_ends(&self, clock: Clock) -> [DeltaId; 2] {
-        [clock.own.actor, clock.peer.actor].map(|actor| {
-            DeltaId::new(
-                self.chains[actor as usize].actor,
-                clock.get_count(&self.labels, actor),
-            )
-        })
-    }
-
-    /// Returns whether `clock` includes the delta whose parent clock is `parent_clock`.
+    /// As [`Self::get_parent_clock`]. It takes constant time for ascending deltas of one actor, if the
+    /// caller keeps `hint` between them.
     #[inline]
-    pub fn includes_successor(&self, clock: Clock, parent_clock: Clock) -> bool {
-        parent_clock.own.count < clock.get_count(&self.labels, parent_clock.own.actor)
+    pub fn get_parent_clock_near(&self, id: DeltaId, hint: &mut u32) -> Option<Clock> {
+        let number = *self.actor_numbers.get(&id.actor)?;
+        let chain =
+            Some(&self.chains[number as usize]).filter(|chain| id.sequence < chain.length)?;
+        *hint = chain.find_segment_from(*hint as usize, id.sequence) as u32;
+        Some(chain.segments[*hint as usize].get_clock(number, id.sequence))
+    }
+
+    /// Reorders `items`, in which ancestors come first, so that neighbors have similar parents: branches
+    /// stay together, and follow each other in the order of their latest ancestors outside `items`.
+    /// `get_clock` returns the result of [`Self::get_parent_clock`] for an item's first delta.
+    pub fn sort_for_replay<T: Copy>(&self, items: &mut [T], get_clock: impl Fn(&T) -> Clock) {
+        if items.len() <= 2 {
+            return;
+        }
+        // Sequence numbers ascend within an actor, so each search starts where the actor's last one ended.
+        let mut hints = [0; 64];
+        let mut entries = Vec::from_iter(items.iter().map(|item| {
+            let Prefix { actor, count } = get_clock(item).own;
+            let (chain, segment) = (
+                &self.chains[actor as usize],
+                &mut hints[actor as usize % 64],
+            );
+            *segment = chain.find_segment_from(*segment, count);
+            (u64::from(chain.segments[*segment].group), *item)
+        }));
+        let group_count = entries.chunk_by(|left, right| left.0 == right.0).count();
+        if group_count > MAX_UNORDERED_GROUP_COUNT {
+            let groups = entries.iter().map(|&(group, _)| group as u32);
+            let (first, last) = (
+                groups.clone().fold(u32::MAX, u32::min),
+                groups.fold(0, u32::max),
+            );
+            let order = self.groups.get_order(first, last);
+            let is_sparse = (last - first) as usize > group_count * MAX_SCANNED_GROUPS_PER_ITEM;
+            let bases = if is_sparse {
+                Vec::new()
+            } else {
+                self.groups.list_latest_ancestors(first, last)
+            };
+            for (key, _) in &mut entries {
+                let base = bases
+                    .get(*key as usize - first as usize)
+                    .copied()
+                    .unwrap_or(0);
+                *key = u64::from(base) << 32 | u64::from(order.get_rank(*key as u32));
+            }
+        }
+        entries.sort_by_key(|&(key, _)| key);
+        items
+            .iter_mut()
+            .zip(entries)
+            .for_each(|(item, entry)| *item = entry.1);
     }
 
     #[inline]
@@ -399,9 +362,35 @@ impl Graph {
     /// Calls `visit(actor, from_count, to_count)` once for each actor whose included counts differ.
     #[inline]
     pub fn diff_clocks(&self, from: Clock, to: Clock, mut visit: impl FnMut(ActorId, u32, u32)) {
-        from.diff(&self.labels, to, |actor, from_count, to_count| {
+        from.diff(&self.labels, to, None, |actor, from_count, to_count| {
             visit(self.chains[actor as usize].actor, from_count, to_count)
         });
+    }
+
+    /// As [`Self::diff_clocks`], but may omit the actors that are not in `actors`.
+    #[inline]
+    pub fn diff_clocks_within(
+        &self,
+        from: Clock,
+        to: Clock,
+        actors: &ActorSet,
+        mut visit: impl FnMut(ActorId, u32, u32),
+    ) {
+        from.diff(
+            &self.labels,
+            to,
+            Some(actors),
+            |actor, from_count, to_count| {
+                visit(self.chains[actor as usize].actor, from_count, to_count)
+            },
+        );
+    }
+
+    /// Adds `actor` to `actors`, and returns whether the graph knows it. Otherwise nothing changes.
+    pub fn add_to_set(&self, actors: &mut ActorSet, actor: ActorId) -> bool {
+        self.get_actor_number(actor)
+            .map(|number| actors.insert(number))
+            .is_some()
     }
 
     /// Drops each of `ids` that is an ancestor of another one. Unknown IDs are kept.

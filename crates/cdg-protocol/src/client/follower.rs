@@ -2,17 +2,17 @@
 
 use super::SyncError;
 use super::inbox::Inbox;
-use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
-use crate::ThreadName;
-use crate::wire::ClientFrame;
+use super::socket::{Socket, Transport};
+use crate::wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Stream};
 
-/// A follower that answers pings but sends no entries for this long is not receiving the log.
-const STALL_TIMEOUT_MS: u64 = 2 * RESPONSE_TIMEOUT_MS;
+/// A follower that answers pings but sends no entries for this many response timeouts is not
+/// receiving the log.
+const STALL_TIMEOUT_FACTOR: u64 = 2;
 
 struct Fetch {
-    end_offset: u64,
-    /// The received offset and the buffered bytes at the last check.
-    progress: (u64, usize),
+    delegation: Delegation,
+    /// The received position and the buffered bytes at the last check.
+    progress: (DownloadPosition, usize),
     /// Unset in a turn with progress, because the store may take long in that turn.
     deadline_ms: Option<u64>,
 }
@@ -25,7 +25,7 @@ pub struct FollowerConnection {
 impl FollowerConnection {
     pub fn connect(transport: &mut Transport, address: String) -> Self {
         Self {
-            socket: Socket::connect(transport, address, RESPONSE_TIMEOUT_MS),
+            socket: Socket::connect(transport, address),
             fetch: None,
         }
     }
@@ -34,38 +34,44 @@ impl FollowerConnection {
         self.fetch.is_some()
     }
 
-    pub fn start_fetch(&mut self, thread: &ThreadName, inbox: &Inbox, end_offset: u64) {
-        let start = inbox.get_received_cursor();
-        self.socket.send_frame(&ClientFrame::Fetch {
-            thread: thread.clone(),
-            start,
-            end_offset,
-        });
+    pub fn start_fetch(&mut self, request: FetchRequest) {
         self.fetch = Some(Fetch {
-            end_offset,
-            progress: (start.offset, usize::MAX),
+            delegation: request.delegation,
+            progress: (request.position, usize::MAX),
             deadline_ms: None,
         });
+        self.socket.send_frame(&ClientFrame::Fetch(request.into()));
     }
 
-    pub fn receive_entries(&mut self, now_ms: u64, inbox: &mut Inbox) -> Result<(), SyncError> {
-        self.socket.check_keepalive(now_ms)?;
+    pub fn receive_entries(
+        &mut self,
+        transport: &mut Transport,
+        inbox: &mut Inbox,
+    ) -> Result<(), SyncError> {
+        let now_ms = transport.now_ms;
+        self.socket.check_keepalive(transport);
+        self.socket.get_silence_error().map_or(Ok(()), Err)?;
         while !inbox.is_full()
             && let Some(frame) = self.socket.receive_frame()?
         {
-            inbox.add_entry(frame)?;
+            inbox.add_frame(frame)?;
         }
-        let progress = (
-            inbox.get_received_cursor().offset,
-            self.socket.get_buffered_bytes(),
-        );
-        self.fetch.take_if(|fetch| progress.0 >= fetch.end_offset);
+        let position = inbox.get_position();
+        let progress = (position, self.socket.get_buffered_bytes());
+        self.fetch.take_if(|fetch| match fetch.delegation.stream {
+            Stream::Transcripts => position.transcript_offset >= fetch.delegation.end_offset,
+            _ => position.entry_offset >= fetch.delegation.end_offset,
+        });
         let Some(fetch) = &mut self.fetch else {
             return Ok(());
         };
-        if progress != fetch.progress {
+        if progress != fetch.progress || inbox.is_full() {
             (fetch.progress, fetch.deadline_ms) = (progress, None);
-        } else if now_ms >= *fetch.deadline_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS) {
+        } else if now_ms
+            >= *fetch
+                .deadline_ms
+                .get_or_insert(now_ms + STALL_TIMEOUT_FACTOR * self.socket.get_timeout_ms())
+        {
             return Err(SyncError::Unavailable(format!(
                 "follower {} is behind",
                 self.socket.address

@@ -1,28 +1,50 @@
 //! Pending one-shot syncs. Each finishes when the deltas saved before it are acknowledged, and the
-//! log is stored up to a barrier that was sent after it.
+//! log is stored up to a barrier that was sent after it. A fetch of transcripts is a request too.
 
+use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
+use super::session::Session;
 use super::socket::{Socket, Transport};
-use super::{ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncState, SyncStatus};
+use super::{
+    ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
+};
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
 
+pub enum Goal {
+    Sync(Until),
+    /// The transcripts of these stored deltas.
+    Transcripts(Vec<DeltaId>),
+}
+
 struct SyncRequest {
     id: u64,
+    goal: Goal,
     start_ms: u64,
-    deadline_ms: u64,
+    timeout: SyncTimeout,
     start_status: SyncStatus,
     /// The deltas that must still be acknowledged. `None` until they are first listed.
     unacknowledged: Option<Vec<DeltaRange>>,
+    /// Whether another session has uploaded some of them, so that only the log names their uploader.
+    lacks_uploaders: bool,
     is_barrier_sent: bool,
     barrier_offset: Option<u64>,
     connected_ms: Option<u64>,
     negotiated_ms: Option<u64>,
     acknowledged_ms: Option<u64>,
+    ready_ms: Option<u64>,
 }
 
 impl SyncRequest {
+    fn get_deadline_ms(&self, transport: &Transport) -> u64 {
+        let (start_ms, duration) = match self.timeout {
+            SyncTimeout::Deadline(duration) => (self.start_ms, duration),
+            SyncTimeout::Silence(duration) => (self.start_ms.max(transport.progress_ms), duration),
+        };
+        start_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
+    }
+
     fn create_report(&self, now_ms: u64, status: &SyncStatus) -> SyncReport {
         let get_elapsed_ms =
             |time_ms: Option<u64>| time_ms.unwrap_or(now_ms).saturating_sub(self.start_ms);
@@ -34,7 +56,10 @@ impl SyncRequest {
             connected_ms: get_elapsed_ms(self.connected_ms),
             negotiated_ms: get_elapsed_ms(self.negotiated_ms.or(self.connected_ms)),
             acknowledged_ms: get_elapsed_ms(self.acknowledged_ms),
+            ready_ms: get_elapsed_ms(self.ready_ms),
             completed_ms: get_elapsed_ms(None),
+            timeline: status.timeline,
+            is_new_timeline: status.new_timeline_count > self.start_status.new_timeline_count,
         }
     }
 }
@@ -50,23 +75,65 @@ impl SyncRequests {
         self.pending.is_empty()
     }
 
-    pub fn get_deadline_ms(&self) -> Option<u64> {
-        self.pending.iter().map(|request| request.deadline_ms).min()
+    pub fn get_total_count(&self) -> u64 {
+        self.last_id
     }
 
-    pub fn add_request(&mut self, now_ms: u64, timeout_ms: u64, start_status: SyncStatus) -> u64 {
+    pub fn get_deadline_ms(&self, transport: &Transport) -> Option<u64> {
+        self.pending
+            .iter()
+            .map(|request| request.get_deadline_ms(transport))
+            .min()
+    }
+
+    /// Returns whether a sync is waiting only for files.
+    pub fn has_files_goal(&self) -> bool {
+        self.pending
+            .iter()
+            .any(|request| matches!(request.goal, Goal::Sync(Until::Files)))
+    }
+
+    /// Returns whether a sync has received the log and its transcript stream up to its barrier.
+    pub fn has_passed_barrier(&self, transcript_offset: u64) -> bool {
+        self.pending.iter().any(|request| {
+            matches!(request.goal, Goal::Sync(Until::Complete))
+                && request
+                    .barrier_offset
+                    .is_some_and(|offset| offset <= transcript_offset)
+        })
+    }
+
+    /// Lists the deltas whose transcripts are requested.
+    pub fn list_requested_deltas(&self) -> Vec<DeltaId> {
+        let lists = self.pending.iter().map(|request| match &request.goal {
+            Goal::Transcripts(deltas) => &deltas[..],
+            Goal::Sync(_) => &[],
+        });
+        lists.flatten().copied().collect()
+    }
+
+    pub fn add_request(
+        &mut self,
+        now_ms: u64,
+        timeout: SyncTimeout,
+        goal: Goal,
+        start_status: SyncStatus,
+    ) -> u64 {
         self.last_id += 1;
         self.pending.push(SyncRequest {
             id: self.last_id,
+            goal,
             start_ms: now_ms,
-            deadline_ms: now_ms.saturating_add(timeout_ms),
+            timeout,
             start_status,
             unacknowledged: None,
+            lacks_uploaders: false,
             is_barrier_sent: false,
             barrier_offset: None,
             connected_ms: None,
             negotiated_ms: None,
             acknowledged_ms: None,
+            ready_ms: None,
         });
         self.last_id
     }
@@ -84,11 +151,7 @@ impl SyncRequests {
 
     /// Sends one barrier for all requests that lack one.
     pub fn send_barrier(&mut self, socket: &mut Socket) {
-        if self
-            .pending
-            .last()
-            .is_some_and(|request| !request.is_barrier_sent)
-        {
+        if self.pending.iter().any(|request| !request.is_barrier_sent) {
             socket.send_frame(&ClientFrame::Barrier { id: self.last_id });
             self.pending
                 .iter_mut()
@@ -108,17 +171,19 @@ impl SyncRequests {
             .for_each(|request| request.negotiated_ms = Some(now_ms));
     }
 
-    /// Finishes the requests that are complete. `stored` is the state of an open session.
+    /// Finishes the requests that are complete; others may need a new barrier. `session` must be open.
     pub fn finish_completed(
         &mut self,
         transport: &mut Transport,
         store: &mut dyn ReplicaStore,
-        stored: &SyncState,
+        session: &Session,
         status: &SyncStatus,
     ) -> Result<(), StoreError> {
         // The store is the authority, because another process may upload these deltas.
         let ranges = store.list_unacknowledged()?;
-        if !store.get_sync_state()?.merge(stored) {
+        let (stored, uploader) = (&session.inbox.stored, &session.uploader);
+        let mut state = store.get_sync_state()?;
+        if !state.merge(stored) {
             return Err(StoreError::Stale);
         }
         let starts: FxHashMap<_, _> = ranges
@@ -126,29 +191,62 @@ impl SyncRequests {
             .map(|range| (range.actor, range.start))
             .collect();
         let now_ms = transport.now_ms;
-        self.pending.retain_mut(|request| {
-            request.connected_ms.get_or_insert(now_ms);
+        for request in &mut self.pending {
             let unacknowledged = request.unacknowledged.get_or_insert_with(|| ranges.clone());
-            unacknowledged.retain(|range| {
+            let is_acknowledged = |range: &mut DeltaRange| {
                 starts
                     .get(&range.actor)
-                    .is_some_and(|&start| start < range.end)
-            });
+                    .is_none_or(|&start| start >= range.end)
+            };
+            for range in unacknowledged.extract_if(.., is_acknowledged) {
+                let spans = store.list_uploaders(range)?.into_iter();
+                let known_count: u64 = spans.map(|(span, _)| span.get_delta_count()).sum();
+                request.lacks_uploaders |= known_count < range.get_delta_count();
+            }
+            let is_early = |offset: &mut u64| *offset < state.acknowledged.offset;
+            if request.lacks_uploaders
+                && unacknowledged.is_empty()
+                && request.barrier_offset.take_if(is_early).is_some()
+            {
+                (request.lacks_uploaders, request.is_barrier_sent) = (false, false);
+            }
+        }
+        self.pending.retain_mut(|request| {
+            request.connected_ms.get_or_insert(now_ms);
+            let unacknowledged = request.unacknowledged.as_deref().unwrap_or_default();
             request.acknowledged_ms = unacknowledged
                 .is_empty()
                 .then(|| request.acknowledged_ms.unwrap_or(now_ms));
-            let is_complete = unacknowledged.is_empty()
-                && request
-                    .barrier_offset
-                    .is_some_and(|offset| offset <= stored.downloaded.offset);
-            if is_complete {
-                let result = Ok(request.create_report(now_ms, status));
-                transport.outputs.push_back(ClientOutput::SyncFinished {
-                    request: request.id,
-                    result,
-                });
+            let barrier_offset = request.barrier_offset.unwrap_or(u64::MAX);
+            let is_uploaded =
+                unacknowledged.is_empty() || (uploader.is_read_only() && uploader.is_idle());
+            let is_ready = is_uploaded
+                && barrier_offset <= stored.downloaded.offset
+                && session.is_reconciled();
+            if is_ready {
+                request.ready_ms.get_or_insert(now_ms);
             }
-            !is_complete
+            let has_transcripts =
+                barrier_offset <= stored.transcript_offset && session.transcripts.is_settled();
+            let result = match &request.goal {
+                Goal::Transcripts(deltas) => session.transcripts.get_result(deltas),
+                Goal::Sync(until) if is_ready && (*until == Until::Files || has_transcripts) => {
+                    Some(
+                        uploader
+                            .get_write_refusal()
+                            .filter(|_| !unacknowledged.is_empty())
+                            .map_or(Ok(()), Err),
+                    )
+                }
+                Goal::Sync(_) => None,
+            };
+            let output = result.map(|result| ClientOutput::SyncFinished {
+                request: request.id,
+                result: result.map(|()| request.create_report(now_ms, status)),
+            });
+            output
+                .map(|output| transport.outputs.push_back(output))
+                .is_none()
         });
         Ok(())
     }
@@ -163,17 +261,23 @@ impl SyncRequests {
     }
 
     pub fn fail_expired(&mut self, transport: &mut Transport, last_error: Option<&SyncError>) {
-        for request in self
-            .pending
-            .extract_if(.., |request| request.deadline_ms <= transport.now_ms)
-        {
+        let expired = self.pending.extract_if(.., |request| {
+            request.get_deadline_ms(transport) <= transport.now_ms
+        });
+        for request in Vec::from_iter(expired) {
             let cause = last_error
                 .map(|error| format!(": {error}"))
                 .unwrap_or_default();
-            let message = format!(
-                "sync did not finish within {} ms{cause}",
-                request.deadline_ms - request.start_ms
-            );
+            let message = match request.timeout {
+                SyncTimeout::Deadline(duration) => format!(
+                    "sync did not finish within {} ms{cause}",
+                    duration.as_millis()
+                ),
+                SyncTimeout::Silence(duration) => format!(
+                    "sync made no progress for {} ms{cause}",
+                    duration.as_millis()
+                ),
+            };
             transport.outputs.push_back(ClientOutput::SyncFinished {
                 request: request.id,
                 result: Err(SyncError::Unavailable(message)),

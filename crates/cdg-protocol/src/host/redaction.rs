@@ -1,102 +1,269 @@
-//! Applies redactions to the log, whether they arrive after their targets or before them.
+//! Redaction is a record, then a background rewrite.
+//!
+//! The commit of a redaction changes no other entry. Its ranges are *pending* from then on: every
+//! read applies them, and a rewrite applies them to the stored entries in bounded steps. A range
+//! whose delta is not in the log yet stays pending until that delta arrives.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use cdg_delta::Run;
-use cdg_delta::limits::{MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, check_limit};
-use cdg_graph::DeltaId;
+use bytes::Bytes;
+use cdg_delta::limits::TARGET_CHUNK_BYTES;
+use cdg_delta::{Run, TextRange};
+use cdg_graph::{ActorId, DeltaId};
+use imbl::{OrdMap, OrdSet};
 
-use super::log::Entry;
-use super::thread::Thread;
-use crate::Refusal;
-use crate::store::{ReadError, ShardReader};
+use super::Host;
+use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
+use super::index::{Locator, LogIndex};
+use super::jobs::JobClass;
+use super::joining::is_joinable;
+use super::keys::ThreadKey;
+use super::log_reader::LogReader;
+use super::migration::write_format_1_erasure;
+use super::rewrite::LogWriter;
+use super::thread_table::ThreadId;
+use crate::store::{ReadError, WriteBatch};
+use crate::{DeltaRange, ThreadName};
 
-/// The redactions that name each run.
-type Targets<'a> = BTreeMap<DeltaId, Vec<&'a Run>>;
+/// The most deltas that one step looks for.
+const MAX_STEP_TARGET_COUNT: usize = 256;
 
-impl Thread {
-    /// Applies to `new_entry` its own `redactions` and the earlier ones that name it. Returns the
-    /// new versions of the earlier entries that `redactions` name.
-    pub fn redact_entries(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        new_entry: &mut Entry,
-        redactions: &[Run],
-    ) -> Result<Vec<Entry>, Refusal> {
-        let early_redactions = self.read_early_redactions(reader, new_entry)?;
-        redact_entry(
-            new_entry,
-            &mut list_targets(early_redactions.iter().chain(redactions)),
-        )?;
-        let mut targets = list_targets(redactions);
-        targets.retain(|id, _| id.sequence < self.index.get_length(id.actor));
-        let mut rewritten = Vec::new();
-        while let Some((&id, _)) = targets.first_key_value() {
-            let entry = self.find_entry(reader, id)?;
-            let mut entry = self.log.find_enclosing_entry(reader, entry)?;
-            redact_entry(&mut entry, &mut targets)?;
-            rewritten.push(entry);
-        }
-        Ok(rewritten)
-    }
-
-    fn read_early_redactions(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        new_entry: &Entry,
-    ) -> Result<Vec<Run>, ReadError> {
-        let actors = new_entry.ranges.iter().map(|range| range.actor);
-        let mut ids: BTreeSet<_> = actors
-            .flat_map(|actor| self.index.list_early_redactions(actor))
-            .collect();
-        let mut runs = Vec::new();
-        while let Some(id) = ids.pop_first() {
-            let mut headers = self.find_entry(reader, id)?.chunk.decode_headers()?;
-            headers.retain(|header| header.id == id || ids.remove(&header.id));
-            runs.extend(headers.into_iter().map(Run::from));
-        }
-        Ok(runs)
-    }
+/// The redactions of a log. Clones share their memory.
+#[derive(Clone, Default)]
+pub(super) struct Redactions {
+    /// The start offset of each entry of redactions, in ascending order.
+    offsets: Arc<Vec<u64>>,
+    /// Each with the offset of its entry.
+    pending_ranges: OrdSet<(TextRange, u64)>,
+    /// The number of pending ranges of each entry that has some.
+    pending_counts: OrdMap<u64, usize>,
 }
 
-fn list_targets<'a>(redactions: impl IntoIterator<Item = &'a Run>) -> Targets<'a> {
-    let mut targets = Targets::new();
-    for run in redactions {
-        for range in run.header.operation.list_redacted_ranges() {
-            targets.entry(range.run).or_default().push(run);
+impl Redactions {
+    pub fn list_offsets(&self) -> &[u64] {
+        &self.offsets
+    }
+
+    pub fn has_pending_ranges(&self) -> bool {
+        !self.pending_ranges.is_empty()
+    }
+
+    /// Adds the last entry of redactions, with its ranges if they are pending.
+    pub fn add_entry(&mut self, offset: u64, pending_ranges: Option<Vec<TextRange>>) {
+        Arc::make_mut(&mut self.offsets).push(offset);
+        for range in pending_ranges.into_iter().flatten() {
+            if self.pending_ranges.insert((range, offset)).is_none() {
+                *self.pending_counts.entry(offset).or_default() += 1;
+            }
         }
     }
-    targets
-}
 
-/// Applies, attaches and removes those of `targets` that lie in `entry`.
-fn redact_entry(entry: &mut Entry, targets: &mut Targets) -> Result<(), Refusal> {
-    for range in &entry.ranges {
-        let ids = DeltaId::new(range.actor, range.start)..DeltaId::new(range.actor, range.end);
-        for run in targets
-            .extract_if(ids, |_, _| true)
-            .flat_map(|(_, runs)| runs)
+    /// Lists the pending ranges that name `delta` or a later one, in ascending order.
+    fn list_ranges_from(&self, delta: DeltaId) -> impl Iterator<Item = (TextRange, u64)> {
+        self.pending_ranges
+            .range(
+                (
+                    TextRange {
+                        delta,
+                        offset: 0,
+                        length: 0,
+                    },
+                    0,
+                )..,
+            )
+            .copied()
+    }
+
+    fn list_ranges_in(&self, deltas: &[DeltaRange]) -> impl Iterator<Item = (TextRange, u64)> {
+        deltas
+            .iter()
+            .filter(|_| self.has_pending_ranges())
+            .flat_map(|deltas| {
+                (self.list_ranges_from(deltas.get_first_id()))
+                    .take_while(|(range, _)| deltas.contains(range.delta))
+            })
+    }
+
+    /// Lists the pending ranges that name a delta of `deltas`.
+    pub fn list_pending_ranges(&self, deltas: &[DeltaRange]) -> Vec<TextRange> {
+        self.list_ranges_in(deltas)
+            .map(|(range, _)| range)
+            .collect()
+    }
+
+    /// Lists the first committed deltas that pending ranges name.
+    fn list_targets(&self, index: &LogIndex) -> Vec<DeltaRange> {
+        let (mut targets, mut next_id) = (Vec::new(), Some(DeltaId::new(ActorId(0), 0)));
+        while targets.len() < MAX_STEP_TARGET_COUNT
+            && let Some((TextRange { delta, .. }, _)) =
+                next_id.and_then(|id| self.list_ranges_from(id).next())
         {
-            entry.redactions.insert_run(run);
+            next_id = if index.is_committed(delta) {
+                targets.push(DeltaRange {
+                    actor: delta.actor,
+                    start: delta.sequence,
+                    end: delta.sequence + 1,
+                });
+                Some(delta.advance_by(1))
+            } else {
+                delta
+                    .actor
+                    .0
+                    .checked_add(1)
+                    .map(|actor| DeltaId::new(ActorId(actor), 0))
+            };
         }
+        targets
     }
-    if entry.redactions.is_empty() {
-        return Ok(());
+
+    /// Removes the ranges that name one of the deltas `rewritten`, of the entries before `end_offset`.
+    /// Returns the offsets of the entries that have no pending range left.
+    fn remove_ranges(&mut self, rewritten: &[DeltaRange], end_offset: u64) -> Vec<u64> {
+        let applied = Vec::from_iter(
+            self.list_ranges_in(rewritten)
+                .filter(|&(_, offset)| offset < end_offset),
+        );
+        let mut finished_offsets = Vec::new();
+        for (_, offset) in applied
+            .iter()
+            .filter_map(|range| self.pending_ranges.remove(range))
+        {
+            self.pending_counts[&offset] -= 1;
+            if self.pending_counts[&offset] == 0 {
+                self.pending_counts.remove(&offset);
+                finished_offsets.push(offset);
+            }
+        }
+        finished_offsets
     }
-    let ranges = entry.redactions.list_ranges();
-    if let Some(chunk) = entry.chunk.redact(&ranges).map_err(ReadError::from)? {
-        entry.chunk = chunk;
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.offsets[..])
+            + 2 * self.pending_ranges.len() * size_of::<(TextRange, u64)>()
     }
-    // The entry must still fit in a frame.
-    let redaction_count = entry.redactions.list_runs().len();
-    check_limit(
-        "redaction count of one entry",
-        redaction_count,
-        MAX_CHUNK_RUN_COUNT,
-    )?;
-    Ok(check_limit(
-        "redacted entry size in bytes",
-        entry.encode().len(),
-        MAX_CHUNK_BYTES,
-    )?)
+}
+
+/// If the new `entry` consists of `redactions`, adds its record to `batch` and returns their ranges.
+pub(super) fn write_redaction_record(
+    batch: &mut WriteBatch,
+    thread: &ThreadName,
+    entry: &Entry,
+    redactions: &[Run],
+) -> Option<Vec<TextRange>> {
+    redactions.first()?;
+    let operations = redactions.iter().map(|run| &run.header.operation);
+    let ranges = Vec::from_iter(
+        operations
+            .flat_map(|operation| operation.list_redacted_ranges())
+            .copied(),
+    );
+    let (offset, is_pending) = (entry.start.offset, !ranges.is_empty());
+    batch.purge = true;
+    batch.put(
+        ThreadKey::Redaction.build(thread, offset),
+        Vec::from_iter(is_pending.then_some(1)),
+    );
+    if is_pending {
+        batch.put(
+            ThreadKey::Redaction.build_work_key(thread, offset),
+            Bytes::new(),
+        );
+    }
+    Some(ranges)
+}
+
+impl Host {
+    /// Starts to rewrite some of the entries that pending ranges name, if there are any.
+    pub(super) fn start_redaction_step(&mut self, id: ThreadId) {
+        let thread = &self.threads[id];
+        let targets = thread.redactions.list_targets(&thread.index);
+        if targets.is_empty() {
+            return;
+        }
+        let (locator, end_offset) = (
+            thread.index.create_locator(targets),
+            thread.index.committed.offset,
+        );
+        let max_bytes = self.config.rewrite_step_bytes;
+        let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
+            Ok(rewrite_entries(log, writer, &locator, max_bytes)?)
+        };
+        self.start_rewrite(id, JobClass::Large, run, move |host, result| {
+            // After an error the ranges stay pending, and the next load of the thread tries again.
+            let Ok(rewritten) = result else {
+                return;
+            };
+            let (thread, mut batch) = (&mut host.threads[id], WriteBatch::default());
+            thread.rewrite.has_redaction_work = !rewritten.is_empty();
+            for offset in thread.redactions.remove_ranges(&rewritten, end_offset) {
+                batch.put(
+                    ThreadKey::Redaction.build(&thread.name, offset),
+                    Bytes::new(),
+                );
+                batch.delete(ThreadKey::Redaction.build_work_key(&thread.name, offset));
+            }
+            if !batch.operations.is_empty() {
+                write_format_1_erasure(&mut batch, &thread.name);
+                host.propose_write(id, batch, None);
+            }
+        });
+    }
+}
+
+/// Applies all pending ranges to the entries of `locator`, until their decoded size reaches
+/// `max_bytes`. Returns the deltas of the entries that it has covered, in ascending order.
+fn rewrite_entries(
+    log: &mut LogReader<'_>,
+    writer: &mut LogWriter,
+    locator: &Locator,
+    max_bytes: usize,
+) -> Result<Vec<DeltaRange>, ReadError> {
+    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    log.find_entries(locator, |log, entry| {
+        byte_count += rewrite_entry(log, writer, entry.clone())? + ENTRY_OVERHEAD_BYTES;
+        entries.push(entry);
+        Ok(byte_count < max_bytes)
+    })?;
+    for entry in find_enclosing_entries(log, &entries)? {
+        rewrite_entry(log, writer, entry)?;
+    }
+    let mut ranges = Vec::from_iter(entries.into_iter().flat_map(|entry| entry.ranges));
+    ranges.sort_unstable();
+    Ok(ranges)
+}
+
+/// Returns the decoded size of `entry`.
+fn rewrite_entry(
+    log: &mut LogReader<'_>,
+    writer: &mut LogWriter,
+    entry: Entry,
+) -> Result<usize, ReadError> {
+    let chunk = log.read_stored_chunk(&entry)?;
+    if let Some(redacted) = chunk.redact(&log.redactions.list_pending_ranges(&entry.ranges))? {
+        writer.replace_chunk(log, entry, &redacted, WriteBatch::default())?;
+    }
+    Ok(chunk.get_decoded_bytes())
+}
+
+/// Finds the later entries that repeat deltas of `entries`, which are in log order. A restored
+/// backup can have them within the span of one join.
+fn find_enclosing_entries(
+    log: &mut LogReader<'_>,
+    entries: &[Entry],
+) -> Result<Vec<Entry>, ReadError> {
+    let (mut enclosing, mut offset, mut position) = (Vec::new(), 0, 0);
+    for entry in entries.iter().filter(|entry| is_joinable(entry)) {
+        let max_position = entry.end_position + TARGET_CHUNK_BYTES as u64;
+        if position > max_position {
+            continue;
+        }
+        offset = offset.max(entry.end.offset);
+        log.scan_entries(offset, |later| {
+            let is_enclosing = later.start.offset < offset;
+            (offset, position) = (later.end.offset, later.end_position);
+            enclosing.extend(is_enclosing.then_some(later));
+            position <= max_position
+        })?;
+    }
+    Ok(enclosing)
 }

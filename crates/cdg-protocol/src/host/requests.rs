@@ -1,43 +1,27 @@
-//! Requests outside a session: blobs, thread lists and thread deletion.
+//! Requests outside a session. The driver bounds how many of a connection's run at once.
 
-use super::blobs::{BlobReader, write_blob_erasure};
 use super::catalog::{self, ThreadStatus};
+use super::jobs::JobClass;
 use super::sessions::create_deletion_refusal;
 use super::shards::{Completion, ConfirmedRead};
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
 use super::{ConnectionId, Host};
 use crate::store::{ShardReader, WriteBatch};
-use crate::wire::{Request, Response, ServerFrame};
-use crate::{AccessRole, Refusal, ShardId, get_project_shard, get_thread_shard};
-
-pub(super) enum Outcome {
-    /// A response, and its payload size.
-    Reply(Response, usize),
-    /// A batch whose commit answers the request.
-    Write(WriteBatch),
-}
+use crate::wire::{Request, Response};
+use crate::{AccessRole, Refusal, ShardId, ThreadName, get_thread_shard};
 
 impl Host {
-    pub(super) fn handle_request(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        connection: ConnectionId,
-        id: u64,
-        request: Request,
-    ) {
-        let result = self
-            .route_request(connection, &request)
-            .and_then(|shard| match request {
-                // A deposed leader can at worst ask for a blob again, and its writes do not commit.
-                Request::FindMissingBlobs { .. }
-                | Request::CertifyBlobs { .. }
-                | Request::PutBlobs { .. }
-                | Request::RedactBlobs { .. } => {
-                    self.run_request(reader, connection, shard, id, request);
-                    Ok(())
-                }
-                _ => self.queue_read(shard, connection, ConfirmedRead::Request { id, request }),
-            });
+    pub(super) fn handle_request(&mut self, connection: ConnectionId, id: u64, request: Request) {
+        if let Request::Blobs {
+            project,
+            operations,
+        } = request
+        {
+            return self.handle_blob_request(connection, id, project, operations);
+        }
+        let result = self.route_request(connection, &request).and_then(|shard| {
+            self.queue_read(shard, connection, ConfirmedRead::Request { id, request })
+        });
         if let Err(refusal) = result {
             self.answer_request(connection, id, Err(refusal));
         }
@@ -53,32 +37,21 @@ impl Host {
             &self.connections[&connection].identity,
             self.config.shard_count,
         );
-        let route_project = |project, role| {
-            identity
-                .check_role(project, role)
-                .map(|()| get_project_shard(project, shard_count))
-        };
         let shard = match request {
-            Request::FindMissingBlobs { project, .. }
-            | Request::CertifyBlobs { project, .. }
-            | Request::GetBlobs { project, .. }
-            | Request::ListRedactedBlobs { project, .. } => {
-                route_project(project, AccessRole::Read)?
-            }
-            Request::PutBlobs { project, .. } | Request::RedactBlobs { project, .. } => {
-                route_project(project, AccessRole::Write)?
-            }
             Request::DeleteThread { thread } => {
                 identity.check_role(thread.get_project(), AccessRole::Admin)?;
                 get_thread_shard(thread, shard_count)
             }
+            Request::SetFingerprint { shard, project, .. } if *shard < shard_count => identity
+                .check_role(project, AccessRole::Write)
+                .map(|()| *shard)?,
             Request::ListThreads { shard, .. } if *shard < shard_count => *shard,
-            Request::ListThreads { shard, .. } => {
+            Request::ListThreads { shard, .. } | Request::SetFingerprint { shard, .. } => {
                 return Err(Refusal::Invalid(format!(
                     "shard {shard} is not below the shard count {shard_count}"
                 )));
             }
-            Request::Admin(_) => {
+            Request::Admin(_) | Request::Blobs { .. } => {
                 return Err(Refusal::Invalid(
                     "this node serves no administrative requests".into(),
                 ));
@@ -98,116 +71,112 @@ impl Host {
         }
     }
 
+    /// Runs a request whose read index is confirmed.
     pub(super) fn run_request(
         &mut self,
-        reader: &mut dyn ShardReader,
         connection: ConnectionId,
         shard: ShardId,
         id: u64,
         request: Request,
     ) {
-        match self.execute_request(reader, connection, shard, request) {
-            Ok(Outcome::Reply(response, byte_count)) => {
-                if let Some(state) = self.connections.get_mut(&connection) {
-                    let frame = ServerFrame::Response {
-                        id,
-                        result: Ok(response),
-                    };
-                    self.outbox
-                        .send_payload(connection, &mut state.credit, frame, byte_count);
-                }
-            }
-            Ok(Outcome::Write(batch)) => {
-                let completion = Completion::Request {
-                    connection,
-                    id,
-                    is_erasure: batch.purge,
-                };
-                self.propose_batch(shard, batch, completion);
-            }
-            Err(refusal) => self.answer_request(connection, id, Err(refusal)),
-        }
-    }
-
-    fn execute_request(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        connection: ConnectionId,
-        shard: ShardId,
-        request: Request,
-    ) -> Result<Outcome, Refusal> {
-        let state = &self.connections[&connection];
-        if !self.outbox.has_credit(&state.credit) {
-            return Err(Refusal::Retry {
-                delay_ms: 0,
-                reason: "earlier responses are unread".into(),
-            });
-        }
-        let mut batch = WriteBatch::default();
         match request {
             Request::ListThreads { prefix, after, .. } => {
-                let (threads, next_after) =
-                    catalog::list_threads(reader, shard, &state.identity, &prefix, &after)?;
-                let byte_count = threads
-                    .iter()
-                    .map(|thread| thread.name.as_str().len() + thread.creator.len())
-                    .sum();
-                let response = Response::Threads {
-                    shard_count: self.config.shard_count,
-                    threads,
-                    next_after,
+                let (identity, shard_count) = (
+                    self.connections[&connection].identity.clone(),
+                    self.config.shard_count,
+                );
+                let run = move |reader: &mut dyn ShardReader| {
+                    let (threads, next_after) =
+                        catalog::list_threads(reader, shard, &identity, &prefix, &after)?;
+                    Ok(Response::Threads {
+                        shard_count,
+                        threads,
+                        next_after,
+                    })
                 };
-                return Ok(Outcome::Reply(response, byte_count));
+                self.spawn_request_job(connection, shard, id, run, move |host, response| {
+                    host.answer_request(connection, id, Ok(response))
+                });
             }
-            Request::FindMissingBlobs { project, ids } => {
-                return Ok(BlobReader::new(reader, shard, &project).find_missing(ids)?);
+            Request::DeleteThread { thread } => self.delete_thread(connection, shard, id, thread),
+            Request::SetFingerprint {
+                project,
+                text,
+                is_active,
+                ..
+            } => {
+                let run = self.prepare_fingerprint(connection, shard, project, text, is_active);
+                self.spawn_request_job(connection, shard, id, run, move |host, batch| {
+                    host.propose_batch(shard, batch, Completion::Erasure { connection, id });
+                });
             }
-            Request::CertifyBlobs { project, ids, kind } => {
-                let complete_parts = &mut self.shards[shard as usize].complete_parts;
-                return Ok(BlobReader::new(reader, shard, &project).issue_receipts(
-                    &self.config.receipt_key,
-                    kind,
-                    &ids,
-                    complete_parts,
-                )?);
+            Request::Admin(_) | Request::Blobs { .. } => {
+                unreachable!("route_request refuses these requests")
             }
-            Request::GetBlobs { project, ids } => {
-                return Ok(BlobReader::new(reader, shard, &project).read_contents(&ids)?);
-            }
-            Request::ListRedactedBlobs { project, start } => {
-                return Ok(BlobReader::new(reader, shard, &project).list_redacted(&start)?);
-            }
-            Request::PutBlobs { project, blobs } => {
-                self.shards[shard as usize].check_no_pending_erasure()?;
-                self.check_bulk_capacity()?;
-                BlobReader::new(reader, shard, &project).write_missing(&mut batch, blobs)?;
-            }
-            Request::RedactBlobs { project, ids } => {
-                self.check_bulk_capacity()?;
-                write_blob_erasure(&mut batch, &project, &ids);
-            }
-            Request::DeleteThread { thread } => {
-                if catalog::read_status(reader, shard, &thread)? == ThreadStatus::Absent {
-                    return Err(Refusal::NotFound(format!("thread {thread} does not exist")));
-                }
-                catalog::write_deletion(&mut batch, &thread);
-                if let Some(id) = self.threads.find_id(shard, &thread) {
-                    self.unload_thread(id, &create_deletion_refusal(&thread));
-                }
-            }
-            Request::Admin(_) => unreachable!("route_request refuses administrative requests"),
         }
-        Ok(Outcome::Write(batch))
     }
 
-    fn check_bulk_capacity(&self) -> Result<(), Refusal> {
+    /// Answers request `id` with a refusal if `run` fails, or if leadership is lost meanwhile.
+    fn spawn_request_job<T: Send + 'static>(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+        id: u64,
+        run: impl FnOnce(&mut dyn ShardReader) -> Result<T, Refusal> + Send + 'static,
+        complete: impl FnOnce(&mut Host, T) + Send + 'static,
+    ) {
+        let epoch = self.shards[shard as usize].leadership_epoch;
+        self.spawn_job(shard, None, JobClass::Read, run, move |host, result| {
+            let state = &host.shards[shard as usize];
+            let result = if state.leadership_epoch == epoch {
+                result
+            } else {
+                Err(state.create_redirect())
+            };
+            match result {
+                Ok(value) => complete(host, value),
+                Err(refusal) => host.answer_request(connection, id, Err(refusal)),
+            }
+        });
+    }
+
+    fn delete_thread(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+        id: u64,
+        name: ThreadName,
+    ) {
+        let cluster = self.get_cluster();
+        let run = move |reader: &mut dyn ShardReader| {
+            // A restored cluster may have lost the thread, which a replica would bring back.
+            if cluster?.timeline == 0
+                && catalog::read_status(reader, shard, &name)? == ThreadStatus::Absent
+            {
+                return Err(Refusal::NotFound(format!("thread {name} does not exist")));
+            }
+            Ok(name)
+        };
+        self.spawn_request_job(connection, shard, id, run, move |host, name| {
+            if let Some(thread) = host.threads.find_id(shard, &name) {
+                host.unload_thread(thread, &create_deletion_refusal(&name));
+            }
+            let mut batch = WriteBatch::default();
+            catalog::write_deletion(&mut batch, &name);
+            host.shards[shard as usize].deleted_threads.push(name);
+            host.propose_batch(shard, batch, Completion::Erasure { connection, id });
+        });
+    }
+
+    pub(super) fn check_bulk_capacity(&self) -> Result<(), Refusal> {
         if self.has_bulk_capacity() {
             return Ok(());
         }
         Err(Refusal::Retry {
             delay_ms: OVERLOAD_RETRY_DELAY_MS,
             reason: self
-                .overload_reason
+                .upload_refusal
+                .or(self.overload_reason)
                 .unwrap_or("the node is overloaded")
                 .into(),
         })

@@ -3,15 +3,15 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use rustc_hash::FxHashSet;
+use super::blobs::ShardBlobs;
 
-use super::keys::write_erasure_version;
-use super::log::ENTRY_OVERHEAD_BYTES;
+use super::entry::ENTRY_OVERHEAD_BYTES;
+use super::keys::{parse_thread_name, write_erasure_version};
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, HostOutput};
-use crate::store::{ShardReader, WriteBatch};
-use crate::wire::{BlobReceipt, Request, Response};
-use crate::{Cursor, Refusal, ShardId};
+use crate::store::WriteBatch;
+use crate::wire::{OpenRequest, Request, Response};
+use crate::{Refusal, ShardId, ThreadName};
 
 const NO_LEADER_RETRY_DELAY_MS: u32 = 50;
 /// Writes to one shard share a proposal up to this size.
@@ -38,13 +38,10 @@ pub struct ShardRoute {
 pub(super) enum Completion {
     /// Commit the thread's oldest pending write.
     Thread(ThreadId),
-    /// Answer request `id`. `is_erasure` is counted in [`Shard::pending_erasure_count`].
-    Request {
-        connection: ConnectionId,
-        id: u64,
-        is_erasure: bool,
-    },
-    Nothing,
+    /// Answer request `id`, which is counted in [`Shard::pending_erasure_count`].
+    Erasure { connection: ConnectionId, id: u64 },
+    /// End a task of a blob request.
+    Blobs(u64),
 }
 
 /// The proposal that a shard's small writes join until the driver polls for it.
@@ -74,9 +71,10 @@ struct ProposedWrite {
 /// What to do when a quorum has confirmed that the applied state is current.
 pub(super) enum ConfirmedRead {
     Barrier { id: u64 },
-    CursorCheck([Cursor; 2]),
+    CursorCheck(Box<OpenRequest>),
     Refusal(Refusal),
     Request { id: u64, request: Request },
+    Blobs(u64),
 }
 
 struct ReadRequest {
@@ -90,13 +88,17 @@ struct ReadRequest {
 pub(super) struct Shard {
     pub route: ShardRoute,
     pub is_leader: bool,
-    /// The proposed thread deletions and blob redactions. The applied state does not show them, so
-    /// operations that could undo them wait.
-    pub pending_erasure_count: usize,
+    /// The proposed thread deletions and fingerprints, which the applied state does not show.
+    pending_erasure_count: usize,
+    /// The threads of those deletions. It is cleared when none is pending.
+    pub deleted_threads: Vec<ThreadName>,
+    /// Counts the losses of leadership, which outdate the reads of a running job.
+    pub leadership_epoch: u64,
+    /// The number of batches that this node has applied as a follower.
+    pub applied_count: u64,
     /// The fetches that wait for this follower to apply more of the log.
     pub stalled_fetches: BTreeSet<ConnectionId>,
-    /// The receipts of the manifest parts whose files are known to be stored.
-    pub complete_parts: FxHashSet<BlobReceipt>,
+    pub blobs: ShardBlobs,
     open_proposal: Option<OpenProposal>,
     proposals: VecDeque<ProposedWrite>,
     reads: Vec<(ConnectionId, ConfirmedRead)>,
@@ -123,16 +125,6 @@ impl Shard {
             Err(self.create_redirect())
         }
     }
-
-    pub fn check_no_pending_erasure(&self) -> Result<(), Refusal> {
-        if self.pending_erasure_count == 0 {
-            return Ok(());
-        }
-        Err(Refusal::Retry {
-            delay_ms: 0,
-            reason: "an erasure in the shard is not committed yet".into(),
-        })
-    }
 }
 
 impl Host {
@@ -156,6 +148,8 @@ impl Host {
         {
             self.unload_shard(shard);
             self.shards[shard as usize].is_leader = true;
+            self.resume_background_work(shard, Vec::new());
+            self.start_blob_maintenance(shard);
         }
     }
 
@@ -168,11 +162,12 @@ impl Host {
         else {
             return;
         };
-        let route = state.route.clone();
+        let (route, leadership_epoch) = (state.route.clone(), state.leadership_epoch + 1);
         let state = mem::replace(
             state,
             Shard {
                 route,
+                leadership_epoch,
                 ..Shard::default()
             },
         );
@@ -185,12 +180,14 @@ impl Host {
         });
         for proposal in state.proposals {
             self.pending_bytes -= proposal.byte_count;
-            if let Completion::Request { connection, id, .. } = proposal.completion {
+            if let Completion::Erasure { connection, id } = proposal.completion {
                 self.answer_request(connection, id, Err(refusal.clone()));
             }
         }
+        self.cancel_blob_tasks(shard);
         for (connection, read) in state.reads {
-            if self.finish_read(connection)
+            if !matches!(read, ConfirmedRead::Blobs(_))
+                && self.finish_read(connection)
                 && let ConfirmedRead::Request { id, .. } = read
             {
                 self.answer_request(connection, id, Err(refusal.clone()));
@@ -206,6 +203,18 @@ impl Host {
         }
     }
 
+    /// Drops what this follower has read of the threads that the purging `batch` changes.
+    fn unload_erased_threads(&mut self, shard: ShardId, batch: &WriteBatch) {
+        let refusal = self.shards[shard as usize].create_redirect();
+        for operation in &batch.operations {
+            if let Some(name) = parse_thread_name(operation.get_fields().1)
+                && let Some(thread) = self.threads.find_id(shard, &name)
+            {
+                self.unload_thread(thread, &refusal);
+            }
+        }
+    }
+
     pub(super) fn propose_batch(
         &mut self,
         shard: ShardId,
@@ -218,16 +227,9 @@ impl Host {
         let state = &mut self.shards[shard as usize];
         let byte_count = batch.get_byte_count() + 2 * ENTRY_OVERHEAD_BYTES;
         match completion {
-            Completion::Thread(id) => {
-                self.threads
-                    .get_mut(id)
-                    .expect("the proposing thread is loaded")
-                    .pending_bytes += byte_count
-            }
-            Completion::Request { is_erasure, .. } => {
-                state.pending_erasure_count += usize::from(is_erasure)
-            }
-            Completion::Nothing => {}
+            Completion::Thread(id) => self.threads[id].pending_bytes += byte_count,
+            Completion::Erasure { .. } => state.pending_erasure_count += 1,
+            Completion::Blobs(_) => {}
         }
         self.pending_bytes += byte_count;
         let id = match &mut state.open_proposal {
@@ -275,11 +277,12 @@ impl Host {
             return;
         };
         if !state.is_leader {
+            state.applied_count += 1;
             for connection in mem::take(&mut state.stalled_fetches) {
-                self.schedule_download(connection);
+                self.resume_download(connection, None);
             }
             if batch.purge {
-                self.unload_shard(shard);
+                self.unload_erased_threads(shard, batch);
             }
             return;
         }
@@ -295,15 +298,16 @@ impl Host {
             self.pending_bytes -= applied.byte_count;
             match applied.completion {
                 Completion::Thread(thread) => self.commit_write(thread, applied.byte_count),
-                Completion::Request {
-                    connection,
-                    id,
-                    is_erasure,
-                } => {
-                    self.shards[shard as usize].pending_erasure_count -= usize::from(is_erasure);
+                Completion::Blobs(task) => self.finish_blob_task(task),
+                Completion::Erasure { connection, id } => {
+                    let state = &mut self.shards[shard as usize];
+                    state.pending_erasure_count -= 1;
+                    if state.pending_erasure_count == 0 {
+                        state.deleted_threads.clear();
+                    }
+                    self.apply_fingerprints(shard, batch);
                     self.answer_request(connection, id, Ok(Response::Done));
                 }
-                Completion::Nothing => {}
             }
         }
     }
@@ -329,6 +333,14 @@ impl Host {
         self.shards[shard as usize].reads.push((connection, read));
         self.request_read_index(shard);
         Ok(())
+    }
+
+    /// As [`Self::queue_read`], for a task of a blob request. It has no connection.
+    pub(super) fn queue_blob_read(&mut self, shard: ShardId, task: u64) {
+        self.shards[shard as usize]
+            .reads
+            .push((0, ConfirmedRead::Blobs(task)));
+        self.request_read_index(shard);
     }
 
     fn request_read_index(&mut self, shard: ShardId) {
@@ -361,12 +373,7 @@ impl Host {
     }
 
     /// Reports that a quorum confirmed `request`, and that the log is applied up to its index.
-    pub fn handle_read_confirmed(
-        &mut self,
-        reader: &mut dyn ShardReader,
-        shard: ShardId,
-        request: u64,
-    ) {
+    pub fn handle_read_confirmed(&mut self, shard: ShardId, request: u64) {
         let Some(state) = self.shards.get_mut(shard as usize) else {
             return;
         };
@@ -375,17 +382,21 @@ impl Host {
         };
         let reads: Vec<_> = state.reads.drain(..confirmed.read_count).collect();
         for (connection, read) in reads {
-            if !self.finish_read(connection) {
+            if !matches!(read, ConfirmedRead::Blobs(_)) && !self.finish_read(connection) {
                 continue;
             }
             let result = match read {
                 ConfirmedRead::Barrier { id } => self.answer_barrier(connection, id),
+                ConfirmedRead::Blobs(task) => {
+                    self.schedule_blob_task(shard, task);
+                    Ok(())
+                }
                 ConfirmedRead::Refusal(refusal) => Err(refusal),
-                ConfirmedRead::CursorCheck(cursors) => {
-                    self.confirm_mismatch(reader, connection, cursors)
+                ConfirmedRead::CursorCheck(request) => {
+                    self.check_cursors(connection, request, true)
                 }
                 ConfirmedRead::Request { id, request } => {
-                    self.run_request(reader, connection, shard, id, request);
+                    self.run_request(connection, shard, id, request);
                     Ok(())
                 }
             };

@@ -12,7 +12,7 @@ use crate::writer::Writer;
 pub fn write_redaction(writer: &mut Writer, run: DeltaId, offset: u32, length: u32) -> Run {
     writer.write_redaction(
         &[TextRange {
-            run,
+            delta: run,
             offset,
             length,
         }],
@@ -29,7 +29,7 @@ pub fn assert_exact_erasure(runs: &[Run]) {
     for Run { header, body } in runs {
         let ranges: Vec<_> = ranges
             .iter()
-            .filter(|range| range.run == header.id)
+            .filter(|range| range.delta == header.id)
             .collect();
         for (character, offset) in body.get_text().chars().zip(0..16) {
             let is_redacted = ranges
@@ -227,22 +227,153 @@ fn thread_list_is_paged_and_filtered_by_prefix() {
 }
 
 #[test]
-fn repack_that_overlaps_a_redaction_does_not_restore_its_text() {
+fn join_that_overlaps_a_redaction_does_not_restore_its_text() {
     let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
-    world.runs_repack_jobs = false;
+    let _open_session = world.open_raw_session(WRITER_TOKEN);
+    world.job_duration_ms = 200;
     let secret = writer.write_message("secret");
     upload_runs(&mut world, WRITER_TOKEN, vec![secret.clone()]);
     for _ in 0..10 {
         upload_runs(&mut world, WRITER_TOKEN, vec![writer.write_message("line")]);
     }
-    let node = &mut world.nodes[0];
-    let job = node.host.poll_repack_job(&mut node.shards).unwrap();
     let redaction = write_redaction(&mut writer, secret.header.id, 0, 6);
     upload_runs(&mut world, WRITER_TOKEN, vec![redaction]);
-    world.nodes[0].host.handle_repack_result(job.run());
-    world.runs_repack_jobs = true;
-    world.advance_time(100);
-    let packed_runs = world.list_host_chunks()[0].decode_runs().unwrap();
-    assert!(packed_runs.len() > 1);
-    assert_ne!(packed_runs[0].body.get_text(), "secret");
+    assert_eq!(world.list_host_chunks().len(), 12);
+    world.advance_time(500);
+    assert!(world.list_host_chunks()[0].get_run_count() > 1);
+    assert_eq!(world.list_stored_runs()[0].body.get_text(), "******");
+}
+
+#[test]
+fn large_redaction_is_served_at_once_and_rewritten_in_small_steps_across_a_failover() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    world.piece_bytes = 512;
+    let (author, mut ranges) = (world.add_replica(), Vec::new());
+    for _ in 0..60 {
+        let message = writer.write_random_message(5000);
+        ranges.push(TextRange {
+            delta: message.header.id,
+            offset: 2,
+            length: 5,
+        });
+        world.save_run(author, message);
+        world.sync_replica(author).unwrap();
+    }
+    world.job_duration_ms = 20;
+    world.nodes.iter_mut().for_each(|node| {
+        node.host
+            .set_upload_refusal(Some("the disk is nearly full"))
+    });
+    world.save_run(author, writer.write_redaction(&ranges, &[]));
+    world.sync_replica(author).unwrap();
+    let count_rewritten = |world: &World| {
+        let runs = world.list_stored_runs();
+        runs.iter()
+            .filter(|run| run.body.get_text().contains('*'))
+            .count()
+    };
+    let reader = world.add_replica();
+    world.start_sync(reader);
+    world.wait_until(|world| count_rewritten(world) >= 30);
+    assert_exact_erasure(&world.list_replica_runs(reader));
+    assert_exact_erasure(&world.list_host_runs());
+
+    world.cut_connections();
+    world.replicas.clear();
+    world.elect_leader(1);
+    world.wait_until(|world| count_rewritten(world) == 60);
+    assert_exact_erasure(&world.list_stored_runs());
+    assert!(world.max_batch_bytes < 4096, "{}", world.max_batch_bytes);
+}
+
+fn set_fingerprint(world: &mut World, text: &str, is_active: bool) {
+    for shard in 0..SHARD_COUNT {
+        let request = Request::SetFingerprint {
+            shard,
+            project: "project".into(),
+            text: text.into(),
+            is_active,
+        };
+        assert!(world.send_request("reader:read", request.clone()).is_err());
+        assert_eq!(
+            world.send_request("admin:write", request),
+            Ok(Response::Done)
+        );
+    }
+}
+
+#[test]
+fn fingerprint_adds_a_redaction_to_a_duplicate_only_for_unredacted_text() {
+    for (offset, length, expected_text, expected_run_count) in [
+        (4, 10, "key=**********;", 2),
+        (3, 12, "key************", 2),
+        (4, 9, "key=**********;", 3),
+        (5, 9, "key=**********;", 3),
+    ] {
+        let (mut world, mut writer) = (World::new(), Writer::new(1));
+        let author = world.add_replica();
+        let message = writer.write_message("key=secret-123;");
+        let redaction = write_redaction(&mut writer, message.header.id, offset, length);
+        world.save_run(author, message.clone());
+        world.sync_replica(author).unwrap();
+        world.save_run(author, redaction);
+        world.sync_replica(author).unwrap();
+        set_fingerprint(&mut world, "secret-123", true);
+
+        let reply = upload_runs(&mut world, WRITER_TOKEN, vec![message]);
+        assert!(matches!(reply, Some(ServerFrame::Acknowledged { .. })));
+        world.sync_replica(author).unwrap();
+        let runs = world.list_host_runs();
+        assert_eq!(
+            (runs[0].body.get_text(), runs.len()),
+            (expected_text, expected_run_count),
+            "offset {offset}, length {length}"
+        );
+    }
+}
+
+#[test]
+fn fingerprint_redacts_later_uploads_until_it_is_removed() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    world.piece_bytes = 10_000;
+    let (laptop, watcher) = (world.add_replica(), world.add_replica());
+    world.set_live(watcher, true);
+    set_fingerprint(&mut world, "sécret-123", true);
+    // The messages travel live, as a chunk and in pieces.
+    for (leader, filler_bytes) in [(1, 0), (2, 2000), (0, 50_000)] {
+        let filler = Writer::new(9).write_random_message(filler_bytes);
+        let message = writer.write_message(&format!(
+            "é sécret-123 sécret-12 {}sécret-123",
+            filler.body.get_text()
+        ));
+        world.save_run(laptop, message.clone());
+        world.sync_replica(laptop).unwrap();
+        world.wait_until(|world| {
+            world.replicas[watcher]
+                .store
+                .get_actor_length(message.header.id.actor)
+                > message.header.id.sequence
+        });
+        let expected = message.body.get_text().replace("sécret-123", "**********");
+        assert!(
+            world
+                .list_replica_runs(watcher)
+                .iter()
+                .any(|run| run.body.get_text() == expected)
+        );
+        world.elect_leader(leader);
+    }
+    world.assert_convergence();
+    let holds_secret = |world: &World| {
+        world
+            .list_stored_runs()
+            .iter()
+            .any(|run| run.body.get_text().contains("sécret-123"))
+    };
+    world.wait_until(|world| !holds_secret(world));
+
+    set_fingerprint(&mut world, "sécret-123", false);
+    world.save_run(laptop, writer.write_message("sécret-123"));
+    world.sync_replica(laptop).unwrap();
+    assert!(holds_secret(&world));
 }

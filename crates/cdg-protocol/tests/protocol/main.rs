@@ -3,9 +3,14 @@
 mod blobs;
 mod erasure;
 mod faults;
+mod files_first;
 mod flow_control;
 mod harness;
+mod joining;
+mod migration;
+mod pieces;
 mod random;
+mod restore;
 mod sessions;
 mod validation;
 mod wire;

@@ -1,8 +1,10 @@
 //! Sync without faults, and the bytes that it takes.
 
 use cdg_protocol::client::MemoryStore;
+use cdg_protocol::wire::{Request, Response};
+use cdg_protocol::{UploaderRecord, get_thread_shard};
 
-use crate::harness::{THREAD, WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::writer::Writer;
 
 /// Returns a world whose first replica has synced one message from each of 3,000 actors.
@@ -33,7 +35,7 @@ fn replicas_exchange_deltas_and_learn_the_uploader() {
     );
     assert_eq!(
         world.replicas[second].store.get_uploader(message.header.id),
-        Some("joelle")
+        Some(&UploaderRecord::new("joelle".into()))
     );
     world.assert_convergence();
 }
@@ -115,7 +117,20 @@ fn shared_unsynced_prefix_is_uploaded_once() {
 }
 
 #[test]
-fn cursors_and_uploaders_survive_repacking() {
+fn copies_that_sync_at_once_all_learn_the_uploader() {
+    let mut world = World::new_tiny();
+    let (original, message) = (world.add_replica(), Writer::new(1).write_message("shared"));
+    world.save_run(original, message.clone());
+    let replicas = [original, world.copy_replica(original)];
+    for (replica, request) in replicas.map(|replica| (replica, world.start_sync(replica))) {
+        world.finish_sync(replica, request).unwrap();
+        let store = &world.replicas[replica].store;
+        assert!(store.get_uploader(message.header.id).is_some());
+    }
+}
+
+#[test]
+fn cursors_and_uploaders_survive_joining() {
     let mut world = World::new_tiny();
     let users = ["ann", "bob"];
     let replicas = users.map(|user| {
@@ -136,7 +151,7 @@ fn cursors_and_uploaders_survive_repacking() {
         let id = run.header.id;
         assert_eq!(
             world.replicas[reader].store.get_uploader(id),
-            Some(users[id.actor.0 as usize])
+            Some(&UploaderRecord::new(users[id.actor.0 as usize].into()))
         );
     }
 }
@@ -161,4 +176,38 @@ fn idle_threads_are_evicted_and_load_again() {
         world.wait_until(|world| world.get_metrics().connection_count == 0);
         assert!(world.get_metrics().loaded_thread_count < 25);
     }
+}
+
+#[test]
+fn thread_list_has_the_size_and_the_last_activity_once_the_sessions_have_ended() {
+    let (mut world, mut writer) = (World::new(), Writer::new(1));
+    let author = world.add_replica();
+    for _ in 0..2 {
+        world.advance_time(1000);
+        world.save_run(author, writer.write_message("line"));
+        world.sync_replica(author).unwrap();
+    }
+    world.wait_until(|world| world.get_metrics().connection_count == 0);
+    let shard = get_thread_shard(&parse_name(THREAD), SHARD_COUNT);
+    let request = Request::ListThreads {
+        shard,
+        prefix: String::new(),
+        after: String::new(),
+    };
+    let Ok(Response::Threads { threads, .. }) = world.send_request(WRITER_TOKEN, request) else {
+        panic!("the thread list was refused")
+    };
+    let byte_count = world
+        .list_host_chunks()
+        .iter()
+        .map(|chunk| chunk.as_bytes().len() as u64)
+        .sum();
+    assert_eq!(
+        (threads[0].byte_count, threads[0].last_activity_ms / 1000),
+        (byte_count, 2)
+    );
+    assert_eq!(
+        world.nodes[0].host.list_top_uploaders(10),
+        [("writer".into(), byte_count)]
+    );
 }

@@ -1,10 +1,11 @@
 //! Invalid uploads and missing roles get a clear refusal and change nothing.
 
+use cdg_delta::BlobId;
 use cdg_delta::{Run, RunBody};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::Refusal;
 use cdg_protocol::client::{MemoryStore, SyncError};
-use cdg_protocol::wire::{ClientFrame, Request, ServerFrame, Upload};
+use cdg_protocol::wire::{BlobOperation, BlobRedaction, ClientFrame, Request, ServerFrame, Upload};
 
 use crate::erasure::write_redaction;
 use crate::harness::{THREAD, WRITER_TOKEN, World, parse_name};
@@ -14,10 +15,7 @@ use crate::writer::Writer;
 pub fn upload_runs(world: &mut World, token: &str, runs: Vec<Run>) -> Option<ServerFrame> {
     let mut connection = world.open_raw_session(token);
     world
-        .exchange_frames(
-            &mut connection,
-            ClientFrame::Upload(Upload::from_runs(runs).unwrap().into()),
-        )
+        .exchange_frames(&mut connection, ClientFrame::Upload(Upload::Runs(runs)))
         .pop()
 }
 
@@ -58,17 +56,24 @@ fn known_id_with_different_content_is_refused() {
             body: RunBody::from_text("two"),
             ..original.clone()
         };
-        for run in [other_author, other_text] {
-            assert_invalid(
-                upload_runs(&mut world, WRITER_TOKEN, vec![run]),
-                "different content",
+        let uploads = [other_author, other_text, original].map(|run| {
+            let mut connection = world.open_raw_session(WRITER_TOKEN);
+            let replies = world.exchange_frames(
+                &mut connection,
+                ClientFrame::Upload(Upload::Runs(vec![run])),
             );
-        }
-        let reply = upload_runs(&mut world, WRITER_TOKEN, vec![original]);
-        assert_eq!(
-            matches!(reply, Some(ServerFrame::Acknowledged { .. })),
-            has_quorum
-        );
+            assert_eq!(replies.len(), usize::from(has_quorum));
+            (connection, replies)
+        });
+        world.has_quorum = true;
+        let [first, second, equal] = uploads.map(|(mut connection, mut replies)| {
+            replies
+                .pop()
+                .or(world.receive_frames(&mut connection).pop())
+        });
+        assert_invalid(first, "different content");
+        assert_invalid(second, "different content");
+        assert!(matches!(equal, Some(ServerFrame::Acknowledged { .. })));
     }
 }
 
@@ -81,7 +86,9 @@ fn store_that_reused_an_id_gets_no_acknowledgement() {
             let mut runs = vec![Writer::new(1).write_message(committed_text)];
             let redaction = write_redaction(&mut Writer::new(2), runs[0].header.id, 0, 1);
             runs.extend(has_redaction.then_some(redaction));
-            upload_runs(&mut world, WRITER_TOKEN, runs.clone());
+            for run in &runs {
+                upload_runs(&mut world, WRITER_TOKEN, vec![run.clone()]);
+            }
 
             let (replica, mut writer) = (world.add_replica(), Writer::new(1));
             world.save_run(replica, writer.write_message(text));
@@ -153,23 +160,23 @@ fn roles_are_enforced() {
         ),
         (
             WRITER_TOKEN,
-            Request::GetBlobs {
+            Request::Blobs {
                 project: "other".into(),
-                ids: Vec::new(),
+                operations: Vec::new(),
             },
         ),
         (
             "reader:read",
-            Request::PutBlobs {
+            Request::Blobs {
                 project: "project".into(),
-                blobs: Vec::new(),
+                operations: vec![BlobOperation::new_put(BlobId::compute(b""), b"", 0)],
             },
         ),
         (
             "reader:read",
-            Request::RedactBlobs {
+            Request::Blobs {
                 project: "project".into(),
-                ids: Vec::new(),
+                operations: vec![BlobRedaction::new_erasure(BlobId([0; 32])).into()],
             },
         ),
     ] {

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use cdg_delta::{BlobId, Chunk};
-use cdg_graph::ActorId;
+use cdg_delta::{BlobId, BlobRange, Chunk};
+use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::wire::{
-    BlobContent, BlobKind, BlobReceipt, ClientDecoder, ClientEncoder, ClientFrame, EncodedBlob,
-    FailoverHint, PREFACE, PROTOCOL_VERSION, Redactions, Request, Response, RunDigest,
-    ServerDecoder, ServerEncoder, ServerFrame, StateHashReport, ThreadSummary, Upload, Uploaders,
+    BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientDecoder, ClientEncoder,
+    ClientFrame, Delegation, Delivery, DownloadPosition, FailoverHint, FetchRequest, ItemContent,
+    ItemHeader, OpenRequest, PREFACE, PROTOCOL_VERSION, PartialItem, Request, Response, RunDigest,
+    ServerDecoder, ServerEncoder, ServerFrame, SessionInfo, StateHashReport, Stream, ThreadSummary,
+    Upload, Uploaders, ValidUpload,
 };
-use cdg_protocol::{Cursor, Refusal};
+use cdg_protocol::{ClusterIdentity, Cursor, DeltaRange, ExpectedCluster, Refusal, RunSummary};
 use rand::prelude::*;
 
 use crate::harness::{THREAD, parse_name};
@@ -20,6 +22,31 @@ const CURSOR: Cursor = Cursor {
     offset: 300,
     hash: u64::MAX - 5,
 };
+const CLUSTER: ClusterIdentity = ClusterIdentity {
+    id: [5; 16],
+    timeline: u64::MAX,
+};
+const RANGE: DeltaRange = DeltaRange {
+    actor: ActorId(7),
+    start: 1,
+    end: 200,
+};
+const PARTIAL_ITEM: PartialItem = PartialItem {
+    id: 8,
+    byte_count: 900,
+};
+const POSITION: DownloadPosition = DownloadPosition {
+    entry_offset: 300,
+    transcript_offset: 200,
+    redaction_offset: 400,
+    partial_items: [PARTIAL_ITEM; 4],
+};
+const BLOB: BlobId = BlobId([1; 32]);
+const DELEGATION: Delegation = Delegation {
+    stream: Stream::Transcripts,
+    end_offset: 400,
+    redaction_count: 2,
+};
 
 fn list_client_frames() -> Vec<ClientFrame> {
     let (thread, mut writer) = (parse_name(THREAD), Writer::new(1));
@@ -27,11 +54,11 @@ fn list_client_frames() -> Vec<ClientFrame> {
         ClientFrame::Hello {
             token: "secret".into(),
         },
-        ClientFrame::Open {
-            thread: thread.clone(),
-            downloaded: Cursor::default(),
-            acknowledged: CURSOR,
-        },
+        ClientFrame::Open(Box::new(OpenRequest {
+            cluster: ExpectedCluster::Id(CLUSTER.id),
+            cursors: [Cursor::default(), CURSOR],
+            ..OpenRequest::new(thread.clone())
+        })),
         ClientFrame::Offer(vec![(ActorId(7), 70_000)]),
         ClientFrame::Barrier { id: 1 },
         ClientFrame::Subscribe(true),
@@ -42,12 +69,29 @@ fn list_client_frames() -> Vec<ClientFrame> {
         ClientFrame::BlobReceipt(BlobReceipt::default()),
         ClientFrame::Ping,
         ClientFrame::Progress,
-        ClientFrame::Fetch {
+        ClientFrame::Fetch(Box::new(FetchRequest {
             thread: thread.clone(),
-            start: CURSOR,
-            end_offset: 400,
+            delegation: DELEGATION,
+            delivery: Delivery::FilesFirst,
+            position: POSITION,
+        })),
+        ClientFrame::Resume {
+            position: POSITION.into(),
+            delegation_number: 3,
+            has_failed: true,
         },
-        ClientFrame::Resume { offset: 400 },
+        ClientFrame::SetDelivery(Delivery::Paused),
+        ClientFrame::ReadDeltas([RANGE].into()),
+        ClientFrame::FormerUploaders(Uploaders::default()),
+        ClientFrame::Piece {
+            hash: [3; 16],
+            offset: 700,
+            bytes: Bytes::from("piece"),
+        },
+        ClientFrame::Fill {
+            offset: 5,
+            upload: Upload::Pieces([3; 16]),
+        },
         ClientFrame::StateHash(StateHashReport {
             key: [1; 16],
             hash: [2; 16],
@@ -58,8 +102,13 @@ fn list_client_frames() -> Vec<ClientFrame> {
         writer.write_message(&"long".repeat(200)),
         writer.write_keystroke(3),
     ];
-    frames
-        .extend(runs.map(|run| ClientFrame::Upload(Upload::from_runs(vec![run]).unwrap().into())));
+    frames.extend(runs.map(|run| {
+        ClientFrame::Upload(Upload::Valid(
+            ValidUpload::from_chunk(Chunk::encode(&[run]))
+                .unwrap()
+                .into(),
+        ))
+    }));
     let requests = [
         Request::Admin(Bytes::from("{}")),
         Request::ListThreads {
@@ -68,30 +117,48 @@ fn list_client_frames() -> Vec<ClientFrame> {
             after: String::new(),
         },
         Request::DeleteThread { thread },
-        Request::FindMissingBlobs {
+        Request::SetFingerprint {
+            shard: 3,
             project: "p".into(),
-            ids: vec![BlobId([1; 32])],
+            text: "password".into(),
+            is_active: true,
         },
-        Request::CertifyBlobs {
+        Request::Blobs {
             project: "p".into(),
-            ids: vec![BlobId([4; 32])],
-            kind: BlobKind::ManifestPart,
-        },
-        Request::GetBlobs {
-            project: "p".into(),
-            ids: vec![BlobId([2; 32])],
-        },
-        Request::ListRedactedBlobs {
-            project: "project".into(),
-            start: BlobId([1; 32]),
-        },
-        Request::RedactBlobs {
-            project: "p".into(),
-            ids: vec![BlobId([3; 32])],
-        },
-        Request::PutBlobs {
-            project: "p".into(),
-            blobs: vec![EncodedBlob::compress(&[0; 1000])],
+            operations: vec![
+                BlobOperation::Check {
+                    id: BLOB,
+                    kind: BlobKind::File,
+                },
+                BlobOperation::Check {
+                    id: BLOB,
+                    kind: BlobKind::ManifestPart,
+                },
+                BlobOperation::new_put(BLOB, &[0; 1000], 0),
+                BlobOperation::new_put(BLOB, &[0; 70_000], 1),
+                BlobOperation::new_finish(BLOB, &[0; 70_000]).unwrap(),
+                BlobOperation::Certify {
+                    id: BLOB,
+                    files_receipt: BlobReceipt::default(),
+                },
+                BlobOperation::Get {
+                    id: BLOB,
+                    index: 1,
+                    max_bytes: 2,
+                },
+                BlobOperation::Redact {
+                    redaction: create_blob_redaction(),
+                    shard: Some(3),
+                },
+                BlobRedaction::new_erasure(BLOB).into(),
+                BlobOperation::ListRedactions {
+                    shard_key: 7,
+                    blob: Some(BLOB),
+                    after: "x".into(),
+                },
+                BlobOperation::AwaitMigration,
+                BlobOperation::Discard { id: BLOB },
+            ],
         },
     ];
     frames.extend(requests.map(|request| ClientFrame::Request { id: 9, request }));
@@ -101,30 +168,60 @@ fn list_client_frames() -> Vec<ClientFrame> {
 fn list_server_frames() -> Vec<ServerFrame> {
     let mut writer = Writer::new(1);
     let mut frames = vec![
-        ServerFrame::Opened(FailoverHint::default()),
-        ServerFrame::Opened(FailoverHint {
-            successor: Some("node:1".into()),
-            max_idle_delay_ms: 300,
+        ServerFrame::Opened(SessionInfo {
+            hint: FailoverHint {
+                successor: Some("node:1".into()),
+                max_idle_delay_ms: 300,
+            },
+            cluster: CLUSTER,
+            user: "ann".into(),
+            has_write_role: true,
         }),
-        ServerFrame::CursorMismatch,
+        ServerFrame::CursorMismatch {
+            cluster: CLUSTER,
+            is_expected_cluster: true,
+        },
         ServerFrame::Inventory {
             lengths: vec![0, 70_000],
         },
         ServerFrame::Acknowledged {
             cursor: Cursor::default(),
-            is_downloaded: true,
+            is_appended: true,
         },
         ServerFrame::UploadsRefused {
             accepted_count: 2,
             delay_ms: 100,
         },
-        ServerFrame::Chunk {
-            end: CURSOR,
-            has_more: true,
-            uploaders: Uploaders::default(),
-            redactions: Redactions::default(),
-            chunk: Chunk::encode(&[writer.write_message("one")]),
+        ServerFrame::Item {
+            header: ItemHeader::Entry {
+                end: CURSOR,
+                uploaders: Uploaders::default(),
+                summary: Some(
+                    RunSummary::from_runs(&[writer.write_keystroke(0)])
+                        .unwrap()
+                        .into(),
+                ),
+                has_more: true,
+            },
+            content: ItemContent::Inline(Bytes::from("chunk")),
         },
+        ServerFrame::Item {
+            header: ItemHeader::Transcript {
+                first_id: DeltaId::new(ActorId(7), 1),
+                end_offset: 9,
+                has_more: false,
+            },
+            content: ItemContent::Pieces(8),
+        },
+        ServerFrame::Piece {
+            stream: Stream::Requested,
+            start: PARTIAL_ITEM,
+            bytes: Bytes::from("piece"),
+        },
+        ServerFrame::PieceStored { byte_count: 700 },
+        ServerFrame::TranscriptOffset(9),
+        ServerFrame::ReadFinished,
+        ServerFrame::MissingTranscripts(vec![(4, [RANGE].into())]),
         ServerFrame::Runs {
             end: CURSOR,
             uploader: "ann".into(),
@@ -135,11 +232,15 @@ fn list_server_frames() -> Vec<ServerFrame> {
             uploader: "ann".into(),
             runs: Arc::new(vec![writer.write_keystroke(2)]),
         },
-        ServerFrame::Skip { end: CURSOR },
+        ServerFrame::Skip {
+            start_offset: 299,
+            end: CURSOR,
+        },
         ServerFrame::Barrier { id: 1, offset: 2 },
         ServerFrame::Delegate {
             address: "a:1".into(),
-            end_offset: 3,
+            number: 3,
+            delegation: DELEGATION,
         },
         ServerFrame::CreditRequest(4),
         ServerFrame::DigestMismatch { accepted_count: 2 },
@@ -158,22 +259,45 @@ fn list_server_frames() -> Vec<ServerFrame> {
         name: parse_name(THREAD),
         creator: "ann".into(),
         created_ms: 6,
+        byte_count: 700,
+        last_activity_ms: 8,
     }];
     let responses = [
         Response::Admin(Bytes::from("{}")),
-        Response::Receipts(vec![None, Some(BlobReceipt::default())]),
         Response::Done,
         Response::Threads {
             shard_count: 256,
             threads,
             next_after: THREAD.into(),
         },
-        Response::RedactedBlobs(vec![BlobId([1; 32])]),
-        Response::MissingBlobs(vec![BlobId([1; 32])]),
         Response::Blobs(vec![
-            BlobContent::Missing,
-            BlobContent::Redacted,
-            BlobContent::Compressed(Bytes::from("x")),
+            BlobResult::Done,
+            BlobResult::Stored(BlobReceipt::default()),
+            BlobResult::Missing {
+                stored_piece_count: 2,
+            },
+            BlobResult::Erased,
+            BlobResult::Piece {
+                piece_count: 2,
+                is_redacted: true,
+                content: Ok("first".into()),
+            },
+            BlobResult::Piece {
+                piece_count: 1,
+                is_redacted: false,
+                content: Err(9),
+            },
+            BlobResult::Piece {
+                piece_count: 1,
+                is_redacted: false,
+                content: Ok("second".into()),
+            },
+            BlobResult::Redactions {
+                redactions: vec![create_blob_redaction()],
+                next: "x".into(),
+            },
+            BlobResult::Incomplete,
+            BlobResult::Unavailable("reason".into()),
         ]),
     ];
     let refusals = [
@@ -218,6 +342,17 @@ fn decode_stream<F, E>(
         }
     }
     Ok(frames)
+}
+
+fn create_blob_redaction() -> BlobRedaction {
+    let ranges = [BlobRange {
+        blob: BLOB,
+        is_text: true,
+        offset: 1,
+        length: 2,
+    }]
+    .into();
+    BlobRedaction { blob: BLOB, ranges }
 }
 
 #[test]
@@ -268,7 +403,12 @@ fn invalid_openings_are_refused_at_once() {
     assert!(
         decode_opening(&[PROTOCOL_VERSION + 1])
             .to_string()
-            .contains("unsupported protocol version")
+            .contains("upgrade cdg on the cluster")
+    );
+    assert!(
+        decode_opening(&[1])
+            .to_string()
+            .contains("upgrade cdg on this client")
     );
     assert!(matches!(
         decode_opening(&[PROTOCOL_VERSION, 0xff, 0x7f]),

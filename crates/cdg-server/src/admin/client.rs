@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_index::{Answer, Query};
 use cdg_node::{ClusterStatus, MembershipChange, ShardId};
 use cdg_protocol::Identity;
 use cdg_protocol::client::SyncError;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::de::DeserializeOwned;
 
-use super::{AdminRequest, ScanPage, ScanRequest};
+use super::{AdminRequest, KnownContent, ScanPage, ScanRequest};
 use crate::TokenHash;
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
@@ -28,18 +29,44 @@ impl AdminClient {
         })
     }
 
+    /// Returns one node's view, which may be outdated or empty.
     pub fn get_status(&mut self) -> Result<ClusterStatus, SyncError> {
         self.exchange_json(&AdminRequest::GetStatus)
     }
 
-    /// Proposes `change` once. Repeat it until the status shows the result.
-    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), SyncError> {
+    /// Searches the threads that the token may read. It needs no admin role.
+    pub fn query_index(&mut self, query: &Query) -> Result<Answer, SyncError> {
+        Answer::decode(&self.send_request(&AdminRequest::QueryIndex(query.clone()))?)
+            .map_err(create_decode_error)
+    }
+
+    /// Returns a status whose members and their states a quorum has confirmed.
+    pub fn read_membership(&mut self) -> Result<ClusterStatus, SyncError> {
+        self.exchange_json(&AdminRequest::ReadMembership)
+    }
+
+    /// Commits `change`, and returns a confirmed status that includes it.
+    pub fn change_membership(
+        &mut self,
+        change: MembershipChange,
+    ) -> Result<ClusterStatus, SyncError> {
         self.exchange_json(&AdminRequest::ChangeMembership(change))
     }
 
-    /// Lets the reachable nodes finish recovery without the others.
-    pub fn force_recover(&mut self) -> Result<(), SyncError> {
-        self.exchange_json(&AdminRequest::ForceRecover)
+    /// See [`cdg_replication::Replication::force_recover`].
+    pub fn force_recover(&mut self, command_id: u64) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::ForceRecover { command_id })
+    }
+
+    /// Returns once a quorum has confirmed a serving leader of `shard`.
+    pub fn confirm_shard(&mut self, shard: ShardId) -> Result<(), SyncError> {
+        let request = ScanRequest {
+            shard,
+            start: vec![u8::MAX],
+            end: None,
+            known: KnownContent::NONE,
+        };
+        self.scan_shard(request).map(drop)
     }
 
     /// Returns a new token and its record. Only its hash is sent to the cluster.
@@ -59,8 +86,31 @@ impl AdminClient {
         for &hash in hashes {
             self.exchange_json::<()>(&AdminRequest::DeleteToken(hash))?;
         }
-        std::thread::sleep(tokens::CACHE_LIFETIME);
+        if !hashes.is_empty() {
+            std::thread::sleep(tokens::CACHE_LIFETIME);
+        }
         Ok(())
+    }
+
+    /// If the configured administrator token `hash` is a stored token that was not configured before,
+    /// revokes the stored tokens that were, and marks it as their successor.
+    pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
+        let records = self.list_tokens()?;
+        let Some(record) = records
+            .iter()
+            .find(|record| record.hash == hash && !record.is_configured)
+        else {
+            return Ok(());
+        };
+        for previous in records.iter().filter(|record| record.is_configured) {
+            self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
+        }
+        let record = TokenRecord {
+            is_configured: true,
+            expires_ms: None,
+            ..record.clone()
+        };
+        self.send_request(&AdminRequest::PutToken(record)).map(drop)
     }
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
@@ -88,9 +138,10 @@ impl AdminClient {
                 shard,
                 start,
                 end: Some(keys.end.to_vec()),
-                known_digest: None,
+                known: KnownContent::NONE,
             })?;
-            let batch = WriteBatch::decode(&page.entries.unwrap_or_default())
+            let batch = page
+                .decode_entries(&WriteBatch::default())
                 .map_err(create_decode_error)?;
             values.extend(
                 batch

@@ -6,17 +6,20 @@ use bytes::Bytes;
 use cdg_node::{ShardRequest, ShardResponse};
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
-use cdg_replication::MembershipError;
+
 use serde::Serialize;
 
+use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::inbox::{Inbox, create_retry_refusal};
+use crate::index::IndexService;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
 
 pub(crate) struct AdminService {
     pub inbox: Arc<Inbox>,
+    pub index: Box<IndexService>,
     pub certificate_pin: Option<String>,
 }
 
@@ -28,8 +31,10 @@ impl AdminService {
     ) -> Result<Bytes, Refusal> {
         let request = decode_request(payload)?;
         let user = &*identity.user;
-        if !matches!(request, AdminRequest::GetStatus)
-            && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
+        if !matches!(
+            request,
+            AdminRequest::GetStatus | AdminRequest::QueryIndex(_)
+        ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
             return Err(Refusal::Unauthorized(format!(
                 "user {user:?} lacks the admin role on all projects"
@@ -38,6 +43,18 @@ impl AdminService {
         match request {
             AdminRequest::GetStatus => {
                 encode_json(self.inbox.call_node(|node| node.get_status()).await?)
+            }
+            AdminRequest::QueryIndex(query) => Ok(self
+                .index
+                .query_cluster(identity, query)
+                .await?
+                .encode()
+                .into()),
+            AdminRequest::QueryLocalIndex(scope, query) => {
+                match self.index.query_worker(scope, query).await {
+                    Some(answer) => Ok(answer.encode().into()),
+                    None => Err(create_retry_refusal("the index process is restarting")),
+                }
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
             AdminRequest::PutToken(record) => {
@@ -57,21 +74,15 @@ impl AdminService {
             }
             AdminRequest::ChangeMembership(change) => {
                 tracing::info!(user, ?change, "membership change requested");
-                let result = self
-                    .inbox
-                    .call_node(|node| node.change_membership(change))
-                    .await?;
-                result
-                    .map_err(|error| match error {
-                        MembershipError::Unavailable => create_retry_refusal(error.to_string()),
-                        _ => Refusal::Invalid(error.to_string()),
-                    })
-                    .and_then(encode_json)
+                encode_json(execute_membership_request(&self.inbox, Some(change)).await?)
             }
-            AdminRequest::ForceRecover => {
+            AdminRequest::ReadMembership => {
+                encode_json(execute_membership_request(&self.inbox, None).await?)
+            }
+            AdminRequest::ForceRecover { command_id } => {
                 tracing::warn!(user, "forced recovery requested");
                 self.inbox
-                    .call_node(|node| node.force_recover())
+                    .call_node(move |node| node.get_replication().force_recover(command_id))
                     .await
                     .and_then(encode_json)
             }

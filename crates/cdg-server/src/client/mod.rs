@@ -6,71 +6,175 @@ mod connection;
 mod outbox;
 mod rate_limiter;
 mod reader;
+mod relay;
+mod requests;
+mod session;
+mod websocket;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 pub(crate) use outbox::Outbox;
-pub(crate) use reader::ReceiveBudgets;
+use parking_lot::Mutex;
+
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+pub(crate) use websocket::upgrade_connection;
 
+use self::connection::{Connection, LinkAdmission};
+use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
 use crate::config::Limits;
 use crate::counters::Counters;
-use crate::inbox::Inbox;
+use crate::forwarding::{Links, Routes, Upstream};
+use crate::inbox::{Inbox, create_retry_refusal};
 use crate::tls::Tls;
 use crate::transport::accept_socket;
 
-/// This many connections beyond `max_connections` get a refusal; further ones are only closed.
+/// This many connections beyond `max_connections` are authenticated, so that operators get through
+/// and others get a refusal. Further ones are only closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
+/// This many of those may have a session, so that the others remain for requests.
+const MAX_EXCESS_SESSION_COUNT: usize = 32;
+/// Links from other nodes do not count under `max_connections`.
+const MAX_LINK_COUNT: usize = 256;
+/// Nor do their streams, because those clients count where they have connected. They have a limit of
+/// their own, which is `max_connections` and this many for forwarded requests.
+const EXTRA_STREAM_COUNT: usize = 4096;
+const HANDSHAKES_PER_WORKER: usize = 8;
 const EXCESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) struct ClientContext {
-    pub limits: Limits,
-    pub tls: Option<Tls>,
-    pub inbox: Arc<Inbox>,
-    pub authenticator: Arc<Authenticator>,
-    pub admin: AdminService,
-    pub budgets: ReceiveBudgets,
-    pub counters: Arc<Counters>,
+/// What answers the clients.
+pub(crate) enum Backend {
+    Member {
+        authenticator: Arc<Authenticator>,
+        admin: AdminService,
+        inbox: Arc<Inbox>,
+    },
+    Site(Upstream),
 }
 
-pub(crate) async fn serve_clients(listener: TcpListener, context: Arc<ClientContext>) {
-    let slots = Arc::new(Semaphore::new(context.limits.max_connections.get() as usize));
-    let excess_slots = Arc::new(Semaphore::new(MAX_EXCESS_CONNECTIONS));
-    let mut next_warning_time = Instant::now();
-    for id in 1.. {
-        let (socket, remote_address) = accept_socket(&listener).await;
+pub(crate) struct ClientContext {
+    backend: Backend,
+    pub limits: Limits,
+    pub tls: Option<Tls>,
+    pub counters: Arc<Counters>,
+    pub links: Arc<Links>,
+    routes: Routes,
+    budgets: ReceiveBudgets,
+    slots: ConnectionSlots,
+    /// Bounds the share of the workers that TLS handshakes take.
+    handshake_slots: Semaphore,
+}
+
+struct ConnectionSlots {
+    admitted: Arc<Semaphore>,
+    excess: Arc<Semaphore>,
+    excess_sessions: Semaphore,
+    links: Arc<Semaphore>,
+    streams: Arc<Semaphore>,
+    next_id: AtomicU64,
+    next_warning_time: Mutex<Instant>,
+}
+
+impl ConnectionSlots {
+    fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn new(limits: &Limits) -> Self {
+        Self {
+            admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
+            excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
+            excess_sessions: Semaphore::new(MAX_EXCESS_SESSION_COUNT),
+            links: Semaphore::new(MAX_LINK_COUNT).into(),
+            streams: Semaphore::new(limits.max_connections.get() as usize + EXTRA_STREAM_COUNT)
+                .into(),
+            next_id: 1.into(),
+            next_warning_time: Instant::now().into(),
+        }
+    }
+}
+
+impl ClientContext {
+    pub fn new(
+        backend: Backend,
+        limits: Limits,
+        links: Arc<Links>,
+        routes: Routes,
+        counters: Arc<Counters>,
+        worker_count: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            backend,
+            limits,
+            tls: links.tls.clone(),
+            counters,
+            links,
+            routes,
+            budgets: ReceiveBudgets::new(&limits, worker_count),
+            slots: ConnectionSlots::new(&limits),
+            handshake_slots: Semaphore::new(HANDSHAKES_PER_WORKER * worker_count),
+        })
+    }
+
+    /// Returns `None` if the connection must be closed without a reply.
+    fn admit_connection(
+        self: &Arc<Self>,
+        remote_address: SocketAddr,
+        link: Option<Arc<LinkAdmission>>,
+    ) -> Option<Connection> {
+        let slots = if link.is_some() {
+            &self.slots.streams
+        } else {
+            &self.slots.admitted
+        };
         let slot = slots.clone().try_acquire_owned();
         let is_admitted = slot.is_ok();
         if !is_admitted {
-            context.counters.excess_connections.increment();
-            if Instant::now() >= next_warning_time {
-                next_warning_time = Instant::now() + EXCESS_WARNING_INTERVAL;
-                tracing::warn!(
-                    max_connections = context.limits.max_connections,
-                    "refusing clients: raise max_connections and the open file limit, or add a node"
-                );
-            }
+            self.record_excess_connection();
         }
-        let Ok(slot) = slot.or_else(|_| excess_slots.clone().try_acquire_owned()) else {
-            context.counters.refused_connections.increment();
-            continue;
+        let Ok(slot) = slot.or_else(|_| self.slots.excess.clone().try_acquire_owned()) else {
+            self.counters.refused_connections.increment();
+            return None;
         };
-        let connection = connection::Connection {
-            id,
+        Some(Connection {
+            id: self.slots.allocate_id(),
             remote_address,
             is_admitted,
-            context: context.clone(),
+            context: self.clone(),
             outbox: Arc::default(),
-        };
-        tokio::spawn(async move {
-            if let Err(error) = connection.serve_socket(socket).await {
-                tracing::debug!(%remote_address, %error, "client connection failed");
-            }
-            drop(slot);
-        });
+            slot: Some(slot),
+            link,
+        })
+    }
+
+    fn record_excess_connection(&self) {
+        self.counters.excess_connections.increment();
+        let mut next_warning_time = self.slots.next_warning_time.lock();
+        if Instant::now() >= *next_warning_time {
+            *next_warning_time = Instant::now() + EXCESS_WARNING_INTERVAL;
+            tracing::warn!(
+                max_connections = self.limits.max_connections,
+                "refusing clients: raise max_connections and the open file limit, or add a node"
+            );
+        }
+    }
+
+    fn create_full_refusal(&self) -> cdg_protocol::Refusal {
+        let limit = self.limits.max_connections;
+        create_retry_refusal(format!("the node has reached max_connections ({limit})"))
+    }
+}
+
+pub(crate) async fn serve_clients(listener: TcpListener, context: Arc<ClientContext>) {
+    loop {
+        let (socket, remote_address) = accept_socket(&listener).await;
+        if let Some(connection) = context.admit_connection(remote_address, None) {
+            tokio::spawn(connection.serve_socket(socket));
+        }
     }
 }

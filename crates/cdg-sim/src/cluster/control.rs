@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cdg_node::{Node, NodeError, NodeId};
+use cdg_node::{MembershipChange, Node, NodeBuilder, NodeError, NodeId};
 use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::WriteBatch;
+use cdg_replication::MembershipError;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 
@@ -91,10 +93,57 @@ impl Cluster {
         }
     }
 
+    /// Submits `change` once to every node that considers itself the membership leader.
+    pub fn change_membership(
+        &mut self,
+        change: &MembershipChange,
+    ) -> Result<bool, MembershipError> {
+        let processes = self
+            .machines
+            .values_mut()
+            .filter_map(|machine| machine.process.as_mut());
+        let results = processes.map(|process| {
+            process
+                .node
+                .get_replication()
+                .change_membership(change.clone())
+        });
+        let not_leader = Err(MembershipError::NotLeader);
+        results.fold(not_leader.clone(), |last, result| {
+            if result == not_leader { last } else { result }
+        })
+    }
+
+    /// Sends the request of a new `force-recover` command to `node`. Returns whether it is running.
+    pub fn force_recovery(&mut self, node: NodeId) -> bool {
+        let command_id = self.get_random().random();
+        self.get_node(node)
+            .map(|node| node.get_replication().force_recover(command_id))
+            .is_some()
+    }
+
     /// Removes the machine permanently.
     pub fn destroy_machine(&mut self, node: NodeId) {
         self.stop_node(node, StopMode::PowerLoss);
         self.machines.remove(&node);
+    }
+
+    /// Stops all founders, and gives them the disks of a restore. `backup` is indexed by shard.
+    pub fn restore_backup(&mut self, backup: &[WriteBatch]) {
+        let restore_id = self.get_random().random();
+        for node in 1..=self.options.node_count {
+            self.replace_disk(node, SimulatedDisk::default());
+            let Machine { config, disk, .. } = self.get_machine(node);
+            config.replication.restore_id = restore_id;
+            let result =
+                NodeBuilder::new(config, Arc::new(disk.clone()), node).and_then(|mut builder| {
+                    (0..)
+                        .zip(backup)
+                        .try_for_each(|(shard, batch)| builder.write_batch(shard, batch))?;
+                    builder.finish()
+                });
+            result.expect("the disk is empty");
+        }
     }
 
     pub fn copy_disk(&self, node: NodeId) -> SimulatedDisk {
@@ -181,7 +230,7 @@ impl Cluster {
         scheduler.schedule_event(delay, Event::Restart { node });
     }
 
-    fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+    pub(super) fn get_machine(&mut self, node: NodeId) -> &mut Machine {
         self.machines.get_mut(&node).expect("the machine exists")
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_node::ShardId;
-use cdg_protocol::client::MemoryStore;
+use cdg_protocol::client::{MemoryStore, Until};
 use cdg_protocol::get_thread_shard;
-use cdg_protocol::host::read_thread_chunks;
+use cdg_protocol::host::read_stored_chunks;
 use cdg_protocol::store::{MemoryShards, WriteBatch};
 
 use super::{StoreCopy, Workload};
@@ -68,6 +68,7 @@ impl Workload {
                 cluster,
                 &self.threads[replica.thread_index],
                 LIVENESS_TIMEOUT,
+                Until::Complete,
             );
             self.update_replica(cluster, index, |_, _| {})?;
         }
@@ -101,19 +102,21 @@ impl Workload {
         let mut copies = BTreeMap::new();
         // Reading can uncover a flipped bit, and then the node needs time to repair itself.
         let is_readable = cluster.wait_until(LIVENESS_TIMEOUT, |cluster| {
-            copies.clear();
+            let previous_copies = std::mem::take(&mut copies);
             cluster.run_for(SETTLING_TIME);
             let Some(status) = cluster.get_healthy_status() else {
                 return false;
             };
-            status.shards.iter().all(|shard| {
+            let is_complete = status.shards.iter().all(|shard| {
                 shard.voters.iter().all(|&node| {
                     let entries = cluster.read_shard(node, shard.shard);
                     entries
                         .map(|entries| copies.insert((shard.shard, node), entries))
                         .is_some()
                 })
-            })
+            });
+            // A background write of the host reaches its followers one heartbeat later.
+            is_complete && copies == previous_copies
         });
         ensure!(
             Liveness,
@@ -138,7 +141,7 @@ impl Workload {
                 .iter()
                 .filter(|thread| get_thread_shard(&thread.name, shard_count) == shard)
             {
-                let chunks = read_thread_chunks(reader, shard, &thread.name);
+                let chunks = read_stored_chunks(reader, shard, &thread.name);
                 thread.check_erasure(&chunks.expect("the thread log is valid"))?;
             }
         }

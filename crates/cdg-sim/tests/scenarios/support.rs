@@ -151,15 +151,13 @@ pub fn assert_recovers_with_keys(cluster: &mut Cluster, keys: &[&str]) {
     }
 }
 
-/// Submits `change` to the first machine, and waits until all replicas have moved.
+/// Commits `change`, and waits until all replicas have moved.
 #[track_caller]
 pub fn change_membership(cluster: &mut Cluster, change: MembershipChange) -> ClusterStatus {
-    let contact = cluster.list_nodes()[0];
-    cluster
-        .get_node(contact)
-        .unwrap()
-        .change_membership(change)
-        .unwrap();
+    assert!(
+        cluster.wait_until(TIMEOUT, |cluster| cluster.change_membership(&change)
+            == Ok(true))
+    );
     cluster.run_for(SECOND);
     wait_until_healthy(cluster)
 }
@@ -173,6 +171,24 @@ pub fn add_node(cluster: &mut Cluster, node: NodeId) -> ClusterStatus {
         MembershipChange::Add {
             node,
             address: format_address(node),
+            zone: None,
         },
     )
+}
+
+/// The sorted voters of shard 0, as `node` knows them.
+pub fn list_voters(cluster: &mut Cluster, node: NodeId) -> Vec<NodeId> {
+    let mut voters = get_status(cluster, node).shards.swap_remove(0).voters;
+    voters.sort_unstable();
+    voters
+}
+
+/// Waits for a leader among `nodes`, and writes `key` there.
+#[track_caller]
+pub fn write_to_leader(cluster: &mut Cluster, nodes: &[NodeId], key: &str) {
+    let is_written = cluster.wait_until(TIMEOUT, |cluster| {
+        let leader = wait_for_leader(cluster, nodes);
+        write_key(cluster, leader, key)
+    });
+    assert!(is_written, "no leader accepted {key}");
 }

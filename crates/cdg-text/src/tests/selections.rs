@@ -23,21 +23,10 @@ fn each_of_many_deletions_of_one_character_hides_it() {
     let runs: Vec<_> = (0..100)
         .map(|actor| add_replacement(&mut graph, actor, ""))
         .collect();
-    weave.merge_runs(&graph, &runs);
+    runs.iter()
+        .for_each(|run| weave.queue_run(&graph, run).unwrap());
     for run in runs {
         let clock = graph.get_delta_clock(run.id).unwrap();
-        assert_eq!(weave.read_text(&graph, clock), "b");
-    }
-}
-
-#[test]
-fn a_head_that_was_selected_before_its_merge_includes_it() {
-    let (mut graph, mut weave) = (Graph::default(), Weave::new("a"));
-    for actor in 1..=20 {
-        let run = add_replacement(&mut graph, actor, "x");
-        let head = graph.get_clock(&graph.get_frontier()).unwrap();
-        weave.select_version(&graph, head);
-        weave.merge_runs(&graph, &[run]);
-        assert_eq!(weave.read_text(&graph, head), "x".repeat(actor as usize));
+        assert_eq!(weave.read_text(&graph, clock).unwrap(), "b");
     }
 }

@@ -1,47 +1,44 @@
 //! Compares file contents with a version of the thread, and writes the difference as deltas.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use cdg_client::{Document, ErrorKind, Transaction};
 use cdg_core::Unit;
-use cdg_delta::Role;
+use cdg_delta::Origin;
 use cdg_graph::DeltaId;
 
-use super::redactions::reapply_redactions;
+use super::Cause;
 use super::renames::match_renames;
-use crate::diff::compute_splices;
+use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::error::Result;
+use crate::lineage::is_unrelated;
 
+/// Shorter content, such as a version number, equals that of another file by coincidence.
+const MIN_REPLACED_FILE_BYTES: usize = 20;
+
+/// One splice. Its ranges count bytes of the file's old and new text.
 #[derive(Clone)]
-pub struct Cause {
-    pub message: DeltaId,
-    pub is_inferred: bool,
-    pub author: Arc<str>,
+pub struct Hunk {
+    pub change: Replacement,
+    /// `None` stands for the cause of the file's update.
+    pub cause: Option<Cause>,
+    /// Whether the input of its cause holds the text.
+    pub is_stated: bool,
+    pub origin: Option<Origin>,
 }
 
-impl Cause {
-    pub fn append_system_message(
-        transaction: &mut Transaction<'_>,
-        author: &str,
-        text: &str,
-        external_id: Option<&str>,
-    ) -> Result<Self> {
-        transaction.set_author(author);
-        let message = transaction.append_message(Role::System, text, None, external_id)?;
-        Ok(Self {
-            message,
-            is_inferred: false,
-            author: author.into(),
-        })
-    }
-
-    /// Makes this the cause of the transaction's later writes.
-    pub fn apply_to(&self, transaction: &mut Transaction<'_>) -> cdg_core::Result<()> {
-        transaction.set_author(&self.author);
-        transaction.set_cause(Some(self.message), self.is_inferred)
+impl From<Replacement> for Hunk {
+    fn from(change: Replacement) -> Self {
+        Self {
+            change,
+            cause: None,
+            is_stated: false,
+            origin: None,
+        }
     }
 }
 
@@ -53,6 +50,8 @@ pub struct FileUpdate {
     pub was_blob: bool,
     /// `None` keeps the transaction's current cause.
     pub cause: Option<Cause>,
+    /// `None` stands for a plain diff.
+    pub hunks: Option<Vec<Hunk>>,
 }
 
 impl FileUpdate {
@@ -70,7 +69,26 @@ impl FileUpdate {
             new,
             was_blob: entry.is_some_and(|entry| entry.blob.is_some()),
             cause: None,
+            hunks: None,
         })
+    }
+
+    /// Returns the texts that the splices start from and result in. A binary file has no splices.
+    pub fn get_texts(&self) -> (&str, &str) {
+        // Another client's text file may be longer than `as_text` allows.
+        let old = self
+            .old
+            .as_ref()
+            .and_then(|(_, content)| str::from_utf8(&content.bytes).ok());
+        let new = self.new.as_ref().and_then(|(_, content)| content.as_text());
+        let old = old.filter(|_| !self.was_blob && (new.is_some() || self.new.is_none()));
+        (old.unwrap_or_default(), new.unwrap_or_default())
+    }
+
+    pub fn get_hunks(&self) -> Cow<'_, [Hunk]> {
+        let (old, new) = self.get_texts();
+        let compute_hunks = || diff_text(old, new).into_iter().map(Hunk::from).collect();
+        self.hunks.as_deref().map_or_else(compute_hunks, Cow::from)
     }
 
     pub fn list_paths(&self) -> impl Iterator<Item = &str> {
@@ -110,37 +128,51 @@ pub fn plan_updates(
     document: &mut Document,
     base: &[DeltaId],
     changes: &[FileChange],
-    has_new_redactions: bool,
 ) -> Result<Vec<FileUpdate>> {
-    let (mut removals, mut updates) = (Vec::new(), Vec::new());
+    let mut updates = Vec::new();
     for FileChange { path, content } in changes {
         let new = content.clone().map(|content| (path.clone(), content));
-        let mut update = FileUpdate::read(document, base, path, new)?;
-        if let (true, Some((_, old)), Some((_, new))) =
-            (has_new_redactions, &update.old, &mut update.new)
+        let update = FileUpdate::read(document, base, path, new)?;
+        updates.extend((update.new != update.old).then_some(update));
+    }
+    // A file with unrelated content may have taken the path of one that moved or was overwritten.
+    let (mut sources, mut targets) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
+    for (index, FileUpdate { old, new, .. }) in updates.iter().enumerate() {
+        if updates.len() > 1
+            && old
+                .as_ref()
+                .zip(new.as_ref())
+                .is_none_or(|(old, new)| is_unrelated(&old.1, &new.1))
         {
-            reapply_redactions(old, new);
-        }
-        match &update.new {
-            new if *new == update.old => {}
-            Some(_) => updates.push(update),
-            None => removals.push(update),
+            let is_movable = |file: &&(String, FileContent)| {
+                old.is_none() || new.is_none() || file.1.bytes.len() >= MIN_REPLACED_FILE_BYTES
+            };
+            sources.extend(old.as_ref().filter(is_movable).map(|old| (index, old)));
+            targets.extend(new.as_ref().filter(is_movable).map(|new| (index, new)));
         }
     }
-    let mut creations: Vec<_> = updates
-        .iter_mut()
-        .filter(|update| update.old.is_none())
-        .collect();
-    let pairs = match_renames(
-        &Vec::from_iter(removals.iter().filter_map(|update| update.old.as_ref())),
-        &Vec::from_iter(creations.iter().filter_map(|update| update.new.as_ref())),
+    let (pairs, source_indexes, target_indexes): (_, Vec<usize>, Vec<usize>) =
+        (match_renames(&sources.1, &targets.1), sources.0, targets.0);
+    let take_old_file = |update: &mut FileUpdate| FileUpdate {
+        old: update.old.take(),
+        new: None,
+        was_blob: std::mem::take(&mut update.was_blob),
+        cause: None,
+        hunks: None,
+    };
+    let moved_files = Vec::from_iter(
+        pairs
+            .iter()
+            .map(|(source, _)| take_old_file(&mut updates[source_indexes[*source]])),
     );
-    for (removal_index, creation_index) in pairs {
-        creations[creation_index].old = removals[removal_index].old.take();
-        creations[creation_index].was_blob = removals[removal_index].was_blob;
+    for ((_, target), moved) in pairs.into_iter().zip(moved_files) {
+        let update = &mut updates[target_indexes[target]];
+        let overwritten = take_old_file(update);
+        (update.old, update.was_blob) = (moved.old, moved.was_blob);
+        updates.push(overwritten);
     }
-    removals.retain(|update| update.old.is_some());
-    updates.append(&mut removals);
+    updates.retain(|update| update.old != update.new);
+    updates.sort_by_key(|update| update.new.is_none());
     Ok(updates)
 }
 
@@ -238,28 +270,49 @@ fn write_content(
     update: &FileUpdate,
     new: &FileContent,
 ) -> cdg_core::Result<()> {
-    let Some((_, old)) = &update.old else {
-        return match new.as_text() {
-            Some(text) => transaction.create_file(path, text, new.mode),
-            None => transaction.create_binary_file(path, new.bytes.clone(), new.mode),
+    let is_text = new.as_text().is_some();
+    match &update.old {
+        None if is_text => transaction.create_file(path, "", new.mode)?,
+        None => transaction.create_binary_file(path, new.bytes.clone(), new.mode)?,
+        Some((_, old)) => {
+            if old.mode != new.mode {
+                transaction.set_mode(path, new.mode)?;
+            }
+            if update.was_blob || !is_text {
+                if old.bytes == new.bytes {
+                    return Ok(());
+                }
+                transaction.set_blob(path, (!is_text).then(|| new.bytes.clone()))?;
+            }
+        }
+    }
+    write_hunks(transaction, path, update)
+}
+
+fn write_hunks(
+    transaction: &mut Transaction<'_>,
+    path: &str,
+    update: &FileUpdate,
+) -> cdg_core::Result<()> {
+    let ((old, new), hunks) = (update.get_texts(), update.get_hunks());
+    let splices = convert_to_splices(old, new, hunks.iter().map(|hunk| hunk.change.clone()));
+    let mut remaining_splices = &splices[..];
+    let shares_run = |left: &Hunk, right: &Hunk| {
+        left.cause == right.cause && left.origin.is_none() && right.origin.is_none()
+    };
+    for run in hunks.chunk_by(shares_run) {
+        let splices = remaining_splices
+            .split_off(..run.len())
+            .expect("each hunk has a splice");
+        if let Some(cause) = run[0].cause.as_ref().or(update.cause.as_ref()) {
+            cause.apply_to(transaction)?;
+        }
+        match run[0].origin.clone() {
+            Some(origin) => {
+                transaction.edit_file_with_origin(path, splices[0], origin, Unit::Scalar)?
+            }
+            None => transaction.edit_file(path, splices, Unit::Scalar)?,
         };
-    };
-    if old.mode != new.mode {
-        transaction.set_mode(path, new.mode)?;
     }
-    if old.bytes == new.bytes {
-        return Ok(());
-    }
-    let Some(new_text) = new.as_text() else {
-        return transaction.set_blob(path, Some(new.bytes.clone()));
-    };
-    let mut old_text = "";
-    if update.was_blob {
-        transaction.set_blob(path, None)?;
-    } else {
-        old_text = std::str::from_utf8(&old.bytes).expect("the thread's text is UTF-8");
-    }
-    transaction
-        .edit_file(path, &compute_splices(old_text, new_text), Unit::Scalar)
-        .map(drop)
+    Ok(())
 }

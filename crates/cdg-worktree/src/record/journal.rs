@@ -58,6 +58,19 @@ impl Recorder<'_> {
         DisplacedFiles::open(self.capture.open_root()?, &path).add_context("open", &path)
     }
 
+    /// Remembers the versions that the files of an interrupted checkout showed before it.
+    pub(super) fn recover_older_bases(&mut self) -> Result<()> {
+        let Some(checkout) = self.state.pending_checkout.clone() else {
+            return Ok(());
+        };
+        let mut batches = self.load_journal()?;
+        batches.retain(|batch| batch.checkout_nonce == checkout.nonce);
+        let swaps = batches.into_iter().flat_map(|batch| batch.swaps);
+        let paths = Vec::from_iter(swaps.map(|swap| swap.path));
+        self.note_older_bases(&paths, &checkout.target, false);
+        Ok(())
+    }
+
     /// Gives each file that an interrupted checkout replaced that checkout's target as its base.
     pub(super) fn recover_checkout(&mut self) -> Result<()> {
         let has_root = |_: &_| self.capture.get_layout().get_root().exists();
@@ -117,23 +130,20 @@ impl Recorder<'_> {
         &mut self,
         swap: &FileSwap,
         base: &Frontier,
-        mut content: FileContent,
+        content: FileContent,
     ) -> Result<()> {
-        let entry = IndexEditor::new(self.capture.get_database()).get_entry(&swap.path)?;
-        if entry.is_some_and(|entry| entry.converts_crlf) {
-            content.convert_to_lf();
-        }
         let base = self
             .state
             .displaced_bases
             .get(&swap.id)
             .unwrap_or(base)
             .clone();
+        let base = self.restrict_to_branch(base)?;
         let change = FileChange {
             path: swap.path.clone(),
             content: Some(content),
         };
-        let origin = Origin::Disk(&Default::default());
+        let origin = Origin::Disk(&self.create_attribution(get_time_ms()), &BTreeMap::new());
         self.record_group(
             BaseKind::Displaced(swap.id),
             base,
@@ -160,7 +170,8 @@ impl Recorder<'_> {
                 let is_recorded = match displaced_files.inspect_file(&swap) {
                     DisplacedState::Unmodified => true,
                     DisplacedState::Modified(content)
-                        if !self.capture.is_ignored(&swap.path)? =>
+                        if let Some(content) =
+                            self.capture.clean_content(&swap.path, content.clone())? =>
                     {
                         self.record_displaced_file(&swap, base, content)?;
                         true

@@ -7,74 +7,71 @@
 //! process may be killed at any point.
 
 mod attribution;
+mod bases;
+mod branches;
+mod cause;
 mod checkout;
-mod duplicates;
 mod files;
 mod journal;
-mod messages;
+mod origins;
 mod redactions;
 mod renames;
+mod sessions;
 pub mod state;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
+use cdg_delta::{BlobId, GitRecord};
 use cdg_graph::Frontier;
 
+pub use bases::find_start_version;
+pub use branches::{
+    BranchStatus, Departure, append_import_message, find_first_import, list_git_changes,
+};
+pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
-pub use duplicates::imports::{ImportKind, append_import_message, list_diff_imports};
-pub use files::{Cause, FileUpdate, list_suffixed_paths, read_content, write_updates};
+pub use files::{FileUpdate, list_suffixed_paths, read_content, write_updates};
 pub use journal::BatchFilter;
+pub use sessions::PendingInputs;
 
 use crate::capture::Capture;
-use crate::capture::database::{Observation, SpoolEntry};
 use crate::capture::index_editor::IndexEditor;
+use crate::capture::spool::{Observation, SpoolEntry};
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
+use crate::editor::apply_evidence;
 use crate::error::Result;
 use crate::layout::LockKind;
+use crate::origins::OriginSources;
 use attribution::Attribution;
+use origins::ChangeGroup;
 use state::RecorderState;
 
 pub const IMPORT_AUTHOR: &str = "git";
 const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; \
     move it out of the directory, sync, and repeat the edit";
-/// Changes with no known cause share one `system` message for each interval of this length.
-const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
 
 /// How long a spool entry may wait for information that would improve its link.
 #[derive(Clone, Copy)]
 pub struct Timeouts {
-    /// For the closing hook of a tool call that was open when a file changed.
-    pub open_call_ms: u64,
-    /// For a tool call to appear in the transcript, which the agent writes asynchronously.
-    pub transcript_ms: u64,
+    /// For the closing hook of an edit call that names a changed file.
+    open_call_ms: u64,
 }
 
 impl Timeouts {
-    pub const NONE: Self = Self {
-        open_call_ms: 0,
-        transcript_ms: 0,
-    };
-    /// Waits only for running tool calls.
+    pub const NONE: Self = Self { open_call_ms: 0 };
     pub const SETTLED: Self = Self {
-        transcript_ms: 0,
-        ..Self::BACKGROUND
-    };
-    pub const BACKGROUND: Self = Self {
-        open_call_ms: 120_000,
-        transcript_ms: 1_000,
+        open_call_ms: 5_000,
     };
 }
 
 /// What explains the files of one spool entry.
 enum Origin<'a> {
-    Import {
-        commit: &'a str,
-        earlier_commits: &'a [String],
-    },
-    Disk(&'a Attribution),
+    Git(&'a GitRecord),
+    /// With the hash that each file had on disk when it showed its base, where that is known.
+    Disk(&'a Attribution, &'a BTreeMap<String, BlobId>),
 }
 
 /// Which base version in [`RecorderState`] a group of changes advances.
@@ -91,6 +88,7 @@ pub struct Recorder<'a> {
     replica: &'a mut Replica,
     author: &'a str,
     state: RecorderState,
+    origin_sources: Option<OriginSources>,
     _lock: File,
 }
 
@@ -105,8 +103,11 @@ impl<'a> Recorder<'a> {
             replica,
             author,
             state,
+            origin_sources: None,
             _lock: lock,
         };
+        recorder.select_branch()?;
+        recorder.recover_older_bases()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
         Ok(recorder)
@@ -118,6 +119,22 @@ impl<'a> Recorder<'a> {
 
     /// Records spool entries in order, up to the first that must wait. Returns the changed paths.
     pub fn drain_spool(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.drain_entries(timeouts, |_| true)
+    }
+
+    /// As [`Self::drain_spool`], but stops before git's first change, whose text may originate in
+    /// the spool of another directory.
+    pub fn drain_edits(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.drain_entries(timeouts, |entry| {
+            !matches!(entry.observation, Observation::Git(_))
+        })
+    }
+
+    fn drain_entries(
+        &mut self,
+        timeouts: Timeouts,
+        should_record: fn(&SpoolEntry) -> bool,
+    ) -> Result<Vec<String>> {
         let database = self.capture.get_database();
         let entries = database.list_entries()?;
         let mut paths = Vec::new();
@@ -127,15 +144,21 @@ impl<'a> Recorder<'a> {
             .position(is_last_recorded)
             .map_or(0, |index| index + 1);
         while let [entry, later @ ..] = &entries[recorded_count..]
+            && should_record(entry)
             && self.record_entry(entry, later, timeouts)?
         {
             paths.extend(database.list_changed_paths(entry.sequence)?);
             recorded_count += 1;
         }
-        if let Some(last) = entries[..recorded_count].last() {
-            self.replica.get_store().flush()?;
-            database.remove_entries(last.sequence)?;
+        if recorded_count == entries.len() {
+            self.settle_sessions()?;
         }
+        let last = entries[..recorded_count].last();
+        if last.is_some() {
+            self.replica.get_store().flush()?;
+        }
+        let retained_nonces = self.state.sessions.list_retained_nonces();
+        database.remove_entries(last.map_or(0, |entry| entry.sequence), &retained_nonces)?;
         paths.sort_unstable();
         paths.dedup();
         Ok(paths)
@@ -150,41 +173,44 @@ impl<'a> Recorder<'a> {
     ) -> Result<bool> {
         let age_ms = get_time_ms().abs_diff(entry.time_ms);
         match &entry.observation {
-            Observation::Hook(event) => {
-                if age_ms < timeouts.transcript_ms && self.is_missing_from_transcript(event)? {
-                    return Ok(false);
-                }
-                self.record_event(entry, event, later)?;
-            }
-            Observation::Import {
-                commit,
-                earlier_commits,
-            } => self.record_files(
-                entry,
-                &Origin::Import {
-                    commit,
-                    earlier_commits,
-                },
-            )?,
-            Observation::Changes { precedes_hook } => {
-                let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
+            Observation::Hook(event) => self.record_event(entry, event, later)?,
+            Observation::Git(change) => self.record_git_change(entry, change)?,
+            Observation::Changes {
+                precedes_hook,
+                old_blobs,
+            } => {
                 if age_ms < timeouts.open_call_ms {
                     let paths = self
                         .capture
                         .get_database()
                         .list_changed_paths(entry.sequence)?;
-                    if paths.iter().any(|path| attribution.awaits_open_call(path)) {
+                    if self.has_open_edit(&paths, entry, later) {
                         return Ok(false);
                     }
                 }
-                self.record_files(entry, &Origin::Disk(&attribution))?;
+                let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
+                let changes = self.capture.get_database().read_changes(entry.sequence)?;
+                let mut old_blobs = old_blobs.clone();
+                for path in self.select_bases(&changes)? {
+                    old_blobs.remove(path);
+                }
+                self.record_changes(
+                    changes,
+                    &Origin::Disk(&attribution, &old_blobs),
+                    entry.time_ms,
+                )?;
+                self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
             }
         }
         Ok(true)
     }
 
-    fn record_files(&mut self, entry: &SpoolEntry, origin: &Origin<'_>) -> Result<()> {
-        let changes = self.capture.get_database().read_changes(entry.sequence)?;
+    fn record_changes(
+        &mut self,
+        changes: Vec<FileChange>,
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<()> {
         let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
         for change in changes {
             let path_base = self.state.path_bases.get(&change.path).cloned();
@@ -192,12 +218,12 @@ impl<'a> Recorder<'a> {
         }
         for (path_base, changes) in groups {
             let (kind, base) = match path_base {
-                Some(base) => (BaseKind::Paths, base),
+                Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
                 None => (BaseKind::Directory, self.state.base.clone()),
             };
-            self.record_group(kind, base, &changes, origin, entry.time_ms)?;
+            self.record_group(kind, base, &changes, origin, time_ms)?;
         }
-        self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
+        Ok(())
     }
 
     /// Lists how `changes` differ from `base`, apart from those that may hold redacted text.
@@ -206,6 +232,7 @@ impl<'a> Recorder<'a> {
         kind: BaseKind,
         base: &Frontier,
         changes: &[FileChange],
+        origin: &Origin<'_>,
     ) -> Result<Vec<FileUpdate>> {
         let document = self.replica.get_document();
         // A file that a checkout has not updated can be older than any redaction.
@@ -213,22 +240,21 @@ impl<'a> Recorder<'a> {
             BaseKind::Directory => self.state.redaction_count,
             BaseKind::Paths | BaseKind::Displaced(_) => 0,
         };
-        let has_new_redactions = document.get_redaction_count() != applied_count;
-        let (mut accepted, mut refusals) = (Vec::new(), Vec::new());
-        for change in changes {
-            if has_new_redactions && redactions::hides_redacted_text(document, base, change)? {
-                refusals.push((change.path.clone(), REDACTED_TEXT_REASON));
-            } else {
-                accepted.push(change.clone());
-            }
+        if document.get_redaction_count() == applied_count {
+            return files::plan_updates(document, base, changes);
         }
-        self.report_refusals(&refusals)?;
-        files::plan_updates(
-            self.replica.get_document(),
-            base,
-            &accepted,
-            has_new_redactions,
-        )
+        let old_blobs = match origin {
+            Origin::Disk(_, old_blobs) => old_blobs,
+            Origin::Git(_) => &BTreeMap::new(),
+        };
+        let (masked, refused_paths) =
+            redactions::mask_redacted_text(document, base, changes, old_blobs)?;
+        self.report_refusals(&Vec::from_iter(
+            refused_paths
+                .into_iter()
+                .map(|path| (path, REDACTED_TEXT_REASON)),
+        ))?;
+        files::plan_updates(self.replica.get_document(), base, &masked)
     }
 
     /// Records changes to files that all showed `base`.
@@ -240,42 +266,37 @@ impl<'a> Recorder<'a> {
         origin: &Origin<'_>,
         time_ms: u64,
     ) -> Result<()> {
-        let mut updates = self.plan_group(kind, &base, changes)?;
+        let mut updates = self.plan_group(kind, &base, changes, origin)?;
         if updates.is_empty() {
             return Ok(());
         }
-        let document = self.replica.get_document();
-        if let Origin::Disk(attribution) = origin {
-            attribution.assign_causes(document, &mut updates)?;
+        if let Origin::Disk(attribution, _) = origin {
+            attribution.assign_causes(&mut updates);
+            apply_evidence(
+                self.capture.get_layout(),
+                self.author,
+                time_ms,
+                &mut updates,
+            );
         }
-        let suffixed_paths = list_suffixed_paths(document, &base, &updates)?;
-        let (layout, author) = (self.capture.get_layout(), self.author);
+        let group = ChangeGroup {
+            base: &base,
+            time_ms,
+            is_checkout: matches!(origin, Origin::Git(_)),
+        };
+        self.assign_origins(&group, &mut updates)?;
+        let suffixed_paths = list_suffixed_paths(self.replica.get_document(), &base, &updates)?;
+        let layout = self.capture.get_layout();
         let mut state = self.state.clone();
-        let (refusals, _) =
+        let (refusals, version) =
             self.replica
                 .write_batch_at(Some(&base), time_ms, |transaction, batch| {
-                    if updates.iter().any(|update| update.cause.is_none()) {
-                        let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
-                        let cause = match origin {
-                            Origin::Import {
-                                commit,
-                                earlier_commits,
-                            } => append_import_message(transaction, commit, earlier_commits)?,
-                            Origin::Disk(_) => append_disk_message(
-                                transaction,
-                                author,
-                                &format!("{}:{interval}", layout.get_id()),
-                            )?,
-                        };
-                        for update in &mut updates {
-                            update.cause.get_or_insert_with(|| cause.clone());
-                        }
+                    if let Origin::Git(record) = origin {
+                        branches::begin_git_change(transaction, record)?;
                     }
                     let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
-                    if let Origin::Import { commit, .. } = origin {
-                        transaction.import_tree(commit, Vec::new())?;
-                    }
                     let version = transaction.get_version();
+                    state.branches.note_change(origin, version);
                     match kind {
                         BaseKind::Displaced(id) => {
                             drop(state.displaced_bases.insert(id, version.clone()))
@@ -291,6 +312,7 @@ impl<'a> Recorder<'a> {
                     Ok::<_, crate::Error>(refusals)
                 })?;
         self.state = state;
+        self.index_updates(&group, &version, &updates)?;
         self.report_refusals(&refusals)
     }
 
@@ -337,15 +359,4 @@ impl<'a> Recorder<'a> {
         update(&mut self.state);
         self.write_at_base(0, |_, _| Ok(()))
     }
-}
-
-fn append_disk_message(
-    transaction: &mut Transaction<'_>,
-    author: &str,
-    key: &str,
-) -> Result<Cause> {
-    let text =
-        format!("Changed on disk in the working directory of {author}, by no recorded tool call.");
-    let external_id = format!("disk:{key}:{}", crate::digest::compute_digest(author));
-    Cause::append_system_message(transaction, author, &text, Some(&external_id))
 }

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::content::FileContent;
 use crate::disk::{fold_name, split_path};
+use crate::lineage::list_content_lines;
 
 /// Git's default threshold.
 const MIN_SIMILARITY_PERCENT: usize = 50;
@@ -26,7 +27,14 @@ pub fn match_renames(removed: &[&NamedFile], created: &[&NamedFile]) -> Vec<(usi
         created: created.iter().copied().map(Some).collect(),
         pairs: Vec::new(),
     };
-    matcher.match_equal_keys(|(path, _)| Some(fold_name(path)));
+    let created_paths = FxHashSet::from_iter(created.iter().map(|(path, _)| path));
+    let reused_paths = FxHashSet::from_iter(
+        removed
+            .iter()
+            .map(|(path, _)| path)
+            .filter(|path| created_paths.contains(path)),
+    );
+    matcher.match_equal_keys(|(path, _)| (!reused_paths.contains(path)).then(|| fold_name(path)));
     matcher.match_equal_keys(|(path, content)| Some((split_path(path).1, &content.bytes)));
     matcher.match_equal_keys(|(_, content)| Some(&content.bytes).filter(|bytes| !bytes.is_empty()));
     matcher.match_similar_lines();
@@ -106,11 +114,6 @@ impl<'a> Matcher<'a> {
 }
 
 fn list_distinct_lines(file: Option<&NamedFile>) -> FxHashSet<&str> {
-    let text = file
-        .and_then(|(_, content)| content.as_text())
-        .unwrap_or_default();
-    text.lines()
-        .map(str::trim)
-        .filter(|line| !line.is_empty())
-        .collect()
+    file.map(|(_, content)| list_content_lines(content))
+        .unwrap_or_default()
 }

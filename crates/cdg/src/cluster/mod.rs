@@ -6,6 +6,8 @@ mod connection;
 mod create;
 mod demo;
 mod membership;
+mod rotation;
+mod search;
 mod serve;
 mod signals;
 mod status;
@@ -16,17 +18,25 @@ mod up;
 
 use std::process::ExitCode;
 
+/// The total size of the large buffers whose memory a node reuses without page faults.
+const NODE_BUFFER_POOL_BYTES: usize = 96 << 20;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Sync scripted replicas on a temporary cluster, through a network cut and a host failure
     Demo(demo::Arguments),
     /// List the threads on the cluster, or delete one
     Threads(threads::Arguments),
+    /// Find prompts in all threads by words, author, time, path and git branch
+    Search(search::Arguments),
     /// Run one node
     Serve(serve::Arguments),
     /// Answer the viewer queries of one thread for the node that started this process
     #[command(hide = true)]
     ServeViewer,
+    /// Maintain the project index for the node that started this process
+    #[command(hide = true)]
+    ServeIndex,
     /// Create, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -52,14 +62,21 @@ pub enum ClusterCommand {
     RemoveNode(membership::RemoveArguments),
     /// Let restarted nodes finish recovery without the unreachable ones
     ForceRecover(membership::RecoverArguments),
+    /// Replace the cluster secret, in two rolling restarts
+    RotateSecret(rotation::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Threads(arguments) => threads::run_threads_command(arguments),
-        Command::Serve(arguments) => return serve::run_node(arguments),
+        Command::Serve(arguments) => {
+            crate::ALLOCATOR.set_pool_limit(NODE_BUFFER_POOL_BYTES);
+            return serve::run_node(arguments);
+        }
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
+        Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
+        Command::Search(arguments) => search::run_search(arguments),
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Cluster(command) => match command {
@@ -70,6 +87,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             ClusterCommand::AddNode(arguments) => membership::add_node(arguments),
             ClusterCommand::RemoveNode(arguments) => membership::remove_node(arguments),
             ClusterCommand::ForceRecover(arguments) => membership::force_recovery(arguments),
+            ClusterCommand::RotateSecret(arguments) => rotation::rotate_secret(arguments),
         },
     }?;
     Ok(ExitCode::SUCCESS)

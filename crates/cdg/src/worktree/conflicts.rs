@@ -6,7 +6,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cdg_core::{Conflict, ConflictKind, Unit};
+use cdg_core::{Conflict, ConflictKind, ConflictSide, Unit};
 use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::Worktree;
 use serde::Serialize;
@@ -16,11 +16,16 @@ use super::arguments::{PathFilter, list_lines, locate_offset, resolve_revision};
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
 use super::output::{FormatArguments, Printer, Style, truncate_text};
 
+const MAX_PRINTED_LINE_COUNT: usize = 8;
+
 #[derive(clap::Args)]
 pub struct ConflictsArguments {
     /// Only these files and directories
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// Write both sides into the files, between conflict markers
+    #[arg(long)]
+    markers: bool,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -43,6 +48,9 @@ pub struct ConflictView {
     conflict: Conflict,
     #[serde(flatten)]
     excerpt: Option<Excerpt>,
+    /// The conflicting lines before either side changed them.
+    base: Option<String>,
+    sides: Vec<ConflictSide>,
 }
 
 #[derive(Default, Serialize)]
@@ -62,11 +70,32 @@ struct Excerpt {
 
 pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
     let mut worktree = super::open_settled_worktree()?;
+    if arguments.markers {
+        write_markers(&mut worktree, &arguments.paths)?;
+    }
     let (head, conflicts) = list_conflicts(&mut worktree, &arguments.paths)?;
     let report = describe_conflicts(&mut worktree, &head, &conflicts)?;
     arguments
         .format
         .print_result(&report, |printer| print_conflicts(printer, &report))
+}
+
+pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
+    worktree.update_files()?;
+    let conflicts = list_conflicts(worktree, paths)?.1.into_iter();
+    let overlaps = conflicts.filter(|conflict| conflict.offset.is_some());
+    let paths = Vec::from_iter(BTreeSet::from_iter(
+        overlaps.map(|conflict| conflict.path.to_string()),
+    ));
+    let report = worktree.write_conflict_markers(&paths)?;
+    match report
+        .blocked_files
+        .iter()
+        .find(|file| paths.contains(&file.path))
+    {
+        Some(file) => anyhow::bail!("cannot write markers into {:?}: {}", file.path, file.reason),
+        None => Ok(()),
+    }
 }
 
 pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
@@ -148,7 +177,13 @@ pub fn describe_conflicts(
                     text: truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH).into_owned(),
                 }
             });
+            let detail =
+                worktree
+                    .get_document()
+                    .describe_conflict(version, conflict, Unit::Scalar)?;
             report.conflicts.push(ConflictView {
+                base: detail.base,
+                sides: detail.sides,
                 conflict: conflict.clone(),
                 excerpt,
             });
@@ -158,7 +193,13 @@ pub fn describe_conflicts(
 }
 
 pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Result<()> {
-    for ConflictView { conflict, excerpt } in &report.conflicts {
+    for ConflictView {
+        conflict,
+        excerpt,
+        base,
+        sides,
+    } in &report.conflicts
+    {
         let kind = match conflict.kind {
             ConflictKind::Overlap => "overlapping edits",
             ConflictKind::Rename => "competing renames",
@@ -180,11 +221,18 @@ pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Re
         if let Some(excerpt) = excerpt {
             printer.print_line(format!("    {}", excerpt.text))?;
         }
-        for chain in conflict
-            .messages
-            .iter()
-            .map(|message| &report.chains[message])
-        {
+        if let Some(base) = base {
+            printer.print_line("  base")?;
+            print_lines(printer, base)?;
+        }
+        for side in sides {
+            let line = side
+                .line
+                .map(|line| format!(", line {line}"))
+                .unwrap_or_default();
+            printer.print_line(format!("  {} on {}{line}", side.author, side.branch))?;
+            print_lines(printer, side.text.as_deref().unwrap_or_default())?;
+            let chain = &report.chains[&side.message];
             printer.print_line(format!("  * {}", chain[0].format_summary()))?;
             if let Some(prompt) = chain[1..].last() {
                 printer.print_line(format!("    {}", prompt.format_summary()))?;
@@ -192,4 +240,17 @@ pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Re
         }
     }
     Ok(())
+}
+
+fn print_lines(printer: &mut Printer, text: &str) -> io::Result<()> {
+    let mut lines = text.lines();
+    for line in lines.by_ref().take(MAX_PRINTED_LINE_COUNT) {
+        printer.print_line(format!(
+            "    | {}",
+            truncate_text(line, MAX_PREVIEW_LINE_LENGTH)
+        ))?;
+    }
+    lines
+        .next()
+        .map_or(Ok(()), |_| printer.print_line("    | ..."))
 }

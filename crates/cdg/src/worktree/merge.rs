@@ -11,12 +11,12 @@ use cdg_core::Unit;
 use cdg_worktree::{Layout, Worktree};
 use serde_json::json;
 
-use super::conflicts::{describe_conflicts, list_conflicts, print_conflicts};
+use super::conflicts::{describe_conflicts, print_conflicts, write_markers};
 use super::output::{FormatArguments, Printer, format_count};
 use super::sync::print_checkout;
 
-const CONFLICT_HINT: &str =
-    "The files hold both sides' edits. Correct them, or accept them with `cdg resolve PATH`.";
+const CONFLICT_HINT: &str = "The files hold both sides' edits. Correct them (`cdg conflicts --markers` separates the sides), \
+     or accept them with `cdg resolve PATH`.";
 
 #[derive(clap::Args)]
 pub struct MergeArguments {
@@ -25,6 +25,9 @@ pub struct MergeArguments {
     /// List the changed files and conflicts, but do not merge
     #[arg(short = 'n', long)]
     dry_run: bool,
+    /// Write both sides of each conflict into its file, between conflict markers
+    #[arg(long, conflicts_with = "dry_run")]
+    markers: bool,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -44,19 +47,30 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let paths: BTreeSet<_> = changed_files
         .filter_map(|diff| Some(diff.new.or(diff.old)?.path))
         .collect();
-    let mut conflicts = document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?;
-    let mut report = None;
-    if !arguments.dry_run {
-        worktree.write_at(None, |transaction| Ok(transaction.merge_branch(&branch)?))?;
-        report = Some(worktree.update_files()?);
-        if !conflicts.is_empty() {
-            // The checkout clears the conflicts between a change and its duplicate from git.
-            let (_, remaining) = list_conflicts(&mut worktree, &[])?;
-            let remaining_paths =
-                BTreeSet::from_iter(remaining.into_iter().map(|conflict| conflict.path));
-            conflicts.retain(|conflict| remaining_paths.contains(&conflict.path));
+    let (conflicts, merged, report) = if arguments.dry_run {
+        (
+            document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?,
+            merged,
+            None,
+        )
+    } else {
+        let (conflicts, merged) = worktree.write_at(None, |transaction| {
+            transaction.merge_branch(&branch)?;
+            Ok((
+                transaction.list_merge_conflicts(None, Unit::Scalar)?,
+                transaction.get_version().clone(),
+            ))
+        })?;
+        let mut report = worktree.update_files()?;
+        // The conflicts are printed in full.
+        report
+            .conflicted_paths
+            .retain(|path| conflicts.iter().all(|conflict| *conflict.path != **path));
+        if arguments.markers {
+            write_markers(&mut worktree, &[])?;
         }
-    }
+        (conflicts, merged, Some(report))
+    };
     let description = describe_conflicts(&mut worktree, &merged, &conflicts)?;
     let result = json!({
         "branch": branch, "merged": !was_merged && !arguments.dry_run, "version": worktree.get_head()?,
@@ -103,21 +117,20 @@ fn print_dry_run(
 
 /// Records the pending changes in the source's directory, if it has one here. Returns its branch.
 fn record_source_branch(worktree: &mut Worktree, argument: String) -> Result<String> {
-    let mut layouts = worktree.list_linked_worktrees()?;
-    let mut branch = argument;
-    if worktree.get_document().get_head(&branch).is_err()
-        && Path::new(&branch).is_dir()
-        && let Ok(layout) = Layout::discover(branch.as_ref())
+    if worktree.get_document().get_head(&argument).is_err()
+        && Path::new(&argument).is_dir()
+        && let Ok(layout) = Layout::discover(argument.as_ref())
         && worktree.get_layout().is_linked_to(&layout)
     {
-        branch = layout.get_branch().to_owned();
-        layouts = vec![layout];
+        let mut source = Worktree::open(layout)?;
+        source.record_changes()?;
+        return Ok(source.get_branch().to_owned());
     }
-    for layout in layouts
-        .into_iter()
-        .filter(|layout| layout.get_branch() == branch)
-    {
-        Worktree::open(layout)?.record_changes()?;
+    for layout in worktree.list_linked_worktrees()? {
+        let mut source = Worktree::open(layout)?;
+        if source.get_branch() == argument {
+            source.record_changes()?;
+        }
     }
-    Ok(branch)
+    Ok(argument)
 }

@@ -1,14 +1,14 @@
 //! Shows messages and their authors.
 
-use std::fmt;
 use std::io;
-use std::sync::Arc;
 
 use anyhow::Result;
+use cdg_client::{Authorship, Document, Store};
 use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
-use cdg_worktree::Worktree;
+use cdg_index::MessageRecord;
+use cdg_worktree::{PendingInputs, Worktree};
 use serde::Serialize;
 
 use super::output::{Printer, Style, format_count, format_time, truncate_text};
@@ -16,34 +16,6 @@ use super::output::{Printer, Style, format_count, format_time, truncate_text};
 const MAX_SUMMARY_LENGTH: usize = 100;
 const MAX_PREVIEW_LINE_COUNT: usize = 12;
 pub const MAX_PREVIEW_LINE_LENGTH: usize = 240;
-
-/// The author that a delta claims, and who really uploaded it.
-#[derive(Clone, Serialize)]
-pub struct Authorship {
-    author: Arc<str>,
-    /// The authenticated uploader, if that is someone else.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    relayed_by: Option<String>,
-}
-
-impl Authorship {
-    pub fn load(worktree: &Worktree, delta: DeltaId, author: Arc<str>) -> Result<Self> {
-        let uploader = worktree.get_store().get_uploader(delta)?;
-        Ok(Self {
-            relayed_by: uploader.filter(|uploader| **uploader != *author),
-            author,
-        })
-    }
-}
-
-impl fmt::Display for Authorship {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.relayed_by {
-            Some(uploader) => write!(formatter, "{} (relayed by {uploader})", self.author),
-            None => formatter.write_str(&self.author),
-        }
-    }
-}
 
 #[derive(Clone, Serialize)]
 pub struct MessageView {
@@ -56,22 +28,47 @@ pub struct MessageView {
     time: u64,
 }
 
+impl From<MessageRecord> for MessageView {
+    fn from(record: MessageRecord) -> Self {
+        Self {
+            message: record.message,
+            role: record.role,
+            parent: record.parent,
+            authorship: record.get_authorship(),
+            time: record.time,
+            text: record.text + if record.truncated { " [truncated]" } else { "" },
+        }
+    }
+}
+
 impl MessageView {
-    pub fn load(worktree: &mut Worktree, message: DeltaId) -> Result<Self> {
-        let message = worktree.get_document().get_message(message)?;
-        Self::new(worktree, message)
+    pub fn load(document: &mut Document, inputs: &PendingInputs, message: DeltaId) -> Result<Self> {
+        let message = document.get_message(message)?;
+        Self::new(document.get_source(), inputs, message)
     }
 
     /// Loads `message`, and then its parents up to the prompt.
     pub fn load_chain(worktree: &mut Worktree, message: DeltaId) -> Result<Vec<Self>> {
-        let chain = worktree.get_document().list_message_chain(message)?;
+        let inputs = worktree.list_pending_inputs()?;
+        Self::read_chain(worktree.get_document(), &inputs, message)
+    }
+
+    pub fn read_chain(
+        document: &mut Document,
+        inputs: &PendingInputs,
+        message: DeltaId,
+    ) -> Result<Vec<Self>> {
+        let chain = document.list_message_chain(message)?;
         chain
             .into_iter()
-            .map(|message| Self::new(worktree, message))
+            .map(|message| Self::new(document.get_source(), inputs, message))
             .collect()
     }
 
-    fn new(worktree: &Worktree, message: Message) -> Result<Self> {
+    fn new(store: &Store, inputs: &PendingInputs, mut message: Message) -> Result<Self> {
+        message
+            .text
+            .extend(inputs.get(&message.message).map(String::as_str));
         let Message {
             message,
             role,
@@ -80,7 +77,7 @@ impl MessageView {
             author,
             time,
         } = message;
-        let authorship = Authorship::load(worktree, message, author)?;
+        let authorship = Authorship::read(store, message, author)?;
         Ok(Self {
             message,
             role,

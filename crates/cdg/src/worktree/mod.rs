@@ -1,13 +1,17 @@
 //! The commands that run in a working directory. They follow git's conventions.
 
 mod arguments;
+mod automatic;
 mod blame;
 mod comment;
 mod conflicts;
 mod diff;
 mod export;
+mod git_blame;
+mod git_history;
 mod hook;
 mod log;
+mod lsp;
 mod merge;
 mod messages;
 mod output;
@@ -24,8 +28,16 @@ use std::process::ExitCode;
 
 use cdg_worktree::{Layout, Worktree};
 
+pub use self::git_blame::CheckoutIndex;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Save the server and the token for this user
+    Login(automatic::LoginArguments),
+    /// Record each agent conversation in this repository, in a thread of its own
+    Enable(automatic::EnableArguments),
+    /// Stop recording agents in this repository
+    Disable(output::FormatArguments),
     /// Start a thread from HEAD of this git checkout
     Init(setup::InitArguments),
     /// Download a thread into a directory
@@ -35,6 +47,8 @@ pub enum Command {
     Hook(hook::HookCommand),
     /// Record saves, sync, and write remote changes to disk, until interrupted
     Watch(watch::WatchArguments),
+    /// Serve an editor over the Language Server Protocol: blame on hover, and exact keystrokes
+    Lsp,
     /// Record, upload and download once, and update the files
     Sync(sync::SyncArguments),
     /// Show the thread, unsynced deltas, conflicts and capture warnings
@@ -51,10 +65,12 @@ pub enum Command {
     Restore(diff::RestoreArguments),
     /// Add a comment to a range of text, or list comments
     Comment(comment::CommentArguments),
-    /// Record files that ignore rules exclude
+    /// Record files that are ignored, or that are untracked and predate the thread
     Add(setup::AddArguments),
     /// Create a branch in its own directory, for a subagent
     Fork(setup::ForkArguments),
+    /// Make this directory follow another branch, and write its files
+    Switch(setup::SwitchArguments),
     /// Merge a branch into this directory's branch
     Merge(merge::MergeArguments),
     /// List conflicts, with the messages behind each side
@@ -78,10 +94,14 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Login(arguments) => automatic::run_login(arguments),
+        Command::Enable(arguments) => automatic::run_enable(arguments),
+        Command::Disable(format) => automatic::run_disable(format),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Clone(arguments) => setup::run_clone(arguments),
         Command::Hook(command) => hook::run_hook(command),
         Command::Watch(arguments) => watch::run_watch(arguments),
+        Command::Lsp => lsp::run_language_server(),
         Command::Sync(arguments) => sync::run_sync(arguments),
         Command::Status(arguments) => status::run_status(arguments),
         Command::Blame(arguments) => blame::run_blame(arguments),
@@ -92,6 +112,7 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Comment(arguments) => comment::run_comment(arguments),
         Command::Add(arguments) => setup::run_add(arguments),
         Command::Fork(arguments) => setup::run_fork(arguments),
+        Command::Switch(arguments) => setup::run_switch(arguments),
         Command::Merge(arguments) => return merge::run_merge(arguments),
         Command::Conflicts(arguments) => conflicts::run_conflicts(arguments),
         Command::Resolve(arguments) => conflicts::run_resolve(arguments),

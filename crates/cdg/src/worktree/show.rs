@@ -1,11 +1,11 @@
 //! `cdg show`: a message with the edits that it caused, or a file at a version.
 
-use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use cdg_client::Document;
-use cdg_delta::Operation;
+use cdg_core::Unit;
+use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
 use cdg_worktree::Worktree;
@@ -13,7 +13,6 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{LinkArguments, PathFilter, resolve_revision};
-use super::log::list_headers;
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style};
 use super::patch::{FilePatch, build_patches};
@@ -33,6 +32,7 @@ pub struct ShowArguments {
 #[derive(Serialize)]
 struct Edit {
     message: DeltaId,
+    certainty: Certainty,
     from: Frontier,
     to: Frontier,
     files: Vec<FilePatch>,
@@ -56,12 +56,7 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
         .last()
         .context("the thread has no deltas")?;
     let document = worktree.get_document();
-    let header = document.get_run_header(delta)?;
-    let message = if matches!(header.operation, Operation::Message { .. }) {
-        delta
-    } else {
-        header.cause
-    };
+    let (message, ..) = document.get_cause(delta)?;
     let edits = list_edits(document, message)?;
     let messages = MessageView::load_chain(&mut worktree, message)?;
     let link = Link {
@@ -85,6 +80,15 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
                     printer
                         .print_styled(Style::Yellow, format!("through message {}", edit.message))?;
                 }
+                match edit.certainty {
+                    Certainty::Exact => {}
+                    Certainty::Inferred => {
+                        printer.print_styled(Style::Yellow, "the cause is inferred")?
+                    }
+                    Certainty::Unknown => {
+                        printer.print_styled(Style::Yellow, "the cause is unknown")?
+                    }
+                }
                 edit.files
                     .iter()
                     .try_for_each(|patch| patch.print_patch(printer))?;
@@ -96,41 +100,22 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
 
 /// Lists the edits, on any branch, of `message` and of the messages that it led to.
 fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
-    let mut causes = HashSet::from([message]);
-    let mut edits: Vec<Edit> = Vec::new();
-    let all_deltas = document.get_graph().get_frontier();
-    for header in list_headers(document, &all_deltas)? {
-        if !causes.contains(&header.cause) {
-            continue;
-        }
-        match header.operation {
-            Operation::Message { .. } => drop(causes.insert(header.id)),
-            Operation::Fork | Operation::Merge { .. } | Operation::Import { .. } => {}
-            _ => {
-                let to = header.get_last_id().into();
-                match edits.last_mut() {
-                    Some(edit) if edit.message == header.cause && edit.to == header.parents => {
-                        edit.to = to
-                    }
-                    _ => edits.push(Edit {
-                        message: header.cause,
-                        from: header.parents,
-                        to,
-                        files: Vec::new(),
-                    }),
-                }
-            }
-        }
-    }
-    for edit in &mut edits {
-        edit.files = build_patches(
-            document,
-            &edit.from,
-            &edit.to,
-            &PathFilter {
-                prefixes: Vec::new(),
-            },
-        )?;
+    let (all_deltas, filter) = (
+        document.get_graph().get_frontier(),
+        PathFilter {
+            prefixes: Vec::new(),
+        },
+    );
+    let mut edits = Vec::new();
+    for edit in document.list_message_edits(&all_deltas, message, Unit::Scalar)? {
+        let files = build_patches(document, &edit.from, &edit.to, &filter)?;
+        edits.push(Edit {
+            message: edit.message,
+            certainty: edit.certainty,
+            from: edit.from,
+            to: edit.to,
+            files,
+        });
     }
     edits.retain(|edit| !edit.files.is_empty());
     Ok(edits)

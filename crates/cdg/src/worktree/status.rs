@@ -4,14 +4,19 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
-use cdg_graph::Frontier;
-use cdg_worktree::{BlockedFile, Warning};
-use serde::Serialize;
 
-use super::conflicts::list_conflicts;
+use cdg_graph::Frontier;
+use cdg_worktree::{
+    BlockedFile, BranchStatus, Error, LocalThread, Warning, find_enabled_project,
+    list_setup_warnings,
+};
+use serde::Serialize;
+use serde_json::json;
+
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;
+const SETUP_TITLE: &str = "Set-up warnings";
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
@@ -25,31 +30,54 @@ pub struct StatusArguments {
 #[derive(Serialize)]
 struct Status {
     thread: String,
-    branch: String,
+    #[serde(skip)]
+    rename_notice: Option<String>,
+    #[serde(flatten)]
+    branch: BranchStatus,
     version: Frontier,
     store: String,
     /// The last imported git commit.
     commit: Option<Arc<str>>,
     delta_count: u64,
+    /// In all threads of the repository.
     unacknowledged_count: u64,
+    /// The other threads of which the host may lack deltas.
+    unsynced_threads: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
-    conflicted_paths: Vec<Arc<str>>,
+    conflicted_paths: Vec<String>,
     pending_paths: Vec<String>,
+    /// Untracked files that predate the thread.
+    unrecorded_paths: Vec<String>,
     outdated_paths: Vec<String>,
     blocked_files: Vec<BlockedFile>,
     warnings: Vec<Warning>,
+    /// Set in an enabled repository.
+    project: Option<String>,
+    setup_warnings: Vec<String>,
 }
 
 pub fn run_status(arguments: StatusArguments) -> Result<()> {
-    let mut worktree = super::open_settled_worktree()?;
+    let (project, setup_warnings) = (
+        find_enabled_project(".".as_ref())?,
+        list_setup_warnings(".".as_ref())?,
+    );
+    let mut worktree = match (super::open_settled_worktree(), &project) {
+        (Err(Error::NotInitialized(_)), Some(project)) => {
+            let status =
+                json!({ "thread": null, "project": project, "setup_warnings": setup_warnings });
+            return arguments.format.print_result(&status, |printer| {
+                printer.print_line(format!(
+                    "The next agent conversation starts a thread in project {project}"
+                ))?;
+                print_section(printer, SETUP_TITLE, setup_warnings.iter())
+            });
+        }
+        (result, _) => result?,
+    };
     let layout = worktree.get_layout().clone();
-    let (version, conflicts) = list_conflicts(&mut worktree, &[])?;
-    let mut conflicted_paths: Vec<_> = conflicts
-        .into_iter()
-        .map(|conflict| conflict.path)
-        .collect();
-    conflicted_paths.dedup();
+    let version = worktree.get_recorded_head()?;
+    let conflicted_paths = worktree.list_conflicted_paths()?;
     let document = worktree.get_document();
     let mut unmerged_branches = Vec::new();
     for branch in document.list_branches() {
@@ -58,23 +86,37 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
             unmerged_branches.push(branch);
         }
     }
-    let commit = document.get_import_commit(&version)?;
+    let commit = worktree.find_last_commit(&version)?;
+    let unsynced = LocalThread::list_unsynced(layout.get_repository_directory())?;
+    let unsynced_names = unsynced
+        .iter()
+        .map(|unsynced| unsynced.thread.get_name().to_owned());
     let counts = worktree.get_store().get_counts()?;
     let status = Status {
         thread: layout.get_thread().to_owned(),
-        branch: layout.get_branch().to_owned(),
+        rename_notice: super::sync::format_rename_notice(layout.get_local_thread()),
+        branch: worktree.get_branch_status()?,
         version,
         store: layout.get_store_directory().display().to_string(),
         commit,
         delta_count: counts.delta_count,
-        unacknowledged_count: counts.unacknowledged_count,
+        unacknowledged_count: unsynced
+            .iter()
+            .map(|thread| thread.unacknowledged_count)
+            .sum(),
+        unsynced_threads: unsynced_names
+            .filter(|name| name != layout.get_thread())
+            .collect(),
         watching: layout.is_watched()?,
         unmerged_branches,
         conflicted_paths,
         pending_paths: worktree.list_spooled_paths()?,
+        unrecorded_paths: worktree.list_preexisting_paths()?,
         outdated_paths: worktree.list_outdated_paths()?,
         blocked_files: worktree.list_blocked_files()?,
         warnings: worktree.list_warnings()?,
+        project,
+        setup_warnings,
     };
     if arguments.clear_warnings {
         worktree.clear_warnings()?;
@@ -86,12 +128,28 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
 
 fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     printer.print_line(format!(
-        "On thread {}, branch {}",
-        status.thread, status.branch
+        "On thread {}, branch {}{}",
+        status.thread,
+        status.branch.branch,
+        if status.branch.owner {
+            ""
+        } else {
+            ", as a guest"
+        }
     ))?;
+    for notice in status
+        .branch
+        .departure
+        .iter()
+        .map(ToString::to_string)
+        .chain(status.rename_notice.clone())
+    {
+        printer.print_styled(Style::Yellow, notice)?;
+    }
     let saved = format_count(status.delta_count, "delta");
     printer.print_line(match status.unacknowledged_count {
-        0 => format!("{saved} saved, all acknowledged"),
+        0 if status.unsynced_threads.is_empty() => format!("{saved} saved, all acknowledged"),
+        0 => format!("{saved} saved"),
         count => format!("{saved} saved, {count} not acknowledged (use `cdg sync`)"),
     })?;
     printer.print_line(format!(
@@ -102,6 +160,12 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
             "not running"
         }
     ))?;
+    print_section(printer, SETUP_TITLE, status.setup_warnings.iter())?;
+    print_section(
+        printer,
+        "Other threads that are not uploaded (use `cdg sync`)",
+        status.unsynced_threads.iter(),
+    )?;
     print_section(
         printer,
         "Unmerged branches (use `cdg merge BRANCH`)",
@@ -121,6 +185,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Changes that are not on disk yet (use `cdg sync`)",
         status.outdated_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        "Untracked files that predate the thread (use `cdg add FILE`)",
+        status.unrecorded_paths.iter(),
     )?;
     let blocked_files = status
         .blocked_files

@@ -1,23 +1,24 @@
 //! `cdg sync`.
 
 use std::io;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cdg_client::Store;
-use cdg_client::sync::{ServerConfig, SyncReport};
-use cdg_worktree::{CheckoutReport, Layout, Worktree, start_sync_driver};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
+use cdg_worktree::{CheckoutReport, Layout, LocalThread, Worktree, start_sync_driver};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
-use super::output::{FormatArguments, Printer, Style, format_count};
+use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 
+const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ServerArguments {
-    /// Comma-separated HOST:PORT of any nodes. The token is read from CDG_TOKEN
+    /// Comma-separated HOST:PORT of any nodes [default: those of `cdg login`]
     #[arg(long, env = "CDG_SERVER")]
     pub server: Option<String>,
 }
@@ -26,43 +27,85 @@ pub struct ServerArguments {
 pub struct TransferArguments {
     #[command(flatten)]
     server: ServerArguments,
-    /// Fail if the sync has not finished after this many seconds
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
-    timeout: u32,
+    /// Fail if the sync has not finished after this many seconds [default: after 30 without progress]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
 }
 
 #[derive(clap::Args)]
 pub struct SyncArguments {
-    /// Delete the local copies of this directory's previous threads, once the host has all of them
+    /// Delete the local copies of the threads that no directory is on, once the host has all of them
     #[arg(long)]
     prune: bool,
+    /// Move all of this repository's threads to another cluster than the one that they have synced with
+    #[arg(long)]
+    adopt_cluster: bool,
     #[command(flatten)]
     transfer: TransferArguments,
     #[command(flatten)]
     format: FormatArguments,
 }
 
+type SyncResult = Result<SyncReport, SyncError>;
+
+/// One sync of a store, in progress.
+pub struct Transfer {
+    driver: SyncDriver,
+    files: Receiver<SyncResult>,
+    complete: Receiver<SyncResult>,
+}
+
 impl TransferArguments {
-    /// Syncs `store` once, and shows progress if standard error is a terminal.
-    pub fn sync_store(&self, store: &Store) -> cdg_worktree::Result<SyncReport> {
+    pub fn start_transfer(
+        &self,
+        store: &Store,
+        adopts_cluster: bool,
+    ) -> cdg_worktree::Result<Transfer> {
         let server = ServerConfig::from_environment(self.server.server.as_deref())?;
         let driver = start_sync_driver(store, &server)?;
-        let (sender, receiver) = mpsc::channel();
-        driver.start_sync(Duration::from_secs(self.timeout.into()), move |result| {
-            drop(sender.send(result))
+        if adopts_cluster {
+            driver.adopt_cluster();
+        }
+        let timeout = self.timeout.map_or(DEFAULT_TIMEOUT, |seconds| {
+            Duration::from_secs(seconds.into()).into()
         });
+        let [files, complete] = [Until::Files, Until::Complete].map(|until| {
+            let (sender, receiver) = mpsc::channel();
+            driver.start_sync_until(until, timeout, move |result| drop(sender.send(result)));
+            receiver
+        });
+        Ok(Transfer {
+            driver,
+            files,
+            complete,
+        })
+    }
+}
+
+impl SyncArguments {
+    fn sync_store(&self, store: &Store) -> cdg_worktree::Result<SyncReport> {
+        self.transfer
+            .start_transfer(store, self.adopt_cluster)?
+            .wait_until(Until::Complete)
+    }
+}
+
+impl Transfer {
+    /// Shows progress if standard error is a terminal. Call it at most once for each stage.
+    pub fn wait_until(&self, until: Until) -> cdg_worktree::Result<SyncReport> {
+        let receiver = match until {
+            Until::Files => &self.files,
+            Until::Complete => &self.complete,
+        };
         let progress = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
         loop {
             match receiver.recv_timeout(PROGRESS_INTERVAL) {
                 Err(RecvTimeoutError::Timeout) => {}
                 result => return Ok(result.expect("the driver answers every sync")?),
             }
-            let status = driver.get_status();
+            let status = self.driver.get_status();
             progress.set_message(match status.last_error.filter(|_| !status.is_connected) {
-                Some(error) => format!(
-                    "Retrying: {}",
-                    super::output::escape_controls(&error.to_string())
-                ),
+                Some(error) => format!("Retrying: {}", escape_controls(&error.to_string())),
                 None => format!(
                     "Uploaded {} ({}), downloaded {} ({})",
                     format_count(status.uploaded_count, "delta"),
@@ -77,26 +120,56 @@ impl TransferArguments {
 }
 
 pub fn run_sync(arguments: SyncArguments) -> Result<()> {
-    let mut worktree = super::open_recorded_worktree()?;
-    let result = arguments.transfer.sync_store(worktree.get_store());
+    let mut worktree = Worktree::open(super::discover_layout()?)?;
+    let sync_store = |store: &Store| arguments.sync_store(store);
+    let (old_name, old_branch) = (
+        worktree.get_layout().get_thread().to_owned(),
+        worktree.get_branch_status()?,
+    );
+    if worktree.is_copy()? {
+        // The second sync reports a failure, after the changes are saved.
+        worktree.sync_thread(sync_store).ok();
+    }
+    worktree.record_changes()?;
+    for layout in worktree.list_other_worktrees()? {
+        let root = layout.get_root().to_owned();
+        if let Err(error) =
+            Worktree::open(layout).and_then(|mut other| other.record_settled_changes())
+        {
+            eprintln!(
+                "{}",
+                escape_controls(&format!(
+                    "warning: cannot record {}: {}",
+                    root.display(),
+                    error.format_chain()
+                ))
+            );
+        }
+    }
+    let result = worktree.sync_thread(sync_store);
     // A failed sync may have downloaded deltas, and a fork's sync shares this store.
     let mut checkout = worktree.update_files()?;
     let context = "cannot sync; all changes are saved locally";
     let mut report = result.context(context)?;
     if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
-        // Updating the files has saved deltas, such as the repair of a concurrent import.
-        let second = arguments
-            .transfer
-            .sync_store(worktree.get_store())
-            .context(context)?;
+        // Updating the files has saved deltas, such as the deletion of a duplicate change.
+        let second = worktree.sync_thread(sync_store).context(context)?;
         report.uploaded_count += second.uploaded_count;
         report.downloaded_count += second.downloaded_count;
         report.bytes_sent += second.bytes_sent;
         report.bytes_received += second.bytes_received;
         checkout.append_report(worktree.update_files()?);
     }
+    // A watcher may have written a conflict before this command.
+    checkout.conflicted_paths = worktree.list_conflicted_paths()?;
     let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
+    let (thread, branch) = (
+        worktree.get_layout().get_local_thread().clone(),
+        worktree.get_branch_status()?,
+    );
     let mut result = serde_json::to_value(report)?;
+    result["thread"] = json!(thread.get_name());
+    result["branch"] = json!(branch.branch);
     result["checkout"] = json!(checkout);
     result["previous_threads"] = json!(previous_threads);
     arguments.format.print_result(&result, |printer| {
@@ -106,25 +179,41 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
             report.downloaded_count
         ))?;
         print_checkout(printer, &checkout)?;
+        let rename_notice = format_rename_notice(&thread).filter(|_| thread.get_name() != old_name);
+        let departure = branch.departure.iter().filter(|_| branch != old_branch);
+        for notice in departure.map(ToString::to_string).chain(rename_notice) {
+            printer.print_styled(Style::Yellow, notice)?;
+        }
         for PreviousThread {
             thread,
             pruned,
             error,
+            ..
         } in &previous_threads
         {
             printer.print_line(match error {
                 Some(error) => {
-                    format!("warning: cannot sync the previous thread {thread}: {error}")
+                    format!("warning: cannot sync thread {thread}: {error}")
                 }
                 None if *pruned => {
-                    format!("Deleted the local copy of the previous thread {thread}.")
+                    format!("Deleted the local copy of thread {thread}.")
                 }
-                None => format!("Synced the previous thread {thread}."),
+                None => format!("Synced thread {thread}."),
             })?;
         }
         Ok(())
     })?;
-    Ok(worktree.save_snapshots()?)
+    worktree.save_snapshots()?;
+    let failure_count = previous_threads
+        .iter()
+        .filter(|thread| thread.error.is_some() && !thread.is_deleted)
+        .count();
+    ensure!(
+        failure_count == 0,
+        "cannot sync {}; all changes are saved locally",
+        format_count(failure_count, "other thread")
+    );
+    Ok(())
 }
 
 #[derive(serde::Serialize)]
@@ -132,35 +221,51 @@ struct PreviousThread {
     thread: String,
     pruned: bool,
     error: Option<String>,
+    /// The host has deleted the thread, so no later sync can succeed.
+    #[serde(skip)]
+    is_deleted: bool,
 }
 
-/// Uploads what the directory saved to other threads before `cdg init` moved it to this one.
+/// Syncs the repository's other threads of which the host may lack deltas, and deletes idle ones.
 fn sync_previous_threads(
     current: &Layout,
     arguments: &SyncArguments,
 ) -> Result<Vec<PreviousThread>> {
+    let unsynced = LocalThread::list_unsynced(current.get_repository_directory())?;
+
     let mut threads = Vec::new();
-    for layout in current.list_previous_threads()? {
-        let store = Store::open_existing(&layout.get_store_directory())?;
+    for thread in current
+        .list_threads()?
+        .iter()
+        .filter(|thread| *thread != current.get_local_thread())
+    {
+        let should_prune = arguments.prune || current.is_thread_idle(thread)?;
         // Before pruning, a sync also confirms that a restored host has not lost any delta.
-        if arguments.prune || store.get_counts()?.unacknowledged_count > 0 {
-            let thread = layout.get_thread().to_owned();
-            let error = arguments
-                .transfer
-                .sync_store(&store)
-                .err()
-                .map(|error| error.format_chain());
-            drop(store);
-            let pruned =
-                arguments.prune && error.is_none() && Worktree::open(layout)?.prune_thread()?;
+        if should_prune
+            || arguments.adopt_cluster
+            || unsynced.iter().any(|unsynced| unsynced.thread == *thread)
+        {
+            let (thread, result) = thread.sync(|store| arguments.sync_store(store));
+            let result = result.and_then(|_| Ok(should_prune && current.prune_thread(&thread)?));
             threads.push(PreviousThread {
-                thread,
-                pruned,
-                error,
+                thread: thread.get_name().to_owned(),
+                pruned: matches!(result, Ok(true)),
+                is_deleted: matches!(
+                    result,
+                    Err(cdg_worktree::Error::Sync(SyncError::NotFound { .. }))
+                ),
+                error: result.err().map(|error| error.format_chain()),
             });
         }
     }
     Ok(threads)
+}
+
+pub fn format_rename_notice(thread: &LocalThread) -> Option<String> {
+    let (requested, name) = (thread.get_requested_name()?, thread.get_name());
+    Some(format!(
+        "An unrelated thread is named {requested}, so this one is {name}."
+    ))
 }
 
 pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Result<()> {
@@ -168,6 +273,12 @@ pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Res
         "Updated {}.",
         format_count(report.updated_paths.len(), "file")
     ))?;
+    for path in &report.conflicted_paths {
+        printer.print_styled(
+            Style::Red,
+            format!("CONFLICT in {path} (use `cdg conflicts`)"),
+        )?;
+    }
     for file in &report.blocked_files {
         printer.print_styled(
             Style::Yellow,

@@ -5,15 +5,19 @@ use std::os::unix::process::CommandExt;
 use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_PARENT_COUNT, MAX_RUN_BYTES};
 use cdg_protocol::Refusal;
 use cdg_protocol::wire::{
-    ClientFrame, EncodedBlob, MAX_FRAME_BYTES, MAX_HELLO_BYTES, Request, ServerFrame,
+    BLOB_PIECE_BYTES, BlobOperation, BlobPiece, ClientFrame, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
+    OpenRequest, Request, ServerFrame,
 };
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, wait_until};
 use serde_json::json;
 
 use crate::raw_connection::{
     RawConnection, encode_frame, encode_frame_length, encode_message_upload,
 };
-use crate::support::{BINARY, Client, THREAD, download_messages, generate_text, upload_message};
+use crate::support::{
+    BINARY, Client, THREAD, create_command, download_messages, generate_text, start_cluster,
+    upload_message,
+};
 
 const MEMORY_CAP_BYTES: u64 = 1 << 30;
 
@@ -43,12 +47,16 @@ fn check_node_still_serves(cluster: &Cluster) {
 }
 
 fn encode_blob_upload(byte_count: usize, blob_count: usize) -> Vec<u8> {
-    let blobs = vec![EncodedBlob::compress(&vec![0; byte_count]); blob_count];
+    let (id, piece) = (
+        cdg_delta::BlobId([0; 32]),
+        BlobPiece::compress(None, &vec![0; byte_count]),
+    );
+    let operations = vec![BlobOperation::Put { id, piece }; blob_count];
     encode_frame(ClientFrame::Request {
         id: 1,
-        request: Request::PutBlobs {
+        request: Request::Blobs {
             project: "project".into(),
-            blobs,
+            operations,
         },
     })
 }
@@ -66,17 +74,19 @@ fn oversized_input_is_refused() {
             "parent count",
             encode_message_upload(String::new(), MAX_PARENT_COUNT + 1),
         ),
-        ("file", encode_blob_upload(MAX_BLOB_BYTES + 1, 1)),
+        ("piece", encode_blob_upload(BLOB_PIECE_BYTES + 1, 1)),
         (
             "decompressed size",
             encode_blob_upload(MEMORY_CAP_BYTES as usize, 1),
         ),
         (
             "decompressed size of a batch",
-            encode_blob_upload(MAX_BLOB_BYTES, 100),
+            encode_blob_upload(BLOB_PIECE_BYTES, 100),
         ),
     ] {
+        let open = ClientFrame::Open(OpenRequest::new(THREAD.parse().unwrap()).into());
         let refusal = RawConnection::open(&cluster)
+            .send_bytes(&encode_frame(open))
             .send_bytes(&bytes)
             .read_refusal();
         assert!(
@@ -93,11 +103,9 @@ fn oversized_input_is_refused() {
 #[test]
 fn malformed_frames_and_missing_parents_are_refused_and_change_nothing() {
     let cluster = start_capped_node("");
-    let open = encode_frame(ClientFrame::Open {
-        thread: THREAD.parse().unwrap(),
-        downloaded: Default::default(),
-        acknowledged: Default::default(),
-    });
+    let open = encode_frame(ClientFrame::Open(
+        OpenRequest::new(THREAD.parse().unwrap()).into(),
+    ));
     check_node_still_serves(&cluster);
     let mut damaged_upload = encode_message_upload("text".into(), 0);
     *damaged_upload.last_mut().unwrap() ^= 1;
@@ -161,7 +169,8 @@ fn incomplete_frames_cannot_exhaust_memory() {
 #[test]
 fn concurrent_decompression_cannot_exhaust_memory() {
     let cluster = start_capped_node("");
-    let upload = encode_blob_upload(MAX_BLOB_BYTES, 1);
+    let upload =
+        encode_blob_upload(BLOB_PIECE_BYTES, 16).repeat(MAX_BLOB_BYTES / BLOB_PIECE_BYTES / 16);
     let connection_count = 2 * MEMORY_CAP_BYTES as usize / MAX_BLOB_BYTES;
     std::thread::scope(|scope| {
         for _ in 0..connection_count {
@@ -189,21 +198,39 @@ fn excess_connection_is_asked_to_retry() {
     let cluster = start_capped_node("max_connections = 10");
     let open_served_connection = || {
         let mut connection = RawConnection::open(&cluster);
+        let thread = THREAD.parse().unwrap();
+        connection.send_bytes(&encode_frame(ClientFrame::Route { thread }));
         connection.is_served().then_some(connection)
     };
-    let mut connections: Vec<_> = (0..10).map(|_| open_served_connection().unwrap()).collect();
-    let refusal = RawConnection::open(&cluster).read_refusal();
+    let wait_for_admission = || {
+        wait_until(
+            "a connection is admitted",
+            DEFAULT_TIMEOUT,
+            open_served_connection,
+        )
+        .unwrap()
+    };
+    // A starting node uses one slot until it has registered the administrator token.
+    let mut connections: Vec<_> = (0..10).map(|_| wait_for_admission()).collect();
+    let thread = THREAD.parse().unwrap();
+    let refusal = RawConnection::open(&cluster)
+        .send_bytes(&encode_frame(ClientFrame::Route { thread }))
+        .read_refusal();
     assert!(
         matches!(&refusal, Refusal::Retry { reason, .. } if reason.contains("max_connections")),
         "{refusal}"
     );
+    let request = Request::Admin(r#""get_status""#.into());
+    let frame = RawConnection::open(&cluster)
+        .send_bytes(&encode_frame(ClientFrame::Request { id: 1, request }))
+        .read_frame();
+    assert!(
+        matches!(frame, ServerFrame::Response { result: Ok(_), .. }),
+        "an operator's request got {frame:?}"
+    );
+    check_node_still_serves(&cluster);
     connections.pop();
-    wait_until(
-        "a connection is admitted",
-        DEFAULT_TIMEOUT,
-        open_served_connection,
-    )
-    .unwrap();
+    wait_for_admission();
 }
 
 #[test]
@@ -217,4 +244,52 @@ fn excess_frame_rate_is_asked_to_retry() {
         "{refusal}"
     );
     check_node_still_serves(&cluster);
+}
+
+#[test]
+fn redaction_of_many_large_entries_survives_the_loss_of_its_host() {
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    let mut client = Client::start(&endpoint, THREAD);
+    for _ in 0..24 {
+        client.append_message(&format!("hunter2-secret {}", generate_text(500_000)));
+    }
+    client.sync_thread().unwrap();
+    let arguments = "redact --text=hunter2-secret --store";
+    run_command(create_command(&endpoint, arguments).arg(client.store.path())).unwrap();
+    cluster
+        .kill_node(cluster.find_host(THREAD).unwrap())
+        .unwrap();
+
+    let messages = download_messages(&endpoint, THREAD);
+    assert!(messages == client.list_messages() && messages.len() == 24);
+    assert!(!messages.iter().any(|text| text.contains("hunter2")));
+}
+
+#[test]
+fn processes_that_share_a_store_download_a_thread_once() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let mut author = Client::start(&cluster.get_endpoint(), THREAD);
+    for _ in 0..60 {
+        author.append_message(&generate_text(500_000));
+    }
+    let thread_bytes = author.sync_thread().unwrap()["bytes_sent"]
+        .as_u64()
+        .unwrap();
+    let processes = [(); 6].map(|()| cluster.start_replica("shared", THREAD).unwrap());
+    let syncs = processes.map(|mut process| {
+        std::thread::spawn(move || {
+            let report = process
+                .call("sync", json!({"timeout_ms": 100_000}))
+                .unwrap();
+            let status = process.call("get_status", json!({})).unwrap();
+            assert_eq!(status["pending_transcript_bytes"], 0, "{status}");
+            report["bytes_received"].as_u64().unwrap()
+        })
+    });
+    let received_bytes = syncs.map(|sync| sync.join().unwrap());
+    assert!(
+        received_bytes.iter().sum::<u64>() < 2 * thread_bytes,
+        "{received_bytes:?} for {thread_bytes} bytes"
+    );
 }

@@ -1,7 +1,10 @@
 //! Process tests of running and operating a cluster.
 
 mod backup;
+mod credentials;
+mod disaster;
 mod failover;
+mod forwarding;
 mod lifecycle;
 mod limits;
 mod membership;
@@ -11,4 +14,5 @@ mod support;
 mod threads;
 mod tls;
 mod tokens;
+mod upgrade;
 mod viewer;

@@ -19,7 +19,10 @@ fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) ->
         return response;
     }
     let status: serde_json::Value = serde_json::from_str(&response.body).unwrap();
-    send_query(json!({"thread": thread, "method": "list_messages", "version": status["head"]}))
+    send_query(json!({
+        "thread": thread, "method": "list_messages", "version": status["head"],
+        "before_count": 24, "after_count": 0,
+    }))
 }
 
 #[test]
@@ -35,7 +38,7 @@ fn every_node_shows_only_readable_threads() {
     for index in 0..3 {
         let address = cluster.get_node(index).http_address;
         assert_eq!(fetch_http(&address, "/").unwrap().status, 200);
-        let threads = post_json(&address, "/api/threads", &token, &json!({"prefix": ""}))
+        let threads = post_json(&address, "/api/threads", &token, &json!({}))
             .unwrap()
             .body;
         assert!(
@@ -186,4 +189,22 @@ fn redaction_reaches_an_open_viewer_and_its_store() {
     .unwrap();
     wait_for_text(&cluster, THREAD, &"*".repeat(SECRET.len()));
     assert!(search_files(&node.log_file, &[SECRET]).is_empty());
+}
+
+#[test]
+fn viewer_syncs_after_a_rotation_of_the_cluster_secret() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    upload_message(&endpoint, THREAD, "before the rotation");
+    for options in ["--cluster-dir", "--finish --cluster-dir"] {
+        let mut command = create_command(
+            &endpoint,
+            &format!("cluster rotate-secret --timeout 100s {options}"),
+        );
+        run_command(command.arg(cluster.get_data_directory())).unwrap();
+        cluster.stop_node(0).unwrap();
+        cluster.restart_node(0).unwrap();
+        cluster.wait_until_node_ready(0).unwrap();
+    }
+    wait_for_text(&cluster, THREAD, "before the rotation");
 }

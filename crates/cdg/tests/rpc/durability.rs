@@ -97,9 +97,9 @@ fn limit_file_size(replica: &RpcProcess, byte_count: u64) {
 fn a_full_disk_refuses_writes_until_space_returns() {
     let (directory, mut replica) = create_replica(None);
     replica.create_file("");
-    limit_file_size(&replica, 256 * 1024);
+    limit_file_size(&replica, 64 * 1024);
     let mut expected = String::new();
-    // Large insertions fill the pack file, and small ones the database.
+    // Large insertions exceed the limit in a data file, and small ones in the log.
     for length in [100_000, 10] {
         let error = loop {
             let text = generate_incompressible_text(length);
@@ -158,7 +158,9 @@ fn verify_rebuilds_damaged_snapshots_and_reports_damaged_history() {
         "{report}"
     );
 
-    flip_bit(&store.join("pack"));
+    for entry in fs::read_dir(store.join("data")).unwrap() {
+        flip_bit(&entry.unwrap().path());
+    }
     let output = create_command("verify", store).output().unwrap();
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("corrupt")
@@ -203,4 +205,20 @@ fn a_store_opens_for_reading_on_a_full_disk() {
             "saved again"
         );
     }
+}
+
+#[test]
+fn a_process_that_reads_the_files_of_its_open_store_loses_no_later_save() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = cdg_client::Replica::open(directory.path(), THREAD, "ann").unwrap();
+    for path in ["before", "after"] {
+        replica
+            .write(|transaction| transaction.create_file(path, "", Default::default()))
+            .unwrap();
+        assert!(!cdg_testkit::search_files(directory.path(), &[path]).is_empty());
+        start_replica(directory.path(), None).close().unwrap();
+    }
+    std::mem::forget(replica);
+    let files = start_replica(directory.path(), None).request("list_files", json!({}));
+    assert_eq!(files["paths"], json!(["after", "before"]));
 }

@@ -1,10 +1,15 @@
 //! Process tests of `cdg rpc`, `cdg verify` and `cdg redact`.
 
 mod bad_input;
+mod concurrency;
 mod durability;
+mod files_first;
 mod formats;
 mod framing;
+#[cfg(target_os = "linux")]
+mod memory;
 mod methods;
+mod migration;
 mod redaction;
 mod syncing;
 

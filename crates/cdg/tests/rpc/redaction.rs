@@ -94,7 +94,7 @@ fn redacted_text_leaves_every_store_and_does_not_come_back() {
         );
         replica.get_state_hash()
     });
-    assert!(hashes.iter().all(|hash| *hash == hashes[0]));
+    assert!(hashes.iter().all(|hash| *hash == hashes[0]), "{hashes:?}");
     assert_eq!(stores.map(is_secret_stored), [false; 3]);
     assert!(!is_secret_stored(new_directory.path()));
     assert_erased_from_nodes(&cluster);
@@ -110,7 +110,7 @@ fn a_blob_that_is_redacted_offline_leaves_every_store_at_the_next_sync() {
     let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
     library
         .write(|transaction| {
-            transaction.create_binary_file("key.bin", content.into(), FileMode::Regular)
+            transaction.create_binary_file("key.bin", content.clone().into(), FileMode::Regular)
         })
         .unwrap();
     drop(library);
@@ -207,4 +207,30 @@ fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
     );
     assert_eq!(holder.get_state_hash(), new_replica.get_state_hash());
     assert!(!is_secret_stored(directory.path()));
+}
+
+#[test]
+fn text_is_redacted_in_the_other_threads_of_the_project() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = Some(&cluster.get_endpoint());
+    let (_directory, mut holder) = create_replica(endpoint);
+    holder.create_file(&format!("key={SECRET}"));
+    holder.sync();
+    let other_directory = TempDir::new().unwrap();
+    Replica::open(other_directory.path(), &format!("{THREAD}/other"), "joelle").unwrap();
+
+    let report = run_redact(
+        other_directory.path(),
+        endpoint,
+        &["--text", SECRET, "--resume-from", THREAD],
+    );
+    assert_eq!(
+        report["threads"],
+        json!([{"thread": THREAD, "paths": [PATH], "messages": []}])
+    );
+    holder.sync();
+    assert_eq!(
+        holder.read_text(),
+        format!("key={}", "*".repeat(SECRET.len()))
+    );
 }

@@ -102,6 +102,11 @@ impl Checkout {
         run_command(&mut self.create_command("git", arguments)).unwrap()
     }
 
+    #[track_caller]
+    pub fn run_shell(&self, script: &str) -> String {
+        run_command(self.create_command("sh", "-ec").arg(script)).unwrap()
+    }
+
     pub fn commit_all(&self) -> String {
         self.run_git("add -A");
         self.run_git("commit -q -m change");
@@ -211,6 +216,13 @@ impl Checkout {
             causes[0].starts_with("system: Changed on disk"),
             "{causes:?}"
         );
+    }
+
+    pub fn get_branch(&self) -> String {
+        self.run_json("status")["branch"]
+            .as_str()
+            .unwrap()
+            .to_owned()
     }
 
     pub fn get_delta_count(&self) -> u64 {

@@ -51,7 +51,9 @@ fn a_conflict_lists_the_messages_of_both_sides_until_it_is_resolved() {
         }
         let output = checkout.run_failing("merge subagent --dry-run");
         for expected in [
-            "CONFLICT (overlapping edits): tax.py:1:8",
+            "CONFLICT (overlapping edits): tax.py:1:1",
+            "base\n    | RATE = 7",
+            "on subagent, line 1\n    | RATE = 9",
             "Use 8 percent",
             "Use 9 percent",
         ] {
@@ -191,16 +193,18 @@ fn a_killed_checkout_neither_duplicates_nor_reverts_edits() {
 }
 
 #[test]
-fn a_fork_can_be_moved_but_a_copy_of_it_is_refused() {
+fn a_fork_can_be_moved_and_a_copy_of_it_is_a_guest() {
     let checkout = Checkout::create_thread();
-    checkout.create_fork("subagent");
-    cdg_testkit::run_command(&mut checkout.create_command("cp", "-R ../subagent ../copy")).unwrap();
-    assert!(
-        checkout
-            .get_sibling("copy")
-            .run_failing("status")
-            .contains("copy of the fork")
-    );
+    let fork = checkout.create_fork("subagent");
+    fork.write_file("notes.txt", "first\n");
+    fork.run_cdg("status");
+    checkout.run_shell("cp -R ../subagent ../copy");
+    fork.write_file("notes.txt", "first\nsecond\n");
+    assert_eq!(fork.run_json("status")["owner"], true);
+    let copy = checkout.get_sibling("copy");
+    assert_eq!(copy.run_json("status")["owner"], false);
+    copy.run_cdg("merge subagent");
+    assert_eq!(copy.read_file("notes.txt"), "first\nsecond\n");
 
     checkout.rename_file("../subagent", "../moved");
     checkout
@@ -208,4 +212,63 @@ fn a_fork_can_be_moved_but_a_copy_of_it_is_refused() {
         .replace_text("tax.py", "7", "9");
     checkout.run_cdg("merge ../moved");
     assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
+}
+
+#[test]
+fn a_concurrent_edit_follows_a_rename_whose_old_path_is_reused() {
+    for script in [
+        "mv tax.py old.py; echo 'import old' > tax.py",
+        "mv tax.py swap; mv old.py tax.py; mv swap old.py",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("old.py", "an unrelated earlier module\n");
+        checkout
+            .create_fork("fork")
+            .replace_text("tax.py", "7", "9");
+        checkout.run_shell(script);
+        let expected = checkout.read_file("tax.py");
+        checkout.run_cdg("merge fork");
+        assert_eq!(
+            checkout.read_file("old.py"),
+            crate::fixture::TAX_SOURCE.replace('7', "9")
+        );
+        assert_eq!(checkout.read_file("tax.py"), expected);
+    }
+}
+
+#[test]
+fn a_line_inserted_among_concurrently_replaced_lines_stays_whole() {
+    for replacement in ["unrelated text", "first changed"] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("notes", "first line\nsecond entry\n");
+        checkout
+            .create_fork("fork")
+            .write_file("notes", "before\nfirst line\nbetween\nsecond entry\n");
+        checkout.write_file("notes", format!("{replacement}\n"));
+        checkout.run_failing("merge fork");
+        assert_eq!(
+            checkout.run_shell("sort notes"),
+            format!("before\nbetween\n{replacement}\n")
+        );
+    }
+}
+
+#[test]
+fn a_fork_that_is_restored_from_a_backup_reverts_no_edit() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("old", "renamed\n");
+    let fork = checkout.create_fork("fork");
+    fork.write_file("notes", "first\n");
+    fork.rename_file("old", "moved");
+    fork.run_cdg("status");
+    checkout.run_shell("cp -a ../fork ../backup");
+    fork.start_agent("claude")
+        .run_shell("t1", "echo later | tee -a notes tax.py new");
+    checkout.run_shell("rm -r ../fork; mv ../backup ../fork");
+    fork.write_file("notes", "zero\nfirst\n");
+    checkout.run_cdg("merge fork");
+    assert_eq!(
+        checkout.run_shell("cat moved notes new; tail -n1 tax.py"),
+        "renamed\nzero\nfirst\nlater\nlater\nlater\n"
+    );
 }

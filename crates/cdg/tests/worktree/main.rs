@@ -1,14 +1,27 @@
 //! The working directory commands, through the real `cdg` and `git` programs.
 
+mod automatic;
+mod causes;
 mod commands;
-mod concurrent_imports;
+mod hook_faults;
+mod origins;
+
 mod editing;
+mod editors;
 mod fixture;
 mod forks;
 mod git_imports;
+mod git_rules;
 mod hooks;
 mod interrupted_checkouts;
+mod markers;
+mod migration;
 mod nested_worktrees;
+mod owners;
+mod project_index;
 mod random_sessions;
+mod random_workflows;
+mod repository;
 mod secrets;
+mod stale_saves;
 mod syncing;

@@ -49,7 +49,12 @@ fn ignored_files_stay_out_after_checking_out_a_commit_from_before_the_rule() {
     );
     checkout.write_file("keys/other", "sibling of a forced file");
     assert_not_stored(&checkout, "sibling of a forced file");
-    let expected = json!(["config/local.ini", "keys/other", "secrets.yaml"]);
+    for path in ["config/new/local.ini", "new/secrets.yaml"] {
+        checkout.write_file(path, "later file");
+    }
+    assert_not_stored(&checkout, "later file");
+    // The other two files predate the second thread.
+    let expected = json!(["config/new/local.ini", "keys/other", "new/secrets.yaml"]);
     assert_eq!(
         checkout.run_json("add --reset-ignore-rules")["paths"],
         expected
@@ -99,7 +104,7 @@ fn redacted_text_on_disk_is_not_recorded_again() {
     let mut remote = checkout.open_replica();
     let redaction = remote.read().unwrap().locate_text(SECRET).unwrap();
     remote
-        .write(|transaction| transaction.redact(redaction))
+        .write(|transaction| transaction.redact(redaction.clone()))
         .unwrap();
 
     checkout.replace_text("config.py", "1", "2");
@@ -114,7 +119,7 @@ fn redacted_text_on_disk_is_not_recorded_again() {
 #[test]
 fn redacting_part_of_an_imported_file_keeps_the_rest() {
     let range = format!("--path config.py --offset 6 --length {}", SECRET.len());
-    for target in [format!("--text {SECRET}"), range] {
+    for target in [format!("--thread-only --text {SECRET}"), range] {
         let checkout = Checkout::create_repository();
         checkout.write_file("config.py", format!("CLÉ = {SECRET}\nPORT = 1\nHOST = a\n"));
         checkout.commit_all();
@@ -137,33 +142,52 @@ fn redacting_part_of_an_imported_file_keeps_the_rest() {
 }
 
 #[test]
-fn an_unrecorded_edit_does_not_record_a_redacted_secret_again() {
-    for port in ["2", "22"] {
+fn unrecorded_changes_are_kept_without_recording_a_redacted_secret_again() {
+    let placeholder = "*".repeat(SECRET.len());
+    for (path, edited) in [
+        ("config.py", "KEY = SECRET\nPORT = 2 + 3\n"),
+        ("config.py", "API_KEY = 'SECRET' # rotate\nPORT = 2 * 3\n"),
+        ("renamed.py", "KEY = SECRET\nPORT = 2 * 3\n"),
+    ] {
         let checkout = Checkout::create_repository();
-        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 1\n"));
+        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 2 * 3\n"));
         checkout.commit_all();
         checkout.init_thread();
         let status = checkout.run_json("status");
         checkout.run_cdg(&format!(
-            "redact --store {} --text {SECRET}",
+            "redact --thread-only --store {} --text {SECRET}",
             status["store"].as_str().unwrap()
         ));
-        let edited = format!("KEY = {SECRET}\nPORT = {port}\n");
-        checkout.write_file("config.py", &edited);
-        for _ in 0..2 {
-            checkout.run_cdg("merge main");
-        }
-        assert_eq!(checkout.read_file("config.py"), edited);
-        assert_not_stored(&checkout, SECRET);
-        assert!(checkout.run_cdg("status").contains("held redacted text"));
-
         checkout.remove_file("config.py");
+        checkout.write_file(path, edited.replace("SECRET", SECRET));
         checkout.run_cdg("merge main");
+        let expected = edited.replace("SECRET", &placeholder);
+        assert_eq!(checkout.read_file(path), expected);
         assert_eq!(
-            checkout.read_file("config.py"),
-            format!("KEY = {}\nPORT = 1\n", "*".repeat(SECRET.len()))
+            checkout.run_json(&format!("show HEAD:{path}"))["text"],
+            expected
         );
+        assert_not_stored(&checkout, SECRET);
     }
+}
+
+#[test]
+fn offline_redaction_keeps_the_rest_of_a_latin1_file_and_names_the_unsearched_threads() {
+    let checkout = Checkout::create_thread();
+    let build_content = |key: &str| [b"caf\xe9\n", key.as_bytes(), b"\nend\n"].concat();
+    checkout.write_file("app.properties", build_content(SECRET));
+    let report = checkout.run_json(&format!("redact --thread-only --dry-run --text {SECRET}"));
+    assert_eq!(report["threads"][0]["paths"], json!(["app.properties"]));
+    assert!(
+        checkout
+            .run_failing(&format!("redact --text {SECRET}"))
+            .contains("were not searched")
+    );
+    assert_eq!(
+        fs::read(checkout.root.join("app.properties")).unwrap(),
+        build_content(&"*".repeat(SECRET.len()))
+    );
+    assert_not_stored(&checkout, SECRET);
 }
 
 #[test]
@@ -176,5 +200,141 @@ fn symlinked_directories_and_nested_repositories_are_not_read() {
     std::os::unix::fs::symlink("../outside", checkout.root.join("data")).unwrap();
     checkout.run_git("init -q nested");
     checkout.write_file("nested/file", SECRET);
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn a_secret_that_is_replaced_before_its_redaction_reaches_the_disk_keeps_the_replacement() {
+    for replacement in [
+        "another-valid-passkey",
+        "a-slightly-longer-passphrase",
+        "SECRET2",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("config.py", format!("KEY = {SECRET}\nPORT = 1\n"));
+        let store = checkout.run_json("status")["store"].take();
+        checkout.run_cdg(&format!(
+            "redact --thread-only --store {} --text {SECRET}",
+            store.as_str().unwrap()
+        ));
+        checkout.replace_text("config.py", SECRET, &replacement.replace("SECRET", SECRET));
+        checkout.replace_text("tax.py", "7", SECRET);
+        checkout.run_cdg("merge main");
+        let expected =
+            format!("KEY = {replacement}\nPORT = 1\n").replace("SECRET", &"*".repeat(SECRET.len()));
+        assert_eq!(checkout.read_file("config.py"), expected);
+        assert_eq!(checkout.run_cdg("show HEAD:config.py"), expected);
+        assert_not_stored(&checkout, SECRET);
+    }
+}
+
+#[test]
+fn redaction_erases_the_input_of_running_calls() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    let calls = [
+        agent.with_shell("t1", &format!("deploy {SECRET}")),
+        agent.with_edit(
+            "t2",
+            "tax.py",
+            "7",
+            &format!("{SECRET}{}", " ".repeat(2 << 20)),
+        ),
+    ];
+    for call in &calls {
+        call.send_event("PreToolUse");
+        let report = checkout.run_json(&format!("redact --thread-only --text {SECRET}"));
+        assert_eq!(report["running_call_count"], 1);
+        assert_not_stored(&checkout, SECRET);
+    }
+    calls[0].send_event("PostToolUse");
+    assert!(checkout.run_cdg("log").contains("deploy ***"));
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn an_edit_that_cannot_be_told_from_redacted_text_stays_on_disk_with_a_warning() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("config.py", format!("KEY = {SECRET}\nPIN = 834921\n"));
+    let store = checkout.run_json("status")["store"].take();
+    for text in [SECRET, "834921"] {
+        checkout.run_cdg(&format!(
+            "redact --thread-only --store {} --text {text}",
+            store.as_str().unwrap()
+        ));
+    }
+    let edited = format!("KEY = {SECRET}2\n");
+    checkout.write_file("config.py", &edited);
+    for _ in 0..2 {
+        checkout.run_cdg("merge main");
+    }
+    assert_eq!(checkout.read_file("config.py"), edited);
+    assert_not_stored(&checkout, SECRET);
+    assert!(checkout.run_cdg("status").contains("held redacted text"));
+
+    checkout.remove_file("config.py");
+    checkout.run_cdg("merge main");
+    assert_eq!(
+        checkout.read_file("config.py"),
+        format!("KEY = {}\nPIN = ******\n", "*".repeat(SECRET.len()))
+    );
+}
+
+#[test]
+fn a_file_that_predates_the_thread_stays_out_after_a_move_until_git_adds_it() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("keys/server", SECRET);
+    checkout.write_file("draft", "text\n");
+    checkout.init_thread();
+    checkout.run_shell("mv keys old_keys; mv draft notes; git add notes");
+    assert_eq!(checkout.run_cdg("show HEAD:notes"), "text\n");
+    checkout.rename_file("notes", "moved");
+    assert_eq!(checkout.run_cdg("show HEAD:moved"), "text\n");
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn the_closed_temporary_copy_of_an_ignored_file_is_not_recorded() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file(".env", format!("KEY={SECRET}\nPORT=1\n"));
+    checkout.write_file("sedAb12Cd", format!("KEY={SECRET}\nPORT=2\n"));
+    checkout.start_agent("claude").submit_prompt("Unrelated");
+    checkout.rename_file("sedAb12Cd", ".env");
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn the_temporary_copy_of_an_ignored_file_is_not_recorded_by_a_scan_with_a_removal() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("removed.txt", "unrelated text\n");
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("First");
+    checkout.write_file(".env", format!("KEY={SECRET}\nPORT=1\n"));
+    checkout.remove_file("removed.txt");
+    checkout.write_file("sedAb12Cd", format!("KEY={SECRET}\nPORT=2\n"));
+    agent.submit_prompt("Second");
+    checkout.rename_file("sedAb12Cd", ".env");
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn the_move_of_a_file_that_resembles_an_ignored_file_is_recorded_without_delay() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("defaults.txt", "KEY=\nPORT=1\n");
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("First");
+    checkout.write_file(".env", format!("KEY={SECRET}\nPORT=1\n"));
+    checkout.rename_file("defaults.txt", "template");
+    agent.submit_prompt("Second");
+    assert_eq!(checkout.run_cdg("show HEAD:template"), "KEY=\nPORT=1\n");
+}
+
+#[test]
+fn the_temporary_copy_of_an_ignored_file_is_not_recorded_if_sed_changes_every_line() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file(".env", format!("KEY={SECRET}\n"));
+    checkout.write_file("sedAb12Cd", format!("export KEY={SECRET}\n"));
+    checkout.start_agent("claude").submit_prompt("Unrelated");
+    checkout.rename_file("sedAb12Cd", ".env");
     assert_not_stored(&checkout, SECRET);
 }

@@ -1,11 +1,13 @@
 //! The methods that save nothing.
 
-use cdg_client::{Document, Replica};
+use cdg_client::{Document, Replica, Store};
+use cdg_core::{Conflict, ConflictDetail, Message};
 use cdg_graph::Frontier;
 
 use super::error::Result;
 use super::output::JsonObject;
 use super::request::Parameters;
+use super::spool::Spool;
 
 /// Returns the refreshed document with the `version` parameter, which defaults to the head.
 pub fn open_version<'a>(
@@ -28,15 +30,29 @@ pub fn open_version<'a>(
     Ok((document, version))
 }
 
+#[derive(serde::Serialize)]
+struct MessageResult {
+    #[serde(flatten)]
+    message: Message,
+    /// The uploader, unless that is the author.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relayed_by: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restored_by: Option<String>,
+}
+
+fn describe_message(store: &Store, message: Message) -> Result<MessageResult> {
+    let uploader = store.get_uploader(message.message)?;
+    Ok(MessageResult {
+        relayed_by: uploader.filter(|uploader| **uploader != *message.author),
+        restored_by: store.get_restorer(message.message)?,
+        message,
+    })
+}
+
 pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let message = replica.read()?.get_message(parameters.get_id("message")?)?;
-    Ok(JsonObject::default()
-        .with("message", message.message)
-        .with("role", message.role)
-        .with("text", message.text)
-        .with("parent", message.parent)
-        .with("author", message.author)
-        .with("time", message.time))
+    describe_message(replica.get_store(), message).map(JsonObject::from_struct)
 }
 
 pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -45,7 +61,15 @@ pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<J
         parameters.get_optional("limit")?,
     );
     let (document, version) = open_version(replica, parameters)?;
-    Ok(JsonObject::default().with("messages", document.list_messages(&version, after, limit)?))
+    let since = parameters
+        .get_optional_version("since")?
+        .unwrap_or_default();
+    let messages = document.list_messages_since(&version, &since, after, limit)?;
+    let messages =
+        (messages.into_iter()).map(|message| describe_message(document.get_source(), message));
+    Ok(JsonObject::default()
+        .with("messages", messages.collect::<Result<Vec<_>>>()?)
+        .with("version", version))
 }
 
 pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -60,7 +84,10 @@ pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
 pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let path = parameters.get_string("path")?;
     let (document, version) = open_version(replica, parameters)?;
-    let text = document.read_file(&version, &path)?;
+    let text = match parameters.get_optional("conflict_markers")? {
+        Some(true) => document.format_conflict_markers(&version, &path)?.text,
+        _ => document.read_file(&version, &path)?,
+    };
     Ok(JsonObject::default()
         .with("text", text)
         .with("version", version))
@@ -68,13 +95,14 @@ pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
 
 pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let (document, version) = open_version(replica, parameters)?;
+    let spool = Spool::new(document.get_source().get_directory());
     let files = document.map_files(&version, |reader| {
-        (reader.get_entry().path.clone(), reader.read_text())
+        let text = reader.read_text()?;
+        Ok(spool.add_member(&reader.get_entry().path, text))
     })?;
-    let files: std::collections::BTreeMap<_, _> = files.into_iter().collect();
     Ok(JsonObject::default()
-        .with("files", files)
-        .with("version", version))
+        .with("version", version)
+        .finish_with_spooled("files", spool, files))
 }
 
 pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -94,7 +122,12 @@ pub fn blame_file(replica: &mut Replica, parameters: &Parameters) -> Result<Json
     let offset = parameters.get_optional("offset")?.unwrap_or(0);
     let length = parameters.get_optional("length")?;
     let (document, version) = open_version(replica, parameters)?;
-    let spans = document.blame_file(&version, &path, offset, length, parameters.get_unit()?)?;
+    let (limit, unit) = (parameters.get_optional("limit")?, parameters.get_unit()?);
+    let mut spans = match (length, limit) {
+        (None, Some(limit)) => document.blame_page(&version, &path, offset, limit, unit)?,
+        _ => document.blame_file(&version, &path, offset, length, unit)?,
+    };
+    spans.truncate(limit.unwrap_or(usize::MAX));
     Ok(JsonObject::default().with("spans", spans))
 }
 
@@ -110,16 +143,42 @@ pub fn list_changes(replica: &mut Replica, parameters: &Parameters) -> Result<Js
 pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let path: Option<String> = parameters.get_optional("path")?;
     let (document, version) = open_version(replica, parameters)?;
-    let comments = document.list_comments(&version, path.as_deref(), parameters.get_unit()?)?;
-    Ok(JsonObject::default().with("comments", comments))
+    let since = parameters
+        .get_optional_version("since")?
+        .unwrap_or_default();
+    let comments =
+        document.list_comments_since(&version, &since, path.as_deref(), parameters.get_unit()?)?;
+    Ok(JsonObject::default()
+        .with("comments", comments)
+        .with("version", version))
+}
+
+#[derive(serde::Serialize)]
+struct ConflictResult {
+    #[serde(flatten)]
+    conflict: Conflict,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    details: Option<ConflictDetail>,
 }
 
 pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let path: Option<String> = parameters.get_optional("path")?;
     let limit = parameters.get_optional("limit")?;
     let (document, version) = open_version(replica, parameters)?;
-    let conflicts =
-        document.list_conflicts(&version, path.as_deref(), limit, parameters.get_unit()?)?;
+    let (skip_count, unit) = (
+        parameters.get_optional("skip")?.unwrap_or(0),
+        parameters.get_unit()?,
+    );
+    let has_details = parameters.get_optional("details")?.unwrap_or(false);
+    let mut conflicts = Vec::new();
+    for conflict in
+        document.list_conflict_page(&version, path.as_deref(), skip_count, limit, unit)?
+    {
+        let details = has_details
+            .then(|| document.describe_conflict(&version, &conflict, unit))
+            .transpose()?;
+        conflicts.push(ConflictResult { conflict, details });
+    }
     Ok(JsonObject::default().with("conflicts", conflicts))
 }
 
@@ -127,9 +186,6 @@ pub fn list_branches(replica: &mut Replica, _: &Parameters) -> Result<JsonObject
     Ok(JsonObject::default().with("branches", replica.read()?.list_branches()))
 }
 
-pub fn switch_branch(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    Ok(JsonObject::default().with(
-        "version",
-        replica.switch_branch(&parameters.get_string("branch")?)?,
-    ))
+pub fn rotate_actor(replica: &mut Replica, _: &Parameters) -> Result<JsonObject> {
+    Ok(JsonObject::default().with("actor", replica.rotate_actor().to_string()))
 }

@@ -1,0 +1,60 @@
+//! A queue that is fair between threads.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::thread_table::ThreadId;
+
+/// Serves threads in round-robin order, and the items of each thread in arrival order. A storm
+/// therefore delays another thread as much as one session would.
+pub(super) struct FairQueue<T> {
+    threads: VecDeque<ThreadId>,
+    items: FxHashMap<ThreadId, VecDeque<T>>,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self {
+            threads: VecDeque::new(),
+            items: FxHashMap::default(),
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.len()
+    }
+
+    pub fn push_item(&mut self, thread: ThreadId, item: T) {
+        let items = self.items.entry(thread).or_default();
+        if items.is_empty() {
+            self.threads.push_back(thread);
+        }
+        items.push_back(item);
+    }
+
+    pub fn pop_item(&mut self) -> Option<T> {
+        self.pop_min_item(1, |_| 0)
+    }
+
+    /// Removes the item with the least key among the next thread's `candidate_count` oldest items.
+    pub fn pop_min_item(
+        &mut self,
+        candidate_count: usize,
+        get_key: impl Fn(&T) -> u64,
+    ) -> Option<T> {
+        let thread = self.threads.pop_front()?;
+        let items = self.items.get_mut(&thread)?;
+        let index =
+            (0..candidate_count.min(items.len())).min_by_key(|&index| get_key(&items[index]));
+        let item = items.remove(index?);
+        if items.is_empty() {
+            self.items.remove(&thread);
+        } else {
+            self.threads.push_back(thread);
+        }
+        item
+    }
+}

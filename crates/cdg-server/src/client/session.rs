@@ -1,0 +1,269 @@
+//! Passes the frames of an authenticated connection to the node thread, or to the thread's host.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use cdg_protocol::host::ConnectionId;
+use cdg_protocol::wire::{ClientFrame, ServerFrame};
+use cdg_protocol::{Identity, Refusal, ThreadName};
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+
+use super::rate_limiter::RateLimiter;
+use super::reader::{FrameBatch, FrameReader, ReadError};
+use super::relay::Relay;
+use super::requests::{IncomingRequest, RequestWindow};
+use super::{Backend, ClientContext, Outbox};
+use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
+use crate::inbox::{Event, create_retry_refusal};
+
+/// A session beyond `max_connections` ends after this long, so that live clients cannot keep its
+/// slot. A longer sync reconnects and resumes.
+const EXCESS_SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An authenticated connection. The node thread knows it until it is dropped.
+pub(super) struct Client {
+    pub id: ConnectionId,
+    pub context: Arc<ClientContext>,
+    pub identity: Arc<Identity>,
+    pub outbox: Arc<Outbox>,
+    pub forwarder: Arc<RequestForwarder>,
+    /// False for an operator beyond `max_connections`, who gets only requests and a short session.
+    pub is_admitted: bool,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.push_event(Event::Disconnected(self.id));
+    }
+}
+
+type RunningRequests<'a> = Mutex<Option<FuturesUnordered<BoxFuture<'a, ()>>>>;
+
+#[derive(Default)]
+struct SessionState {
+    is_relayed: bool,
+    is_final: bool,
+    has_excess_slot: bool,
+    /// Whether this node has served a fetch, whose codec state a relayed one would lack.
+    is_local_fetch: bool,
+    relay: Option<Box<Relay>>,
+    request_window: Option<Arc<RequestWindow>>,
+}
+
+impl Client {
+    /// A site node has no node thread.
+    pub fn push_event(&self, event: Event) {
+        if let Backend::Member { inbox, .. } = &self.context.backend {
+            inbox.push_event(event);
+        }
+    }
+
+    pub async fn exchange_frames(&self, reader: &mut FrameReader) -> Result<Infallible, ReadError> {
+        self.push_event(Event::Connected {
+            connection: self.id,
+            identity: self.identity.clone(),
+            outbox: self.outbox.clone(),
+            forwarder: self.forwarder.clone(),
+        });
+        let requests = RunningRequests::default();
+        // Polled after the reader, so it starts the requests that the reader has just added.
+        let run_requests = std::future::poll_fn(|context| {
+            if let Some(requests) = &mut *requests.lock() {
+                while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
+            }
+            Poll::Pending
+        });
+        tokio::select! {
+            biased;
+            result = self.receive_frames(reader, &requests) => result,
+            result = run_requests => result,
+        }
+    }
+
+    async fn receive_frames<'a>(
+        &'a self,
+        reader: &mut FrameReader,
+        requests: &RunningRequests<'a>,
+    ) -> Result<Infallible, ReadError> {
+        let max_rate = self.context.limits.max_frames_per_second;
+        let mut rate_limiter = RateLimiter::new(max_rate, Instant::now());
+        let mut state = SessionState::default();
+        loop {
+            let is_relaying = state.relay.is_some();
+            let batch = reader
+                .read_frames(&self.context.budgets, &self.outbox, is_relaying)
+                .await?;
+            let mut is_within_rate = rate_limiter.try_consume(batch.frames.len(), Instant::now());
+            // Pipelined requests only wait, because a refusal would drop their responses.
+            if let (false, [ClientFrame::Request { .. }]) = (is_within_rate, &batch.frames[..]) {
+                Box::pin(tokio::time::sleep(Duration::from_secs(1) / max_rate.get())).await;
+                rate_limiter.try_consume(1, Instant::now());
+                is_within_rate = true;
+            }
+            // The batch that exceeds the rate is still delivered, so every attempt makes progress.
+            if !is_relaying && !batch.frames.last().is_some_and(needs_routing) {
+                self.deliver_batch(batch);
+            } else {
+                Box::pin(self.route_batch(&mut state, batch, requests)).await?;
+            }
+            if !is_within_rate {
+                let reason = format!("the connection exceeded max_frames_per_second ({max_rate})");
+                return Err(create_retry_refusal(reason).into());
+            }
+        }
+    }
+
+    fn deliver_batch(&self, batch: FrameBatch) {
+        // A ping skips the node thread's backlog, so that clients do not take an overloaded node for a failed one.
+        let is_keepalive = match &self.context.backend {
+            Backend::Member { inbox, .. } => {
+                batch.frames == [ClientFrame::Ping] && inbox.is_node_running()
+            }
+            Backend::Site(_) => !batch.frames.is_empty(),
+        };
+        if is_keepalive {
+            self.outbox.push_frame(ServerFrame::Pong);
+            self.outbox.wake_writer();
+        } else if !batch.frames.is_empty() {
+            self.push_event(Event::Frames {
+                connection: self.id,
+                frames: batch.frames,
+                byte_count: batch.permit.num_permits(),
+                _permit: Some(batch.permit),
+            });
+        }
+    }
+
+    /// Only the last frame of `batch` may need routing.
+    async fn route_batch<'a>(
+        &'a self,
+        state: &mut SessionState,
+        mut batch: FrameBatch,
+        requests: &RunningRequests<'a>,
+    ) -> Result<(), Refusal> {
+        if let Some(relay) = &mut state.relay {
+            relay.send_bytes(&batch.undecoded).await;
+        }
+        let Some(frame) = batch.frames.pop() else {
+            return Ok(());
+        };
+        if !(self.is_admitted || state.has_excess_slot) && matches!(frame, ClientFrame::Open(_)) {
+            let task = self.acquire_excess_slot()?;
+            requests.lock().get_or_insert_default().push(task);
+            state.has_excess_slot = true;
+        }
+        match frame {
+            ClientFrame::Request { id, request } => {
+                let incoming = IncomingRequest {
+                    id,
+                    request,
+                    byte_count: batch.permit.num_permits(),
+                    is_final: state.is_final,
+                };
+                let window = state.request_window.get_or_insert_default().clone();
+                let task = self.admit_request(window, incoming).await;
+                requests.lock().get_or_insert_default().push(task);
+                self.deliver_batch(batch);
+                return Ok(());
+            }
+            ClientFrame::Relayed { is_final } => {
+                (state.is_relayed, state.is_final) = (true, is_final)
+            }
+            _ if !(self.is_admitted || state.has_excess_slot) => {
+                return Err(self.context.create_full_refusal());
+            }
+            _ if state.relay.is_some() => {}
+            ClientFrame::Open(ref request) => {
+                state.relay = self.open_relay(state, &request.thread).await?
+            }
+            ClientFrame::Route { ref thread } => {
+                state.relay = self.open_relay(state, thread).await?
+            }
+            ClientFrame::Fetch(ref request)
+                if !(state.is_local_fetch || self.has_replica(&request.thread).await) =>
+            {
+                state.relay = self.open_relay(state, &request.thread).await?;
+            }
+            ClientFrame::Fetch(_) => state.is_local_fetch = true,
+            _ => {}
+        }
+        match &mut state.relay {
+            Some(relay) => relay.send_bytes(&encode_frame(&frame)).await,
+            None => batch.frames.push(frame),
+        }
+        self.deliver_batch(batch);
+        Ok(())
+    }
+
+    /// Returns a task that holds the slot, and closes the connection at [`EXCESS_SESSION_TIMEOUT`].
+    fn acquire_excess_slot(&self) -> Result<BoxFuture<'_, ()>, Refusal> {
+        let refusal = self.context.create_full_refusal();
+        let Ok(slot) = self.context.slots.excess_sessions.try_acquire() else {
+            return Err(refusal);
+        };
+        Ok(Box::pin(async move {
+            tokio::time::sleep(EXCESS_SESSION_TIMEOUT).await;
+            self.outbox.close_with_refusal(refusal);
+            drop(slot);
+        }))
+    }
+
+    async fn has_replica(&self, thread: &ThreadName) -> bool {
+        let Backend::Member { inbox, .. } = &self.context.backend else {
+            return false;
+        };
+        let shard = self.context.routes.get_shard(thread);
+        inbox.call_node(move |node| node.is_readable(shard)).await == Ok(true)
+    }
+
+    /// Waits until `thread` has a host. Returns `None` if this node must answer.
+    async fn open_relay(
+        &self,
+        state: &mut SessionState,
+        thread: &ThreadName,
+    ) -> Result<Option<Box<Relay>>, Refusal> {
+        let (context, token) = (&self.context, &self.forwarder.token);
+        let (address, stream, host) = if let Backend::Site(upstream) = &context.backend {
+            let (address, stream) = upstream.connect_to_host(token, thread).await?;
+            (address, stream, None)
+        } else {
+            let address = match context.routes.wait_for_host(thread).await {
+                Some(Route::Remote(address)) if !state.is_final => address,
+                Some(_) => return Ok(None),
+                None => return Err(create_retry_refusal("the shard has no leader")),
+            };
+            let stream = tokio::select! {
+                stream = context.links.open_connection(&address, Lane::Sessions, token) => stream?,
+                refusal = context.routes.wait_for_new_host(thread, &address) => return Err(refusal),
+            };
+            (address.clone(), stream, Some(address.to_string()))
+        };
+        if !state.is_relayed {
+            // The writer is not woken: only a frame from the host shows the client that it is alive.
+            self.outbox.push_frame(ServerFrame::Relayed { host });
+        }
+        let (routes, thread) = (context.routes.clone(), thread.clone());
+        let host_change = async move { routes.wait_for_new_host(&thread, &address).await };
+        Ok(Some(
+            Relay::start(stream, self.outbox.clone(), host_change).into(),
+        ))
+    }
+}
+
+/// Returns whether `frame` may have to go elsewhere than to the node thread, or changes where later
+/// frames go.
+pub(super) fn needs_routing(frame: &ClientFrame) -> bool {
+    matches!(
+        frame,
+        ClientFrame::Open { .. }
+            | ClientFrame::Route { .. }
+            | ClientFrame::Fetch { .. }
+            | ClientFrame::Relayed { .. }
+            | ClientFrame::Request { .. }
+    )
+}

@@ -1,0 +1,414 @@
+//! Separates the files that git wrote from the other changes of a scan.
+//!
+//! Git wrote a file if the file was replaced, git has run since, and the repository already had
+//! that content for that path. Content that was first committed since the last scan is an edit.
+//! A file that was edited after git wrote it is recognized by the closest such content.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use cdg_delta::GitRecord;
+use serde::{Deserialize, Serialize};
+
+use super::scanning::DiskState;
+use crate::disk::content::FileChange;
+use crate::error::Result;
+use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
+use crate::lineage::{is_unrelated, measure_distance};
+
+/// How many of git's contents for a path are compared with an edited file.
+const MAX_SOURCE_COUNT: usize = 12;
+const SOURCE_BATCH_FILE_COUNT: usize = 64;
+
+/// What git did between two scans. Its files are in the same spool entry.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GitChange {
+    /// Empty on a branch without commits.
+    pub commit: String,
+    pub previous_commit: Option<String>,
+    pub git_branch: Option<String>,
+    /// The git branch that `HEAD` has left, if any.
+    pub left_git_branch: Option<String>,
+    /// Whether each of the files has the content that it has in `commit`.
+    pub matches_commit: bool,
+    /// The files that no movement of `HEAD` explains, and that have an edit in the next spool entry.
+    /// Git has written one only if that edit starts from its content here, not from the recorded one.
+    pub edited_paths: BTreeSet<String>,
+    /// Whether a command that discards or replaces changes is known to have run.
+    pub has_reset: bool,
+}
+
+impl GitChange {
+    pub fn create_record(&self) -> GitRecord {
+        GitRecord {
+            commit: self.commit.as_str().into(),
+            previous_commit: self.previous_commit.as_deref().map(Into::into),
+            git_branch: self
+                .git_branch
+                .as_deref()
+                .filter(|name| *name != DETACHED_HEAD)
+                .map(Into::into),
+        }
+    }
+}
+
+/// Moves the changes that git has made from `state` to the result.
+///
+/// A file that was checked out and then edited is in both: the result has the commit's content,
+/// and the remaining change has the disk's.
+pub fn extract_git_change(
+    repository: &Repository,
+    state: &mut DiskState,
+    was_cleaned: bool,
+) -> Result<Option<(GitChange, Vec<FileChange>)>> {
+    let DiskState {
+        old_git: Some(ref old),
+        new_git: ref new,
+        ref mut changes,
+        ref created_paths,
+        ref reconverted_paths,
+        ..
+    } = *state
+    else {
+        return Ok(None);
+    };
+    let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
+    let is_candidate = |change: &&FileChange| match change.content {
+        Some(_) if reconverted_paths.contains(&change.path) => false,
+        Some(_) => {
+            repository.is_created_since(&change.path, old)
+                && (old != new || repository.has_run_since_write(&change.path))
+        }
+        None => old != new || was_cleaned,
+    };
+    let candidates = Vec::from_iter(changes.iter().filter(is_candidate));
+    let (mut has_reset, mut checked_out_entries) = (false, Entries::new());
+    let (files, matches_commit) = match &new.head {
+        _ if candidates.is_empty() => (Vec::new(), true),
+        Some(head) => {
+            let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
+            evidence.has_reset |= was_cleaned;
+            let selection = evidence.select_files(&candidates, created_paths)?;
+            (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
+            selection
+        }
+        // `git switch --orphan` removes the tracked files.
+        None => {
+            let removals = candidates
+                .into_iter()
+                .filter(|change| old.head.is_some() && change.content.is_none());
+            (removals.cloned().collect(), false)
+        }
+    };
+    if files.is_empty() && left_git_branch.is_none() {
+        return Ok(None);
+    }
+    let contents: HashMap<_, _> = files
+        .iter()
+        .map(|file| (&file.path, &file.content))
+        .collect();
+    changes.retain(|change| contents.get(&change.path) != Some(&&change.content));
+    let edits = changes.iter().filter(|change| {
+        let source = contents
+            .get(&change.path)
+            .and_then(|source| source.as_ref());
+        !checked_out_entries.contains_key(&change.path)
+            && source
+                .zip(change.content.as_ref())
+                .is_some_and(|(source, saved)| !is_unrelated(source, saved))
+    });
+    let edited_paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
+    let change = GitChange {
+        commit: new.head.clone().unwrap_or_default(),
+        previous_commit: old.head.clone(),
+        git_branch: new.branch.clone(),
+        left_git_branch,
+        matches_commit,
+        edited_paths,
+        has_reset,
+    };
+    Ok(Some((change, files)))
+}
+
+type Entries = BTreeMap<String, TreeEntry>;
+
+fn index_entries(entries: Vec<TreeEntry>) -> Entries {
+    entries
+        .into_iter()
+        .map(|entry| (entry.path.clone(), entry))
+        .collect()
+}
+
+struct Evidence<'a> {
+    repository: &'a Repository,
+    old: &'a GitState,
+    /// Whether git's index or `HEAD` has changed.
+    has_new_state: bool,
+    head: &'a str,
+    head_entries: Entries,
+    /// How the tree of the last merge differs from `head`.
+    merged_entries: Entries,
+    /// What the checkouts since the last scan wrote last.
+    checked_out_entries: Entries,
+    /// What the commits since the last scan changed.
+    committed_entries: Entries,
+    /// Whether a command ran that can remove files which no commit has, such as a stash or a reset.
+    has_reset: bool,
+}
+
+impl<'a> Evidence<'a> {
+    fn collect(
+        repository: &'a Repository,
+        [old, new]: [&'a GitState; 2],
+        head: &'a str,
+        candidates: &[&FileChange],
+    ) -> Result<Self> {
+        let paths = Vec::from_iter(candidates.iter().map(|change| change.path.as_str()));
+        let merged_entries = repository
+            .get_merge_tree()?
+            .map(|tree| repository.diff_commits(Some(head), &tree));
+        let mut evidence = Self {
+            repository,
+            old,
+            has_new_state: old != new,
+            head,
+            head_entries: index_entries(repository.list_tree(head, &paths)?),
+            merged_entries: index_entries(merged_entries.transpose()?.unwrap_or_default()),
+            checked_out_entries: Entries::new(),
+            committed_entries: Entries::new(),
+            has_reset: new
+                .stashes
+                .first()
+                .is_some_and(|stash| !old.stashes.contains(stash)),
+        };
+        for movement in repository.list_movements(old, new)? {
+            let mut entries =
+                index_entries(repository.diff_commits(movement.from.as_deref(), &movement.to)?);
+            evidence.has_reset |= movement.writes_files;
+            match movement.writes_files {
+                true => evidence.checked_out_entries.append(&mut entries),
+                false => evidence.committed_entries.append(&mut entries),
+            }
+        }
+        Ok(evidence)
+    }
+
+    /// Returns git's files, and whether all of them match `head`.
+    fn select_files(
+        &self,
+        candidates: &[&FileChange],
+        created_paths: &HashSet<String>,
+    ) -> Result<(Vec<FileChange>, bool)> {
+        let (mut files, mut undecided) = (Vec::new(), Vec::new());
+        for &change in candidates {
+            let (path, object) = (&change.path, self.compute_object(change));
+            let has_content = |entries: &Entries| {
+                entries
+                    .get(path)
+                    .is_some_and(|entry| get_object(entry) == object.as_ref())
+            };
+            let is_restored = || match &object {
+                Some(object) => {
+                    self.repository.has_run_since_write(path)
+                        && (has_content(&self.head_entries)
+                            || (!created_paths.contains(path)
+                                && self.repository.had_loose_object(object, path)))
+                }
+                None => self.has_reset && !self.head_entries.contains_key(path),
+            };
+            if has_content(&self.checked_out_entries)
+                || has_content(&self.merged_entries)
+                || (!has_content(&self.committed_entries) && is_restored())
+            {
+                files.push(change.clone());
+            } else {
+                undecided.push((change, object));
+            }
+        }
+        let known_objects = self.list_known_objects(&undecided)?;
+        let created = undecided
+            .iter()
+            .filter(|(change, _)| self.has_new_state && created_paths.contains(&change.path));
+        let created_files: HashMap<_, _> = created
+            .filter_map(|(change, object)| Some((object.clone()?, *change)))
+            .collect();
+        let old_paths = undecided
+            .iter()
+            .map(|(change, _)| change.path.as_str())
+            .filter(|path| !created_files.is_empty() && !created_paths.contains(*path));
+        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths))?;
+        let find_moved_file = |path: &String| {
+            let trees = [&self.head_entries, &self.merged_entries].into_iter();
+            let objects = trees
+                .filter_map(|tree| get_object(tree.get(path)?))
+                .chain(recent_objects.get(path).into_iter().flatten());
+            // Content that was just committed is an edit. A commit of the move may have followed.
+            let is_edit = |object| {
+                self.committed_entries.get(path).is_some_and(|entry| {
+                    get_object(entry).is_none_or(|committed| committed == object)
+                })
+            };
+            objects
+                .filter(|object| !is_edit(*object))
+                .find_map(|object| created_files.get(object))
+        };
+        let mut edits = Vec::new();
+        for (change, object) in undecided {
+            if object
+                .zip(known_objects.get(&change.path))
+                .is_some_and(|(object, known)| known.contains(&object))
+                || self.is_conflict_result(change)?
+            {
+                files.push(change.clone());
+            } else if let Some(moved) = find_moved_file(&change.path) {
+                // The file was renamed after git wrote it.
+                files.push(FileChange {
+                    path: change.path.clone(),
+                    content: moved.content.clone(),
+                });
+            } else if self.has_new_state && change.content.is_some() {
+                edits.push(change);
+            }
+        }
+        files.append(&mut self.find_sources(&edits)?);
+        let matches_head = files.iter().all(|file| {
+            let entry = self.head_entries.get(&file.path);
+            entry.and_then(|entry| entry.mode) == file.content.as_ref().map(|content| content.mode)
+                && entry.and_then(get_object) == self.compute_object(file).as_ref()
+        });
+        Ok((files, matches_head))
+    }
+
+    /// A rebase leaves no tree of the conflict that applying its stash causes.
+    fn is_conflict_result(&self, change: &FileChange) -> Result<bool> {
+        let text = change
+            .content
+            .as_ref()
+            .and_then(|content| content.as_text());
+        Ok(self.has_reset
+            && text.is_some_and(|text| text.contains("\n>>>>>>> "))
+            && self.repository.has_run_since_write(&change.path)
+            && self.repository.is_unmerged(&change.path)?)
+    }
+
+    /// Returns, for each of `edits`, the closest content that git had for its path before the edit.
+    fn find_sources(&self, edits: &[&FileChange]) -> Result<Vec<FileChange>> {
+        let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.as_str()));
+        let old_head = self.old.head.as_ref().filter(|_| !paths.is_empty());
+        // The commit may have been garbage collected.
+        let old_entries = index_entries(
+            old_head
+                .and_then(|head| self.repository.list_tree(head, &paths).ok())
+                .unwrap_or_default(),
+        );
+
+        let mut recent_objects = self.list_recent_objects(&paths)?;
+        let mut sources = Vec::new();
+        for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
+            let (mut entries, mut saved_contents) = (Vec::new(), Vec::new());
+            for (path, saved) in batch
+                .iter()
+                .filter_map(|edit| Some((&edit.path, edit.content.as_ref()?)))
+            {
+                let is_checked_out = self.checked_out_entries.contains_key(path);
+                let trees = [
+                    &self.merged_entries,
+                    if is_checked_out {
+                        &self.checked_out_entries
+                    } else {
+                        &old_entries
+                    },
+                ];
+                let mut objects = Vec::from_iter(
+                    trees
+                        .into_iter()
+                        .filter_map(|tree| get_object(tree.get(path)?).cloned()),
+                );
+                if !is_checked_out
+                    && !self.committed_entries.contains_key(path)
+                    && saved.as_text().is_some()
+                {
+                    objects.extend(recent_objects.remove(path).unwrap_or_default());
+                }
+                let mut seen = HashSet::new();
+                for object in objects
+                    .into_iter()
+                    .filter(|object| seen.insert(object.clone()))
+                    .take(MAX_SOURCE_COUNT)
+                {
+                    entries.push(TreeEntry {
+                        path: path.clone(),
+                        mode: Some(saved.mode),
+                        object,
+                    });
+                    saved_contents.push(saved);
+                }
+            }
+            let contents = entries
+                .iter()
+                .zip(saved_contents)
+                .zip(self.repository.read_files(&entries)?);
+            let mut ranked = Vec::from_iter(contents.filter(|((entry, saved), content)| {
+                content.as_ref().is_some_and(|content| {
+                    self.checked_out_entries.contains_key(&entry.path)
+                        || !is_unrelated(content, saved)
+                })
+            }));
+            ranked.sort_by_cached_key(|((entry, saved), content)| {
+                (&entry.path, measure_distance(content.as_ref(), saved))
+            });
+            ranked.dedup_by_key(|((entry, _), _)| &entry.path);
+            sources.extend(
+                ranked
+                    .into_iter()
+                    .filter(|((_, saved), content)| content.as_ref() != Some(saved))
+                    .map(|((entry, _), content)| FileChange {
+                        path: entry.path.clone(),
+                        content,
+                    }),
+            );
+        }
+        Ok(sources)
+    }
+
+    /// Searches the recent commits and the stashes. For content that was just committed, it searches
+    /// only other branches, which is where a squash merge takes content from.
+    fn list_known_objects(
+        &self,
+        changes: &[(&FileChange, Option<String>)],
+    ) -> Result<HashMap<String, Vec<String>>> {
+        let written = changes.iter().filter(|(change, object)| {
+            object.is_some() && self.repository.has_run_since_write(&change.path)
+        });
+        let (mut committed_paths, mut other_paths) = (Vec::new(), Vec::new());
+        for (FileChange { path, .. }, object) in written {
+            match self.committed_entries.get(path).and_then(get_object) == object.as_ref() {
+                true => committed_paths.push(path.as_str()),
+                false => other_paths.push(path.as_str()),
+            }
+        }
+
+        let mut objects = self.list_recent_objects(&other_paths)?;
+        objects.extend(
+            self.repository
+                .list_recent_objects(&["--not", self.head], &committed_paths)?,
+        );
+        Ok(objects)
+    }
+
+    fn list_recent_objects(&self, paths: &[&str]) -> Result<HashMap<String, Vec<String>>> {
+        let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
+        self.repository.list_recent_objects(&stashes, paths)
+    }
+
+    fn compute_object(&self, change: &FileChange) -> Option<String> {
+        Some(compute_object_id(
+            &change.content.as_ref()?.bytes,
+            self.head.len(),
+        ))
+    }
+}
+
+fn get_object(entry: &TreeEntry) -> Option<&String> {
+    entry.mode.map(|_| &entry.object)
+}

@@ -1,0 +1,302 @@
+//! Moves format 1 state, which each working directory kept for itself, into the repository's.
+//!
+//! ```text
+//! STATE/config.json                       STATE is GIT_DIR/cdg or ROOT/.cdg
+//! STATE/threads/HASH/config.json
+//! STATE/threads/HASH/store/               -> REPOSITORY/stores/KEY/store/; absent in a fork
+//! STATE/threads/HASH/nested/ID/           the STATE of a nested git worktree, which links to it
+//! STATE/threads/HASH/                     -> REPOSITORY/directories/ID/threads/KEY/
+//! ```
+//!
+//! Every new name derives from an old one, each step is one rename or one atomic write, and
+//! `STATE/config.json` is replaced last. So an interrupted migration is completed by the next. Stores
+//! and capture databases migrate their own content when they are opened.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use cdg_client::Store;
+use serde::Deserialize;
+
+use crate::digest::compute_digest;
+use crate::error::{Error, IoContext, Result};
+use crate::git::get_common_directory;
+use crate::json::{decode_json, read_json_file, write_json_file};
+use crate::layout::{
+    Directory, GIT_STATE_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME, Membership, STATE_DIRECTORY_NAME,
+    acquire_setup_lock, create_private_directory, list_names, list_pointer_directories, lock_file,
+    resolve_path,
+};
+use crate::threads::LocalThread;
+
+const CONFIG_FILE_NAME: &str = "config.json";
+/// It exists in the repository's state until all of its directories are migrated.
+const PENDING_FILE_NAME: &str = "migration-pending.json";
+/// Replaces the configuration. A format 1 process fails with an error that quotes this string, and so
+/// creates no second state in the directory.
+const REFUSAL: &str = "a newer cdg has migrated this directory; upgrade cdg";
+
+#[derive(Deserialize)]
+struct Config {
+    id: String,
+    thread: String,
+    branch: String,
+    shared_store: Option<PathBuf>,
+    /// The root of a nested git worktree, relative to its parent's root.
+    nested_path: Option<PathBuf>,
+}
+
+/// Where a format 1 store was, and where it belongs.
+struct StoreLocation {
+    old_directory: PathBuf,
+    repository_directory: PathBuf,
+    key: String,
+}
+
+impl Config {
+    fn read(directory: &Path) -> Result<Option<Self>> {
+        let path = directory.join(CONFIG_FILE_NAME);
+        let is_refusal = || matches!(read_json_file::<String>(&path), Ok(Some(_)));
+        match read_json_file(&path) {
+            Err(_) if is_refusal() => Ok(None),
+            result => result,
+        }
+    }
+
+    fn locate_store(&self, state_directory: &Path) -> Result<StoreLocation> {
+        let old_directory = resolve_path(&match &self.shared_store {
+            // Its absolute path is outdated if the repository has moved.
+            Some(_) if self.nested_path.is_some() => state_directory.join("../../store"),
+            Some(store) => store.clone(),
+            None => state_directory
+                .join("threads")
+                .join(compute_digest(&self.thread))
+                .join("store"),
+        })?;
+        let owner_state = old_directory.ancestors().nth(3).unwrap_or(&old_directory);
+        let repository_directory = match owner_state.parent() {
+            Some(git_directory) if !owner_state.ends_with(STATE_DIRECTORY_NAME) => {
+                resolve_path(&get_common_directory(git_directory))?.join(GIT_STATE_DIRECTORY_NAME)
+            }
+            _ => owner_state.to_owned(),
+        };
+        let relative =
+            pathdiff::diff_paths(&old_directory, &repository_directory).unwrap_or_default();
+        Ok(StoreLocation {
+            key: compute_digest(&relative.to_string_lossy()),
+            old_directory,
+            repository_directory,
+        })
+    }
+
+    fn create_membership(&self, store: &StoreLocation, parent: Option<&Directory>) -> Membership {
+        Membership {
+            id: self.id.clone(),
+            thread_key: store.key.clone(),
+            first_branch: self.branch.clone(),
+            parent_id: parent.map(|parent| parent.id.clone()),
+        }
+    }
+}
+
+/// If `root` has format 1 state, migrates it together with the repository's git worktrees.
+/// Returns whether it had.
+pub fn migrate_directory(root: &Path) -> Result<bool> {
+    let mut has_migrated = false;
+    for state_directory in list_pointer_directories(root) {
+        let Some(config) = Config::read(&state_directory)? else {
+            continue;
+        };
+        let repository_directory = config.locate_store(&state_directory)?.repository_directory;
+        if !repository_directory.parent().is_some_and(Path::exists) {
+            return Err(Error::MissingState {
+                path: state_directory.join(CONFIG_FILE_NAME),
+                repository: repository_directory,
+            });
+        }
+        let _lock = acquire_setup_lock(&repository_directory)?;
+        write_json_file(&repository_directory.join(PENDING_FILE_NAME), &true)?;
+        migrate_worktrees(&repository_directory)?;
+        migrate_root(root)?;
+        has_migrated = true;
+    }
+    Ok(has_migrated)
+}
+
+/// Migrates the directories that [`migrate_directory`] has left: the forks, which only the stores name,
+/// and any others if it was interrupted. After an error, the next call tries again.
+pub fn finish_migration(repository_directory: &Path) -> Result<()> {
+    let pending_path = repository_directory.join(PENDING_FILE_NAME);
+    if !pending_path.exists() {
+        return Ok(());
+    }
+    migrate_worktrees(repository_directory)?;
+    let mut results = Vec::new();
+    for thread in LocalThread::list_all(repository_directory)? {
+        match thread
+            .open_store()
+            .and_then(|store| list_recorded_roots(&store))
+        {
+            Ok(roots) => results.extend(
+                roots
+                    .iter()
+                    .map(|root| migrate_fork(root, repository_directory)),
+            ),
+            Err(error) => results.push(Err(error)),
+        }
+    }
+    results.into_iter().collect::<Result<()>>()?;
+    // Another process may have removed it. If it stays, the next call finds nothing to migrate.
+    fs::remove_file(pending_path).ok();
+    Ok(())
+}
+
+fn migrate_worktrees(repository_directory: &Path) -> Result<()> {
+    // This is git's common directory, or the root of a clone without git.
+    let parent = repository_directory
+        .parent()
+        .unwrap_or(repository_directory);
+    if let Some(root) = parent.ancestors().nth(parent.ends_with(".git").into()) {
+        migrate_root(root)?;
+    }
+    for name in list_names(&parent.join("worktrees"))? {
+        let git_directory = parent.join("worktrees").join(name);
+        let link = fs::read_to_string(git_directory.join("gitdir")).unwrap_or_default();
+        if let Some(root) = resolve_path(&git_directory.join(link.trim()))?.parent() {
+            migrate_root(root)?;
+        }
+    }
+    Ok(())
+}
+
+fn list_recorded_roots(store: &Store) -> Result<Vec<PathBuf>> {
+    #[derive(Deserialize)]
+    struct RecorderState {
+        root: Option<PathBuf>,
+    }
+    let states = store.list_metadata("worktree/")?.into_iter();
+    states
+        .filter_map(|(key, bytes)| {
+            decode_json(&bytes, key)
+                .map(|state: RecorderState| state.root)
+                .transpose()
+        })
+        .collect()
+}
+
+/// The store of a copied repository also lists the forks of the original.
+fn migrate_fork(root: &Path, repository_directory: &Path) -> Result<()> {
+    let state_directory = root.join(STATE_DIRECTORY_NAME);
+    match Config::read(&state_directory)? {
+        Some(config)
+            if config.locate_store(&state_directory)?.repository_directory
+                == repository_directory =>
+        {
+            migrate_root(root)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn migrate_root(root: &Path) -> Result<()> {
+    let directories = list_pointer_directories(root).into_iter();
+    directories
+        .filter(|directory| !directory.is_symlink())
+        .try_for_each(|directory| migrate_state(root, &directory, None))
+}
+
+fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>) -> Result<()> {
+    if Config::read(state_directory)?.is_none() {
+        return Ok(());
+    }
+    // A format 1 watcher finishes its step, and exits when it reads the refusal.
+    let _locks = [
+        lock_file(&state_directory.join("record.lock"))?,
+        lock_file(&state_directory.join("scan.lock"))?,
+    ];
+    // Another process may have migrated it while this one waited.
+    let Some(current) = Config::read(state_directory)? else {
+        return Ok(());
+    };
+    let current_store = current.locate_store(state_directory)?;
+    let directory = Directory {
+        root: root.to_owned(),
+        repository_directory: current_store.repository_directory.clone(),
+        id: current.id.clone(),
+    };
+    let threads_directory = state_directory.join("threads");
+    for name in list_names(&threads_directory)? {
+        migrate_thread(
+            &directory,
+            state_directory,
+            &threads_directory.join(name),
+            parent,
+        )?;
+    }
+    write_json_file(
+        &directory.get_state_directory().join(MEMBERSHIP_FILE_NAME),
+        &current.create_membership(&current_store, parent),
+    )?;
+    let link = list_pointer_directories(root).into_iter().find(|link| {
+        link.read_link()
+            .is_ok_and(|target| target.ends_with(&current.id))
+    });
+    // The link is in the way of its replacement, so this file stands for it in between.
+    let marker_path = state_directory.join("linked");
+    if let Some(link) = &link {
+        write_json_file(&marker_path, &true)?;
+        fs::remove_file(link).add_context("remove", link)?;
+    }
+    // A nested worktree without a link has been removed, or has moved to another thread.
+    if parent.is_none() || marker_path.exists() {
+        directory.register()?;
+    }
+    write_json_file(&state_directory.join(CONFIG_FILE_NAME), &REFUSAL)
+}
+
+fn migrate_thread(
+    directory: &Directory,
+    state_directory: &Path,
+    old_directory: &Path,
+    parent: Option<&Directory>,
+) -> Result<()> {
+    let Some(config) = Config::read(old_directory)? else {
+        return Ok(());
+    };
+    let store = config.locate_store(state_directory)?;
+    let thread = LocalThread::create(&store.repository_directory, &store.key, &config.thread)?;
+    move_directory(&store.old_directory, &thread.get_store_directory())?;
+    for id in list_names(&old_directory.join("nested"))? {
+        let nested_state = old_directory.join("nested").join(id);
+        if let Some(path) = Config::read(&nested_state)?.and_then(|nested| nested.nested_path) {
+            migrate_state(&directory.root.join(path), &nested_state, Some(directory))?;
+        }
+    }
+    let membership = config.create_membership(&store, parent);
+    write_json_file(&old_directory.join(MEMBERSHIP_FILE_NAME), &membership)?;
+    for name in list_names(old_directory)?
+        .iter()
+        .filter(|name| name.starts_with("seed-"))
+    {
+        fs::remove_file(old_directory.join(name)).add_context("remove a file in", old_directory)?;
+    }
+    move_directory(
+        old_directory,
+        &directory
+            .create_layout(thread, membership)
+            .get_thread_directory(),
+    )
+}
+
+fn move_directory(from: &Path, to: &Path) -> Result<()> {
+    let parent = to
+        .parent()
+        .expect("the path is inside the repository's state");
+    if from.exists() {
+        create_private_directory(parent)?;
+        fs::rename(from, to)
+            .and_then(|()| File::open(parent)?.sync_all())
+            .add_context("move", from)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,290 @@
+//! Traces text to the edit that first wrote it, through moves, git commands and earlier threads.
+//!
+//! The recorder stores an origin in each splice that restores or moves text. Imported text has no
+//! splice, so it is traced on demand, to the threads that preceded the import in this repository.
+
+mod index;
+mod matching;
+mod search;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_client::{Document, ErrorKind, trace_stored_origins};
+use cdg_core::Unit;
+use cdg_delta::{CharacterId, FileId, Origin};
+use cdg_graph::DeltaId;
+use rusqlite::ErrorCode;
+use rustc_hash::FxHashMap;
+
+pub use cdg_client::TracedSpan;
+pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
+pub(crate) use matching::Lines;
+pub(crate) use search::{LineStatus, Search};
+
+use crate::capture::Capture;
+use crate::error::{Error, IoContext, Result};
+use crate::layout::Layout;
+use crate::other_threads::OtherThreads;
+use crate::record::{IMPORT_AUTHOR, list_git_changes};
+use crate::worktree::Worktree;
+
+/// Bounds the recursion through imports that have not been traced before.
+const MAX_IMPORT_DEPTH: usize = 128;
+
+pub(crate) fn is_from_git(origin: &Origin) -> bool {
+    *origin.author == *IMPORT_AUTHOR
+}
+
+/// Returns the commit of the last import or git change in `version`.
+pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
+    let last_change = list_git_changes(document, version)?.pop();
+    Ok(last_change
+        .map(|(_, commit)| commit)
+        .or(document.get_import_commit(version)?))
+}
+
+fn try_extend_span(span: &mut TracedSpan, next: &TracedSpan) -> bool {
+    let mut expected = span.origin.clone();
+    expected.character.offset += span.length as u32;
+    let is_consecutive = next.offset == span.offset + span.length && next.origin == expected;
+    if is_consecutive {
+        span.length += next.length;
+    }
+    is_consecutive
+}
+
+/// Lists the parts of the ascending `spans` in `range`, as if that started at `new_start`.
+pub(crate) fn slice_spans(
+    spans: &[TracedSpan],
+    range: Range<u64>,
+    new_start: u64,
+) -> impl Iterator<Item = TracedSpan> {
+    let first_index = spans.partition_point(|span| span.offset + span.length <= range.start);
+    spans[first_index..].iter().map_while(move |span| {
+        let (start, end) = (
+            span.offset.max(range.start),
+            (span.offset + span.length).min(range.end),
+        );
+        let mut origin = span.origin.clone();
+        origin.character.offset += (start - span.offset) as u32;
+        (start < end).then(|| TracedSpan {
+            offset: new_start + start - range.start,
+            length: end - start,
+            origin,
+        })
+    })
+}
+
+/// What a search for origins keeps open between two files.
+pub(crate) struct OriginSources {
+    index: OriginIndex,
+    threads: OtherThreads,
+}
+
+pub(crate) struct OriginFinder<'a> {
+    pub index: &'a OriginIndex,
+    /// The name and the document of the directory's thread.
+    pub thread: Arc<str>,
+    pub document: &'a mut Document,
+    other_threads: &'a mut OtherThreads,
+    import_depth: usize,
+}
+
+impl OriginSources {
+    /// Calls `run` with `document` and the sources in `cache`, which it opens if necessary. A
+    /// damaged index is replaced by an empty one.
+    pub fn use_finder<T>(
+        cache: &mut Option<Self>,
+        capture: &Capture,
+        document: &mut Document,
+        mut run: impl FnMut(&mut OriginFinder<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let layout = capture.get_layout();
+        let path = layout.get_repository_directory().join("origins.sqlite");
+        let mut try_run = || {
+            let mut sources = match cache.take() {
+                Some(sources) => sources,
+                None => Self {
+                    index: OriginIndex::open(&path)?,
+                    threads: OtherThreads::new(layout),
+                },
+            };
+            let value = run(&mut OriginFinder {
+                index: &sources.index,
+                thread: layout.get_thread().into(),
+                document,
+                other_threads: &mut sources.threads,
+                import_depth: 0,
+            })?;
+            *cache = Some(sources);
+            Ok(value)
+        };
+        match try_run() {
+            Err(error) if is_index_damage(&error) => {
+                let message = "the origin index was damaged, so earlier text may lose its origin";
+                capture.get_database().add_warning(message, 1)?;
+                std::fs::remove_file(&path).add_context("remove", &path)?;
+                try_run()
+            }
+            result => result,
+        }
+    }
+}
+
+fn is_index_damage(error: &Error) -> bool {
+    match error {
+        Error::Database(error) => matches!(
+            error.sqlite_error_code(),
+            None | Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt)
+        ),
+        error => matches!(error, Error::CorruptValue(_)),
+    }
+}
+
+impl Worktree {
+    /// Traces a range of a file, in Unicode scalar values. Without `length`, it runs to the end.
+    pub fn trace_text(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        OriginSources::use_finder(
+            &mut None,
+            &self.capture,
+            self.replica.get_document(),
+            |finder| finder.trace_text(&finder.thread.clone(), version, path, offset, length),
+        )
+    }
+}
+
+impl Layout {
+    /// As [`Worktree::trace_text`], in the `document` of any of the repository's threads.
+    pub fn trace_text(
+        &self,
+        document: &mut Document,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let thread = document.get_source().get_thread().into();
+        let capture = Capture::open_empty(self.clone())?;
+        OriginSources::use_finder(&mut None, &capture, document, |finder| {
+            finder.thread.clone_from(&thread);
+            finder.trace_text(&thread, version, path, offset, length)
+        })
+    }
+}
+
+impl OriginFinder<'_> {
+    fn open_document(&mut self, thread: &str) -> Result<Option<&mut Document>> {
+        if *self.thread == *thread {
+            return Ok(Some(self.document));
+        }
+        Ok(self
+            .other_threads
+            .open_replica(thread)?
+            .map(|replica| replica.get_document()))
+    }
+
+    /// Returns `None` if the version's store has been removed, or replaced by an older one.
+    fn read_text(&mut self, file: &FileVersion) -> Result<Option<String>> {
+        let document = self.open_document(&file.thread)?;
+        match document.map(|document| document.read_file(&file.version, &file.path)) {
+            Some(Err(error))
+                if matches!(
+                    error.get_kind(),
+                    ErrorKind::NotFound | ErrorKind::InvalidArgument
+                ) =>
+            {
+                Ok(None)
+            }
+            result => Ok(result.transpose()?),
+        }
+    }
+
+    pub fn trace_text(
+        &mut self,
+        thread: &Arc<str>,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let Some(document) = self.open_document(thread)? else {
+            return Ok(Vec::new());
+        };
+        let characters = document.list_characters(version, path, offset, length)?;
+        let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
+        let spans = trace_stored_origins(document, file, &characters)?;
+        let imports = document.list_imports(version)?;
+        let import = (characters.iter().map(|span| span.character))
+            .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
+        let Some(import) = import else {
+            return Ok(spans);
+        };
+        let earlier = self.trace_import(thread, file, import)?;
+        let mut traced = Vec::new();
+        for span in spans {
+            let (start, own) = (
+                u64::from(span.origin.character.offset),
+                std::slice::from_ref(&span),
+            );
+            let mut offset = span.offset;
+            if (span.origin.character.delta, span.origin.file) == (import.delta, file) {
+                for part in slice_spans(&earlier, start..start + span.length, span.offset) {
+                    traced.extend(slice_spans(own, offset..part.offset, offset));
+                    offset = part.offset + part.length;
+                    traced.push(part);
+                }
+            }
+            traced.extend(slice_spans(own, offset..span.offset + span.length, offset));
+        }
+        Ok(traced)
+    }
+
+    /// Lists the spans that earlier threads wrote in the imported text that has `character`.
+    fn trace_import(
+        &mut self,
+        thread: &str,
+        file: FileId,
+        character: CharacterId,
+    ) -> Result<Vec<TracedSpan>> {
+        let (key, version) = (format!("{}/{file}", character.delta), [character.delta]);
+        if let Some(spans) = self.index.read_import(&key)? {
+            return Ok(spans);
+        }
+        let (index, has_depth) = (self.index, self.import_depth < MAX_IMPORT_DEPTH);
+        let end = index.find_first_version(thread)?.unwrap_or(VersionId::MAX);
+        if has_depth
+            && let Some(document) = self.open_document(thread)?
+            && let Some(Some(position)) = document
+                .locate_characters(&version, file, &[character], Unit::Scalar)?
+                .pop()
+            && !index.list_path_versions(&position.path, end)?.is_empty()
+        {
+            let text = document.read_file(&version, &position.path)?;
+            let new = &Lines::new(&text);
+            self.import_depth += 1;
+            let result = self.find_origins(Search {
+                path: &position.path,
+                old: &Lines::new(""),
+                new,
+                statuses: vec![LineStatus::CheckedOut; new.lines.len()],
+                changed_texts: &FxHashMap::default(),
+                time_ms: u64::MAX,
+                end,
+            });
+            self.import_depth -= 1;
+            let mut spans = result?;
+            spans.retain(|span| !is_from_git(&span.origin));
+            // Without the cached result, the next query only takes longer.
+            index.write_import(&key, thread, &spans).ok();
+            return Ok(spans);
+        }
+        Ok(Vec::new())
+    }
+}

@@ -1,0 +1,460 @@
+//! Finds the version that a saved file was based on, where that may not be the version on record.
+//!
+//! - An editor or a tool can save text that it read before a remote change reached the disk.
+//! - A directory, its state or its store can be copied, or restored from a backup.
+
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use cdg_client::Document;
+use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use cdg_delta::Operation;
+use cdg_graph::Frontier;
+use serde::{Deserialize, Serialize};
+
+use super::renames::match_renames;
+use super::state::BulkCheckout;
+use super::{Recorder, Timeouts, find_first_import, read_content};
+use crate::capture::index_editor::IndexEditor;
+use crate::clock::get_time_ms;
+use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
+use crate::disk::{is_recordable_path, join_path};
+use crate::error::{Error, IoContext, Result};
+use crate::layout::STATE_DIRECTORY_NAME;
+use crate::lineage::{is_intermediate, is_unrelated, measure_distance};
+
+const CHECKPOINT_KEY: &str = "checkpoint";
+/// For this long after a remote change, the next save may be based on the text before it.
+const MAX_STALE_SAVE_DELAY_MS: u64 = 60 * 60 * 1000;
+const MAX_OLDER_BASE_COUNT: usize = 8;
+const MAX_OLDER_PATH_COUNT: usize = 64;
+/// How many of a file's latest versions are compared with the disk of a copy.
+const MAX_CANDIDATE_COUNT: usize = 200;
+
+/// What the capture database knows of the store, so that either can be found to be a copy.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    identity: Identity,
+    /// A fork's state is in its repository, so only this shows that its files were restored.
+    pointer_identity: Option<DirectoryIdentity>,
+    branch: String,
+    version: Frontier,
+    has_index: bool,
+}
+
+/// The inode number and the creation time.
+type DirectoryIdentity = (u64, Option<SystemTime>);
+/// Identifies the directories of the database and of the store.
+type Identity = Vec<DirectoryIdentity>;
+
+fn identify_directory(path: PathBuf) -> Result<DirectoryIdentity> {
+    let metadata = path.metadata().add_context("inspect", &path)?;
+    Ok((metadata.ino(), metadata.created().ok()))
+}
+
+/// Returns the fork marker of `branch` in `head`, or else the thread's first import.
+pub fn find_start_version(
+    document: &mut Document,
+    branch: &str,
+    head: &Frontier,
+) -> Result<Frontier> {
+    for delta in document.list_history(head, HistoryFilter::ForksAndMerges)? {
+        let header = document.get_run_structure(delta)?;
+        if header.operation == Operation::Fork && *header.branch == *branch {
+            return Ok(delta.into());
+        }
+    }
+    Ok(find_first_import(document, head)?
+        .into_iter()
+        .map(|(delta, _)| delta)
+        .collect())
+}
+
+impl Recorder<'_> {
+    fn read_identity(&self) -> Result<Identity> {
+        let layout = self.capture.get_layout();
+        [layout.get_thread_directory(), layout.get_store_directory()]
+            .into_iter()
+            .map(identify_directory)
+            .collect()
+    }
+
+    fn read_pointer_identity(&self) -> Option<DirectoryIdentity> {
+        identify_directory(
+            self.capture
+                .get_layout()
+                .get_root()
+                .join(STATE_DIRECTORY_NAME),
+        )
+        .ok()
+    }
+
+    /// Resets the base of a fork that has been restored without its state. Returns whether it has.
+    fn reset_restored_fork(&mut self, checkpoint: Option<&Checkpoint>) -> Result<bool> {
+        let identities = checkpoint
+            .and_then(|checkpoint| checkpoint.pointer_identity)
+            .zip(self.read_pointer_identity());
+        if identities.is_none_or(|(old, new)| old == new) {
+            return Ok(false);
+        }
+        self.drain_spool(Timeouts::NONE)?;
+        let (head, branch) = (
+            self.replica.get_head()?,
+            self.replica.get_branch().to_owned(),
+        );
+        self.state.base = find_start_version(self.replica.get_document(), &branch, &head)?;
+        self.state.path_bases.clear();
+        Ok(true)
+    }
+
+    /// Notes that the file index describes the store's present state, or that it has been dropped.
+    pub fn save_checkpoint(&self, has_index: bool) -> Result<()> {
+        self.replica.get_store().flush()?;
+        let checkpoint = Checkpoint {
+            identity: self.read_identity()?,
+            pointer_identity: self.read_pointer_identity(),
+            branch: self.replica.get_branch().to_owned(),
+            version: self.state.base.clone(),
+            has_index,
+        };
+        self.capture
+            .get_database()
+            .set_value(CHECKPOINT_KEY, &checkpoint)
+    }
+
+    fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        self.capture.get_database().get_value(CHECKPOINT_KEY)
+    }
+
+    /// Returns whether the directory's state or its store has been copied, rolled back or replaced.
+    /// The host may then have deltas that the disk already shows.
+    pub fn is_copy(&mut self) -> Result<bool> {
+        let Some(checkpoint) = self.load_checkpoint()? else {
+            return Ok(false);
+        };
+        let graph = self.replica.get_document().get_graph();
+        Ok(!checkpoint
+            .version
+            .iter()
+            .all(|delta| graph.contains(*delta))
+            || checkpoint.identity != self.read_identity()?)
+    }
+
+    /// Rebuilds the file index from the store, unless it is known to describe it.
+    pub fn verify_index(&mut self) -> Result<()> {
+        let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
+        if self.state.branches.current.is_none() {
+            self.restore_branch(checkpoint.as_ref())?;
+        } else if !is_copy
+            && !self.reset_restored_fork(checkpoint.as_ref())?
+            && checkpoint.is_some_and(|checkpoint| checkpoint.has_index)
+        {
+            return Ok(());
+        }
+        if is_copy {
+            self.state.branches.owned.clear();
+        }
+        let head = self.replica.get_head()?;
+        let paths = self.list_outdated_paths(&head)?;
+        self.update_state(|state| state.unverified_paths = paths)?;
+        self.rebuild_index()?;
+        self.save_checkpoint(true)
+    }
+
+    /// Chooses the branch of a directory whose state is from format 1, or is not in the store.
+    fn restore_branch(&mut self, checkpoint: Option<&Checkpoint>) -> Result<()> {
+        let layout = self.capture.get_layout();
+        let document = self.replica.get_document();
+        let branch = checkpoint.map_or(layout.get_first_branch(), |checkpoint| &checkpoint.branch);
+        let branch = if document.get_head(branch).is_ok() {
+            branch
+        } else {
+            MAIN_BRANCH
+        };
+        let head = document.get_head(branch)?;
+        if head.is_empty() && checkpoint.is_some_and(|checkpoint| !checkpoint.version.is_empty()) {
+            return Err(Error::EmptyStore(layout.get_thread().to_owned()));
+        }
+        if self.state.base.is_empty() {
+            let import = find_first_import(document, &head)?;
+            return self.join_branch(
+                branch,
+                import.into_iter().map(|(delta, _)| delta).collect(),
+                false,
+            );
+        }
+        // Format 1 does not say who created a branch. The first checkout whose git changes it keeps it.
+        self.join_branch(branch, self.state.base.clone(), true)
+    }
+
+    /// Gives each file the entry of its base, so that the next scan compares the disk with the store.
+    fn rebuild_index(&mut self) -> Result<()> {
+        let _lock = self
+            .capture
+            .get_layout()
+            .acquire_lock(crate::layout::LockKind::Scan)?;
+        let (database, document) = (self.capture.get_database(), self.replica.get_document());
+        let mut index = IndexEditor::new(database);
+        let mut paths: HashSet<String> = self.state.path_bases.keys().cloned().collect();
+        paths.extend(
+            document
+                .list_files(&self.state.base)?
+                .iter()
+                .map(|file| file.path.to_string()),
+        );
+        for directory in database.list_directories()? {
+            paths.extend(
+                index
+                    .get_directory(&directory)?
+                    .files
+                    .keys()
+                    .map(|name| join_path(&directory, name)),
+            );
+        }
+        // The entry of such a file is ahead of its base.
+        for path in database
+            .list_spooled_paths()?
+            .iter()
+            .chain(self.state.branches.list_deferred_paths())
+        {
+            paths.remove(path);
+        }
+        for path in paths.iter().filter(|path| is_recordable_path(path)) {
+            let base = self.state.get_base(path);
+            let Some(file) = document.find_file(base, path)? else {
+                index.remove_entry(path)?;
+                continue;
+            };
+            let entry = match file.blob.or(file.imported_blob) {
+                Some(blob) => IndexEntry::from_blob(blob, file.mode),
+                None => IndexEntry::new(&FileContent {
+                    mode: file.mode,
+                    bytes: document.read_file_bytes(base, path)?,
+                }),
+            };
+            match index.get_entry(path)? {
+                Some(old) if old.has_same_content(&entry) => {}
+                old => index.insert_entry(
+                    path,
+                    IndexEntry {
+                        is_forced: old.is_none_or(|old| old.is_forced),
+                        ..entry
+                    },
+                )?,
+            }
+        }
+        database.run_transaction(|| {
+            self.capture.invalidate_rules()?;
+            index.save()
+        })
+    }
+
+    /// Remembers the versions that `paths` showed before a checkout, unless the user requested it.
+    pub(super) fn note_older_bases(
+        &mut self,
+        paths: &[String],
+        target: &Frontier,
+        is_requested: bool,
+    ) {
+        let time_ms = get_time_ms();
+        let bulk_checkouts = &mut self.state.bulk_checkouts;
+        if !is_requested && paths.len() > MAX_OLDER_PATH_COUNT && !self.state.base.is_empty() {
+            bulk_checkouts.push(BulkCheckout {
+                time_ms,
+                base: self.state.base.clone(),
+                target: target.clone(),
+            });
+            if bulk_checkouts.len() > MAX_OLDER_BASE_COUNT {
+                bulk_checkouts.remove(0);
+            }
+        }
+        for path in paths {
+            if is_requested {
+                self.state.older_bases.remove(path);
+            } else if paths.len() <= MAX_OLDER_PATH_COUNT {
+                let base = self.state.get_base(path).clone();
+                let bases = self.state.older_bases.entry(path.clone()).or_default();
+                bases.push((time_ms, base));
+                if bases.len() > MAX_OLDER_BASE_COUNT {
+                    // The first is the text of the last save here, which an editor still has.
+                    bases.remove(1);
+                }
+            }
+        }
+        let get_age_ms = |bases: &Vec<(u64, Frontier)>| {
+            bases
+                .last()
+                .map_or(u64::MAX, |last| time_ms.abs_diff(last.0))
+        };
+        let mut ages_ms = Vec::from_iter(self.state.older_bases.values().map(get_age_ms));
+        ages_ms.sort_unstable();
+        let max_age_ms = ages_ms
+            .get(MAX_OLDER_PATH_COUNT)
+            .map_or(MAX_STALE_SAVE_DELAY_MS, |age_ms| {
+                MAX_STALE_SAVE_DELAY_MS.min(*age_ms)
+            });
+        self.state
+            .older_bases
+            .retain(|_, bases| get_age_ms(bases) <= max_age_ms);
+    }
+
+    /// Prepares to record the edits in `changes`: gives a file its own base, if it shows another
+    /// version than the one on record. Returns the paths of those files.
+    pub(super) fn select_bases<'c>(
+        &mut self,
+        changes: &'c [FileChange],
+    ) -> Result<Vec<&'c String>> {
+        let mut paths = Vec::new();
+        self.create_deferred_branch()?;
+        let time_ms = get_time_ms();
+        self.state
+            .bulk_checkouts
+            .retain(|checkout| time_ms.abs_diff(checkout.time_ms) <= MAX_STALE_SAVE_DELAY_MS);
+        let moves = self.find_moves(changes)?;
+        for FileChange { path, content } in changes {
+            let older_bases = self.state.older_bases.remove(path).unwrap_or_default();
+            let base = match content {
+                _ if moves.iter().any(|paths| paths.contains(&path)) => None,
+                Some(content) if self.state.unverified_paths.contains(path) => {
+                    self.find_closest_version(path, content)?
+                }
+                // The thread may already have this removal or move.
+                None if self.state.unverified_paths.contains(path) => {
+                    let head = self.replica.get_head()?;
+                    self.replica
+                        .get_document()
+                        .find_file(&head, path)?
+                        .is_none()
+                        .then_some(head)
+                }
+                Some(content)
+                    if !older_bases.is_empty() || !self.state.bulk_checkouts.is_empty() =>
+                {
+                    self.find_stale_base(path, content, older_bases)?
+                }
+                _ => None,
+            };
+            if let Some(base) = base {
+                self.state.path_bases.insert(path.clone(), base);
+                paths.push(path);
+            }
+        }
+        // Both halves of a move must have one base.
+        for [from, to] in moves {
+            if let Some(base) = self.state.path_bases.get(from).cloned() {
+                self.state.path_bases.entry(to.clone()).or_insert(base);
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Lists the old and the new path of each moved file that may not show the directory's base.
+    fn find_moves<'c>(&mut self, changes: &'c [FileChange]) -> Result<Vec<[&'c String; 2]>> {
+        let (state, document) = (&self.state, self.replica.get_document());
+        let has_own_base = |change: &&FileChange| {
+            state.older_bases.contains_key(&change.path)
+                || state.path_bases.contains_key(&change.path)
+                || !(state.bulk_checkouts.is_empty()
+                    || state.unverified_paths.contains(&change.path))
+        };
+        let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
+        for FileChange { path, content } in changes.iter().filter(has_own_base) {
+            let old = read_content(document, state.get_base(path), path)?;
+            let old = old.filter(|old| content.as_ref().is_none_or(|new| is_unrelated(old, new)));
+            removed.extend(old.map(|old| (path, (path.clone(), old))));
+        }
+        for FileChange { path, content } in changes.iter().filter(|_| !removed.0.is_empty()) {
+            if document.find_file(state.get_base(path), path)?.is_none() {
+                created.extend(content.clone().map(|new| (path, (path.clone(), new))));
+            }
+        }
+        let pairs = match_renames(&Vec::from_iter(&removed.1), &Vec::from_iter(&created.1));
+        Ok(pairs
+            .into_iter()
+            .map(|(from, to)| [removed.0[from], created.0[to]])
+            .collect())
+    }
+
+    /// Returns the version after the file's base whose content is closest to `saved`, if any is closer.
+    fn find_closest_version(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+    ) -> Result<Option<Frontier>> {
+        let (head, base) = (self.replica.get_head()?, self.state.get_base(path).clone());
+        let document = self.replica.get_document();
+        let Some(file) = document.find_file(&head, path)? else {
+            return Ok(None);
+        };
+        let mut deltas = document.list_history(&head, HistoryFilter::File(file.file))?;
+        deltas.retain(|delta| !document.contains_version(&base, &[*delta]).unwrap_or(true));
+        let mut closest = (
+            measure_distance(read_content(document, &base, path)?.as_ref(), saved),
+            None,
+        );
+        for delta in deltas.into_iter().rev().take(MAX_CANDIDATE_COUNT) {
+            let version = self.join_versions([&base, &delta.into()]);
+            let content = read_content(self.replica.get_document(), &version, path)?;
+            let size = measure_distance(content.as_ref(), saved);
+            if size < closest.0 {
+                closest = (size, Some(version));
+            }
+        }
+        Ok(closest.1)
+    }
+
+    /// Returns the version closest to `saved`, of `older_bases` and the bases of bulk checkouts,
+    /// if `saved` is an edit of it rather than of the file's current base.
+    fn find_stale_base(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+        older_bases: Vec<(u64, Frontier)>,
+    ) -> Result<Option<Frontier>> {
+        let (document, time_ms) = (self.replica.get_document(), get_time_ms());
+        let current = read_content(document, self.state.get_base(path), path)?;
+        let is_recent = older_bases
+            .last()
+            .is_some_and(|last| time_ms.abs_diff(last.0) <= MAX_STALE_SAVE_DELAY_MS);
+        // No remote change is written under an open call, so such a call has read the current text.
+        let is_named = self
+            .state
+            .list_open_call_paths(time_ms)
+            .any(|named| named == path);
+        let Some(current) = current.filter(|current| !is_named && current.as_text().is_some())
+        else {
+            return Ok(None);
+        };
+
+        // Newest first.
+        let mut candidates = Vec::new();
+        for (_, base) in older_bases.iter().rev().filter(|_| is_recent) {
+            candidates.extend(read_content(document, base, path)?.map(|older| (base, older)));
+        }
+        for BulkCheckout { base, target, .. } in self.state.bulk_checkouts.iter().rev() {
+            // Other content at `target` means that the file has been saved since.
+            if let Some(written) = read_content(document, target, path)?
+                && (written == current || candidates.iter().any(|(_, older)| *older == written))
+            {
+                let older = read_content(document, base, path)?.filter(|older| *older != written);
+                candidates.extend(older.map(|older| (base, older)));
+            }
+        }
+        let closest = candidates
+            .into_iter()
+            .min_by_key(|(_, older)| measure_distance(Some(older), saved));
+        let Some((base, _)) =
+            closest.filter(|(_, older)| is_intermediate([&current, older, saved]))
+        else {
+            return Ok(None);
+        };
+        let message = format!(
+            "{path} was saved without a remote change, which is kept; delete it again if that was intended"
+        );
+        self.capture.get_database().add_warning(&message, 1)?;
+        Ok(Some(base.clone()))
+    }
+}
