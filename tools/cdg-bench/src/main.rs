@@ -11,6 +11,8 @@ mod digest;
 mod everyday;
 mod fleet;
 mod git_merges;
+#[cfg(target_os = "linux")]
+mod link;
 mod local_store;
 mod merge;
 mod model;
@@ -66,6 +68,9 @@ enum Command {
     Scaling(scaling::Arguments),
     /// Run one case of `scaling` at one size, in this process, for a profiler
     ScalingCase(scaling::CaseArguments),
+    /// Connect two new TUN devices by a slow or lossy link, until standard input closes
+    #[cfg(target_os = "linux")]
+    EmulateLink(link::Arguments),
     /// Join the reports of a storm or fleet that was split over machines
     Combine(combine::Arguments),
     /// Draw storm or fleet reports as an SVG chart
@@ -94,6 +99,8 @@ fn main() -> ExitCode {
         Command::Shapes(arguments) => shapes::run_command(&arguments),
         Command::Scaling(arguments) => scaling::run_command(&arguments),
         Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
+        #[cfg(target_os = "linux")]
+        Command::EmulateLink(arguments) => link::run_command(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),
         Command::Combine(arguments) => combine::run_command(&arguments),
         #[cfg(feature = "peers")]
