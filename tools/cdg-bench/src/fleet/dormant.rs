@@ -5,7 +5,7 @@ use cdg_client::sync::ServerConfig;
 use cdg_protocol::ThreadName;
 use serde_json::{Value, json};
 
-use super::event_loop::{EventLoop, IDLE_TIMEOUT, MAX_PENDING_SYNC_COUNT};
+use super::event_loop::EventLoop;
 use super::replica::FleetReplica;
 use super::run_workers;
 use crate::report::{Distribution, measure_time};
@@ -66,41 +66,22 @@ impl<'a> DormantThreads<'a> {
 
     fn create_replica(&self, purpose: &str, index: usize) -> Result<FleetReplica<'a>> {
         let thread: ThreadName = format!("{}-{index}", self.name_prefix).parse()?;
-        FleetReplica::new(
-            &self.config,
-            thread,
-            self.generator.create_editor(purpose, index),
-        )
+        let editor = self.generator.create_editor(purpose, index);
+        let mut replica = FleetReplica::new(thread, editor, None);
+        replica.save_first_file().map(|()| replica)
     }
 
     fn create_writer(&self, index: usize) -> Result<FleetReplica<'a>> {
         let mut replica = self.create_replica("writer", index)?;
-        replica.save_upload(0)?;
-        Ok(replica)
+        replica.save_upload(None).map(|()| replica)
     }
 
-    fn create_threads(&self, mut indexes: impl Iterator<Item = usize>) -> Result<Totals> {
-        let mut event_loop = EventLoop::new(&self.config)?;
+    fn create_threads(&self, indexes: impl Iterator<Item = usize>) -> Result<Totals> {
         let mut totals = Totals::default();
-        let mut pending_count = 0;
-        loop {
-            for index in indexes
-                .by_ref()
-                .take(MAX_PENDING_SYNC_COUNT - pending_count)
-            {
-                event_loop.add_replica(index, self.create_writer(index)?);
-                event_loop.start_sync(index)?;
-                pending_count += 1;
-            }
-            if pending_count == 0 {
-                return Ok(totals);
-            }
-            event_loop.process_events(IDLE_TIMEOUT, &mut |_, _| {})?;
-            while let Some(index) = event_loop.synced.pop() {
-                totals.add_totals(event_loop.remove_replica(index).totals);
-                pending_count -= 1;
-            }
-        }
+        let writers = indexes.map(|index| self.create_writer(index));
+        EventLoop::new(&self.config)?
+            .sync_once(writers, |writer| totals.add_totals(writer.totals))?;
+        Ok(totals)
     }
 
     /// Joins some of the threads with a new replica each, and checks what they download.
@@ -113,11 +94,12 @@ impl<'a> DormantThreads<'a> {
                 .store
                 .checksum
                 .wrapping_add(reader.store.checksum);
-            event_loop.add_replica(index, reader);
-            let ((), time_ms) =
-                measure_time(|| event_loop.sync_replicas(&[index], &mut |_, _| {}))?;
+            let mut checksum = 0;
+            let ((), time_ms) = measure_time(|| {
+                event_loop.sync_once([Ok(reader)], |reader| checksum = reader.store.checksum)
+            })?;
             ensure!(
-                event_loop.remove_replica(index).store.checksum == expected,
+                checksum == expected,
                 "dormant thread {index} holds wrong runs"
             );
             Ok(time_ms)

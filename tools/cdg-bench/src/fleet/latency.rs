@@ -1,7 +1,5 @@
 //! Latency histograms that can be merged across event loops and machines.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -10,62 +8,76 @@ use crate::report::Distribution;
 /// A recorded value is rounded up to this many binary digits: by at most 1.6%.
 const SIGNIFICANT_BITS: u32 = 7;
 
-/// Sample counts by microseconds.
-type Histogram = BTreeMap<u64, usize>;
-
-/// One histogram for each second of the run, by the time at which an upload was scheduled.
+/// Counts by index, which grow as needed.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Timeline(Vec<Histogram>);
+pub struct Counts(pub Vec<u32>);
+
+impl Counts {
+    pub fn increment(&mut self, index: usize) {
+        *get_or_extend(&mut self.0, index) += 1;
+    }
+
+    pub fn add_counts(&mut self, other: &Self) {
+        for (index, count) in other.0.iter().enumerate().rev() {
+            *get_or_extend(&mut self.0, index) += count;
+        }
+    }
+}
+
+fn get_or_extend<T: Default>(values: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= values.len() {
+        values.resize_with(index + 1, T::default);
+    }
+    &mut values[index]
+}
+
+fn get_bucket_index(latency_us: u64) -> usize {
+    let shift = (latency_us.max(1).ilog2() + 1).saturating_sub(SIGNIFICANT_BITS);
+    ((u64::from(shift) << (SIGNIFICANT_BITS - 1)) + latency_us.div_ceil(1 << shift)) as usize
+}
+
+fn get_bucket_limit_us(index: usize) -> usize {
+    let shift = (index >> (SIGNIFICANT_BITS - 1)).saturating_sub(1);
+    (index - (shift << (SIGNIFICANT_BITS - 1))) << shift
+}
+
+/// One histogram for each second of the run, by the time at which a request was scheduled.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Timeline(Vec<Counts>);
 
 impl Timeline {
     pub fn record_latency(&mut self, scheduled_us: u64, now_us: u64) {
-        let latency_us = now_us.saturating_sub(scheduled_us).max(1);
-        let step = 1 << (latency_us.ilog2() + 1).saturating_sub(SIGNIFICANT_BITS);
-        let histogram = self.get_histogram((scheduled_us / 1_000_000) as usize);
-        *histogram
-            .entry(latency_us.next_multiple_of(step))
-            .or_default() += 1;
-    }
-
-    fn get_histogram(&mut self, second: usize) -> &mut Histogram {
-        self.0
-            .resize_with(self.0.len().max(second + 1), Histogram::new);
-        &mut self.0[second]
+        get_or_extend(&mut self.0, (scheduled_us / 1_000_000) as usize)
+            .increment(get_bucket_index(now_us.saturating_sub(scheduled_us)));
     }
 
     pub fn add_timeline(&mut self, other: &Self) {
         for (second, histogram) in other.0.iter().enumerate() {
-            add_histogram(self.get_histogram(second), histogram);
+            get_or_extend(&mut self.0, second).add_counts(histogram);
         }
     }
 
     pub fn create_report(&self, warm_up_s: u64) -> Value {
-        let mut total = Histogram::new();
-        self.0
-            .iter()
-            .skip(warm_up_s as usize)
-            .for_each(|histogram| add_histogram(&mut total, histogram));
+        let mut total = Counts::default();
+        for histogram in self.0.iter().skip(warm_up_s as usize) {
+            total.add_counts(histogram);
+        }
         let mut report = json!(summarize_histogram(&total));
-        report["p99_by_second"] = self
-            .0
-            .iter()
-            .map(|histogram| summarize_histogram(histogram).p99)
-            .collect();
+        let seconds = Vec::from_iter(self.0.iter().map(summarize_histogram));
+        report["p99_by_second"] = seconds.iter().map(|second| second.p99).collect();
+        report["max_by_second"] = seconds.iter().map(|second| second.max).collect();
         report
     }
 }
 
-fn add_histogram(total: &mut Histogram, other: &Histogram) {
-    for (&latency_us, count) in other {
-        *total.entry(latency_us).or_default() += count;
-    }
-}
-
-fn summarize_histogram(histogram: &Histogram) -> Distribution {
+fn summarize_histogram(histogram: &Counts) -> Distribution {
+    let buckets = histogram
+        .0
+        .iter()
+        .enumerate()
+        .filter(|(_, count)| **count > 0);
     Distribution::from_sorted_counts(
-        histogram
-            .iter()
-            .map(|(&latency_us, &count)| (latency_us as f64 / 1e3, count)),
+        buckets.map(|(index, &count)| (get_bucket_limit_us(index) as f64 / 1e3, count as usize)),
     )
 }
 

@@ -3,10 +3,14 @@
 mod dormant;
 mod event_loop;
 mod latency;
+mod one_shot;
 mod replica;
+mod repository;
+mod samples;
 mod store;
 mod traffic;
 
+use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
@@ -17,22 +21,33 @@ use serde_json::{Value, json};
 
 use self::dormant::DormantThreads;
 use self::replica::UPLOAD_DELTA_COUNT;
-use self::traffic::{ReplicaPlan, Samples, Traffic};
+use self::repository::Repository;
+use self::samples::Samples;
+use self::traffic::{ReplicaPlan, Traffic};
 use crate::report::print_report;
 use crate::system::{get_core_count, get_cpu_time_ms, get_peak_memory_mib};
 use crate::target::{TargetArguments, create_thread_name};
 use crate::workload::{
-    Generator, SizeArguments, ZIPF_EXPONENT, compute_zipf_weights, parse_positive_number,
+    Generator, Profile, SizeArguments, WorkloadArguments, ZIPF_EXPONENT, compute_zipf_weights,
+    parse_positive_number,
 };
 
 const MAX_THREAD_UPLOADS_PER_SECOND: f64 = 10_000.0;
 /// With `--beside-thread`, one thread in this many is placed in the watched shard.
 const WATCHED_THREAD_INTERVAL: usize = 50;
+/// In `mixed`: the threads for each returning replica, the threads that import the same commit,
+/// and the uploads for each one-shot sync.
+const RETURNING_REPLICA_INTERVAL: usize = 10;
+const COMMIT_THREAD_COUNT: usize = 100;
+const UPLOADS_PER_SYNC: f64 = 100.0;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 enum Mode {
-    /// 1.25M deltas/s over 25,000 threads by Zipf's law, capped at 10,000 uploads/s a thread
+    /// 1.25M deltas/s of the mixed profile over 25,000 threads by Zipf's law, capped at 10,000
+    /// uploads/s a thread, with imports and one-shot syncs
+    Mixed,
+    /// The same rates with the typing and agent profiles, and without blobs or one-shot syncs
     Zipf,
     /// 50,000 uploads/s to a single thread. Saves never share an upload
     OneThread,
@@ -46,7 +61,7 @@ struct Parameters {
     #[serde(flatten)]
     size: SizeArguments,
     /// The traffic at scale 1
-    #[arg(long, value_enum, default_value_t = Mode::Zipf)]
+    #[arg(long, value_enum, default_value_t = Mode::Mixed)]
     mode: Mode,
     /// Number of threads [default: by mode and scale]
     #[arg(long)]
@@ -57,10 +72,13 @@ struct Parameters {
     /// Offered uploads of 12 deltas, over all parts [default: by mode and scale]
     #[arg(long, value_parser = parse_positive_number)]
     uploads_per_second: Option<f64>,
+    /// One-shot syncs of mixed, over all parts [default: one for 100 uploads]
+    #[arg(long, value_parser = parse_positive_number)]
+    syncs_per_second: Option<f64>,
     /// Duration of the schedule, in seconds
     #[arg(long, default_value = "10")]
     duration_s: NonZeroU64,
-    /// Seconds of the same traffic before the schedule. Only `p99_by_second` includes them
+    /// Seconds of the same traffic before the schedule. Only the timelines include them
     #[arg(long, default_value_t = 0)]
     warm_up_s: u64,
     /// Place some threads in this thread's shard, and report their latency separately
@@ -86,6 +104,9 @@ pub struct Arguments {
     /// Start the schedule at this Unix time, in seconds [default: when every replica is connected]
     #[arg(long)]
     start_at: Option<u64>,
+    /// At the end of mixed, also download every thread into an empty replica and compare it
+    #[arg(long)]
+    verify_downloads: bool,
     /// Event loops [default: half of the cores, or all with --server]
     #[arg(long)]
     workers: Option<NonZeroUsize>,
@@ -94,18 +115,19 @@ pub struct Arguments {
 impl Parameters {
     fn get_thread_count(&self) -> usize {
         let default_count = match self.mode {
-            Mode::Zipf => self.size.scale_count(25_000),
+            Mode::Mixed | Mode::Zipf => self.size.scale_count(25_000),
             Mode::OneThread => 1,
             Mode::Dormant => self.size.scale_count(4_400_000),
         };
         self.threads.map_or(default_count, usize::from)
     }
 
+    /// Returns the plans of the live replicas, and those of the returning ones.
     fn plan_replicas(
         &self,
         name_prefix: &str,
         thread_indexes: &[usize],
-    ) -> Result<Vec<ReplicaPlan>> {
+    ) -> Result<[Vec<ReplicaPlan>; 2]> {
         let (full_rate, max_rate, default_replica_count) = match self.mode {
             Mode::OneThread => (50_000.0, f64::INFINITY, 16),
             _ => (
@@ -127,8 +149,14 @@ impl Parameters {
             .transpose()?
             .as_ref()
             .map(get_shard);
-        let mut plans = Vec::new();
-        for &thread_index in thread_indexes {
+        let is_mixed = self.mode == Mode::Mixed;
+        let sync_rate = self
+            .syncs_per_second
+            .unwrap_or(total_rate / UPLOADS_PER_SYNC);
+        let returning_count =
+            thread_indexes.len().div_ceil(RETURNING_REPLICA_INTERVAL) * self.parts.get();
+        let (mut plans, mut returning_plans) = (Vec::new(), Vec::new());
+        for (later_count, &thread_index) in thread_indexes.iter().rev().enumerate().rev() {
             let required_shard =
                 watched_shard.filter(|_| (thread_index + 1) % WATCHED_THREAD_INTERVAL == 0);
             let mut thread: ThreadName = format!("{name_prefix}-{thread_index}").parse()?;
@@ -137,14 +165,25 @@ impl Parameters {
                 attempt += 1;
                 thread = format!("{name_prefix}-{thread_index}-{attempt}").parse()?;
             }
+            let commit = format!("{name_prefix}-{}", thread_index / COMMIT_THREAD_COUNT);
             plans.extend((0..replica_count).map(|replica_index| ReplicaPlan {
                 thread: thread.clone(),
                 index: thread_index * replica_count + replica_index,
-                uploads_per_second: rates[thread_index] / replica_count as f64,
+                events_per_second: rates[thread_index] / replica_count as f64,
+                imported_commit: (is_mixed && replica_index == 0).then(|| commit.clone()),
                 is_in_watched_shard: watched_shard == Some(get_shard(&thread)),
             }));
+            if is_mixed && later_count % RETURNING_REPLICA_INTERVAL == 0 {
+                returning_plans.push(ReplicaPlan {
+                    thread,
+                    index: thread_index,
+                    events_per_second: sync_rate / returning_count as f64,
+                    imported_commit: None,
+                    is_in_watched_shard: false,
+                });
+            }
         }
-        Ok(plans)
+        Ok([plans, returning_plans])
     }
 
     fn summarize_samples(&self, samples: &Samples) -> Value {
@@ -155,11 +194,22 @@ impl Parameters {
         report["connection_count"] = json!(samples.connection_count);
         report["dial_count"] = json!(samples.dial_count);
         report["offered_uploads_per_second"] = json!(get_rate(samples.upload_count));
-        report["acknowledged_uploads_per_second"] = json!(get_rate(samples.timely_upload_count));
-        report["acknowledged_deltas_per_second"] = json!(get_rate(
-            samples.timely_upload_count * u64::from(UPLOAD_DELTA_COUNT)
-        ));
+        let counts = &samples.acknowledgement_counts.0;
+        let timely_counts = counts
+            .iter()
+            .skip(self.warm_up_s as usize)
+            .take(self.duration_s.get() as usize);
+        let timely_count: u64 = timely_counts.copied().map(u64::from).sum();
+        report["acknowledged_uploads_by_second"] = json!(counts);
+        report["acknowledged_uploads_per_second"] = json!(get_rate(timely_count));
+        report["acknowledged_deltas_per_second"] =
+            json!(get_rate(timely_count * u64::from(UPLOAD_DELTA_COUNT)));
         report["generator_lag_ms"] = samples.generator_lag.create_report(self.warm_up_s);
+        let sync_reports = samples
+            .sync_latencies
+            .iter()
+            .map(|(kind, timeline)| (kind, timeline.create_report(self.warm_up_s)));
+        report["sync_ms"] = json!(BTreeMap::from_iter(sync_reports));
         if self.beside_thread.is_some() {
             report["same_shard"] = samples
                 .watched_shard_latencies
@@ -214,7 +264,12 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         "--parts {part_count} exceeds {thread_count} threads"
     );
     let indexes = Vec::from_iter((part..thread_count).step_by(part_count));
-    let generator = &Generator::new(parameters.size.into())?;
+    let is_mixed = parameters.mode == Mode::Mixed;
+    let mut workload = WorkloadArguments::from(parameters.size);
+    if is_mixed {
+        workload.profile = Profile::Mixed;
+    }
+    let generator = &Generator::new(workload)?;
     let target = arguments.target.start_target()?;
     let config = target.config.clone();
     let default_worker_count =
@@ -233,22 +288,27 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .measure_cost(&target, worker_count)?;
         report["workload"] = json!(parameters);
     } else {
-        let plans = parameters.plan_replicas(&name_prefix, &indexes)?;
+        let repository = is_mixed.then(|| Repository::new(&generator.corpus));
+        let [live_plans, returning_plans] = parameters.plan_replicas(&name_prefix, &indexes)?;
         let warm_up = Duration::from_secs(parameters.warm_up_s);
         let samples = Traffic {
             config,
             generator,
-            plans,
+            repository: repository.as_ref(),
+            live_plans,
+            returning_plans,
             warm_up,
             duration: warm_up.saturating_add(Duration::from_secs(parameters.duration_s.get())),
             merges_saves: parameters.mode != Mode::OneThread,
+            verifies_downloads: arguments.verify_downloads,
             start_at,
         }
         .run_traffic(worker_count)?;
         report = parameters.summarize_samples(&samples);
         report["nodes"] = target.describe_nodes()?;
         if arguments.part.is_some() {
-            report["samples"] = json!(samples);
+            // As a string, because the report has a line for each element of an array.
+            report["samples"] = json!(serde_json::to_string(&samples)?);
         }
     }
     report["corpus"] = json!(generator.corpus.source);
@@ -270,7 +330,8 @@ pub fn combine_reports(reports: &[Value]) -> Result<Value> {
             "part {part} is in {} reports, expected 1",
             matching.len()
         );
-        samples.add_samples(&Samples::deserialize(&matching[0]["samples"])?);
+        let text = <&str>::deserialize(&matching[0]["samples"])?;
+        samples.add_samples(&serde_json::from_str(text)?);
     }
     let mut combined = parameters.summarize_samples(&samples);
     combined["corpus"] = reports[0]["corpus"].clone();

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk, Operation, Run, RunHeader};
+use cdg_delta::{BlobId, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::client::{
     Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
@@ -11,24 +11,38 @@ use cdg_protocol::client::{
 use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
 use rustc_hash::FxHashMap;
 
+use super::repository::Blobs;
 use crate::digest::compute_hash;
 
+/// Every delta's timestamp is the scheduled time of its upload, in microseconds from the start, so
+/// a peer needs no shared state to time it. An upload that is not timed has this value.
+pub const UNSCHEDULED: u64 = 0;
+
 struct Upload {
-    chunk: Chunk,
-    end_sequence: u32,
-    scheduled_us: Option<u64>,
+    runs: Vec<Run>,
+    range: DeltaRange,
 }
 
-pub struct CheckingStore {
-    actor: ActorId,
+#[derive(Clone, Copy, Default)]
+struct ActorState {
+    length: u32,
+    /// The scheduled time of the last received delta.
+    scheduled_us: u64,
+}
+
+#[derive(Default)]
+pub struct CheckingStore<'a> {
     state: SyncState,
-    lengths: FxHashMap<ActorId, u32>,
-    acknowledged_length: u32,
+    actors: FxHashMap<ActorId, ActorState>,
+    base_blobs: Option<&'a Blobs>,
+    /// The other blobs. Their content is dropped once no upload or download reads it.
+    blobs: Blobs,
+    has_blob_content: bool,
     uploads: VecDeque<Upload>,
     /// Whether a read returns several saves, which the client then sends as one upload.
     pub merges_saves: bool,
     pub frontier: Vec<DeltaId>,
-    /// Covers every stored delta, in any order and any division into runs.
+    /// Covers every stored delta and blob, in any order and any division into runs.
     pub checksum: u64,
     /// Scheduled times of this replica's newly acknowledged uploads.
     pub acknowledged_times: Vec<u64>,
@@ -36,53 +50,58 @@ pub struct CheckingStore {
     pub received_times: Vec<u64>,
 }
 
-/// A scheduled upload ends with its only run of splices. That run's timestamp carries the
-/// scheduled time, in microseconds from the start, so a peer needs no shared state to time it.
-pub fn set_scheduled_time(runs: &mut [Run], scheduled_us: u64) {
-    runs.iter_mut()
-        .for_each(|run| run.header.time_ms = scheduled_us);
-}
-
-/// Lists the scheduled time of each upload that `run` joins.
-fn list_scheduled_times(run: &Run) -> impl Iterator<Item = u64> {
-    let is_scheduled = matches!(run.header.operation, Operation::Splices { .. });
-    let mut previous = None;
-    let times = run.list_deltas().map(|delta| delta.time_ms);
-    times.filter(move |&time| is_scheduled && previous.replace(time) != Some(time))
-}
-
-impl CheckingStore {
-    pub fn new(actor: ActorId) -> Self {
+impl<'a> CheckingStore<'a> {
+    pub fn new(base_blobs: Option<&'a Blobs>) -> Self {
         Self {
-            actor,
-            state: SyncState::default(),
-            lengths: FxHashMap::default(),
-            acknowledged_length: 0,
-            uploads: VecDeque::new(),
+            base_blobs,
             merges_saves: true,
-            frontier: Vec::new(),
-            checksum: 0,
-            acknowledged_times: Vec::new(),
-            received_times: Vec::new(),
+            ..Self::default()
         }
     }
 
-    /// Saves `runs` as one upload, and returns its chunk.
-    pub fn save_upload(&mut self, runs: &[Run]) -> Result<Chunk, StoreError> {
-        for run in runs {
+    /// Saves `runs`, which are consecutive runs of one actor, as one upload.
+    pub fn save_upload(&mut self, mut runs: Vec<Run>, scheduled_us: u64) -> Result<(), StoreError> {
+        let mut range = DeltaRange::from(&runs[0].header);
+        for run in &mut runs {
+            (run.header.time_ms, range.end) = (scheduled_us, run.header.get_end_sequence());
             self.add_run(run)?;
         }
-        let chunk = Chunk::encode(runs);
-        self.uploads.push_back(Upload {
-            chunk: chunk.clone(),
-            end_sequence: self.get_length(self.actor),
-            scheduled_us: runs.last().and_then(|run| list_scheduled_times(run).next()),
-        });
-        Ok(chunk)
+        self.uploads.push_back(Upload { runs, range });
+        Ok(())
+    }
+
+    pub fn add_blob(&mut self, id: BlobId, content: Bytes) {
+        self.has_blob_content = true;
+        if self.blobs.insert(id, content).is_none() {
+            self.checksum = self.checksum.wrapping_add(compute_hash(id));
+        }
+    }
+
+    fn find_blob(&self, id: &BlobId) -> Option<&Bytes> {
+        self.base_blobs?.get(id).or_else(|| self.blobs.get(id))
     }
 
     fn get_length(&self, actor: ActorId) -> u32 {
-        self.lengths.get(&actor).copied().unwrap_or(0)
+        self.actors.get(&actor).map_or(0, |state| state.length)
+    }
+
+    /// Stores the deltas of `run` that are new, and returns their number.
+    fn receive_run(&mut self, run: &Run) -> Result<u64, StoreError> {
+        let (id, end) = (run.header.id, run.header.get_end_sequence());
+        let start = self.get_length(id.actor);
+        if start >= end {
+            return Ok(0);
+        }
+        if start > id.sequence {
+            return self.receive_run(&run.slice(start..end));
+        }
+        self.add_run(run)?;
+        let last_us = &mut self.actors.entry(id.actor).or_default().scheduled_us;
+        let times = run.list_deltas().map(|delta| delta.time_ms);
+        self.received_times.extend(
+            times.filter(|&time| time != std::mem::replace(last_us, time) && time != UNSCHEDULED),
+        );
+        Ok((end - start).into())
     }
 
     fn add_run(&mut self, run: &Run) -> Result<(), StoreError> {
@@ -94,8 +113,7 @@ impl CheckingStore {
                 header.id
             )));
         }
-        self.lengths
-            .insert(header.id.actor, header.get_end_sequence());
+        self.actors.entry(header.id.actor).or_default().length = header.get_end_sequence();
         self.frontier.retain(|tip| !header.parents.contains(tip));
         self.frontier.push(header.get_last_id());
         let mut parents = header.parents.clone();
@@ -110,20 +128,20 @@ impl CheckingStore {
     }
 }
 
-impl ReplicaStore for CheckingStore {
+impl ReplicaStore for CheckingStore<'_> {
     fn get_sync_state(&mut self) -> Result<SyncState, StoreError> {
         Ok(self.state)
     }
 
     fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>, StoreError> {
-        let (actor, start) = (self.actor, self.acknowledged_length);
-        Ok(Vec::from_iter(self.uploads.back().map(|upload| {
-            DeltaRange {
-                actor,
-                start,
-                end: upload.end_sequence,
+        let mut ranges = Vec::<DeltaRange>::new();
+        for Upload { range, .. } in &self.uploads {
+            match ranges.last_mut() {
+                Some(last) if last.actor == range.actor => last.end = range.end,
+                _ => ranges.push(*range),
             }
-        })))
+        }
+        Ok(ranges)
     }
 
     fn read_unacknowledged(
@@ -131,23 +149,19 @@ impl ReplicaStore for CheckingStore {
         get_sent_length: &dyn Fn(ActorId) -> u32,
         max_bytes: usize,
     ) -> Result<Vec<Payload>, StoreError> {
-        let sent_length = get_sent_length(self.actor);
-        let start = self
-            .uploads
-            .partition_point(|upload| upload.end_sequence <= sent_length);
-        let mut byte_count = 0;
-        let is_within_limit = |chunk: &Chunk| {
-            let has_room = byte_count == 0 || (self.merges_saves && byte_count < max_bytes);
-            byte_count += chunk.as_bytes().len();
-            has_room
-        };
-        Ok(self
-            .uploads
-            .range(start..)
-            .map(|upload| upload.chunk.clone())
-            .take_while(is_within_limit)
-            .map(Payload::Chunk)
-            .collect())
+        let is_sent = |upload: &Upload| upload.range.end <= get_sent_length(upload.range.actor);
+        let (mut payloads, mut byte_count) = (Vec::new(), 0);
+        for Upload { runs, .. } in self.uploads.range(self.uploads.partition_point(is_sent)..) {
+            byte_count += runs
+                .iter()
+                .map(|run| run.body.get_text().len())
+                .sum::<usize>();
+            payloads.push(Payload::Runs(runs.clone()));
+            if !self.merges_saves || byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(payloads)
     }
 
     fn read_unacknowledged_redactions(
@@ -183,29 +197,22 @@ impl ReplicaStore for CheckingStore {
         let mut new_count = 0;
         for download in &progress.downloads {
             for run in &download.payload.clone().into_runs()? {
-                let id = run.header.id;
-                let start = self.get_length(id.actor).max(id.sequence);
-                let sequences = start..run.header.get_end_sequence();
-                if !sequences.is_empty() {
-                    new_count += sequences.len() as u64;
-                    let run = run.slice(sequences);
-                    self.add_run(&run)?;
-                    self.received_times.extend(list_scheduled_times(&run));
-                }
+                new_count += self.receive_run(run)?;
             }
         }
-        for (_, length) in progress
-            .acknowledged
-            .iter()
-            .filter(|(actor, _)| *actor == self.actor)
-        {
-            self.acknowledged_length = self.acknowledged_length.max(*length);
+        for &(actor, length) in &progress.acknowledged {
+            let is_acknowledged =
+                |upload: &mut Upload| upload.range.actor == actor && upload.range.end <= length;
+            while let Some(upload) = self.uploads.pop_front_if(is_acknowledged) {
+                let scheduled_us = upload.runs[0].header.time_ms;
+                self.acknowledged_times
+                    .extend((scheduled_us != UNSCHEDULED).then_some(scheduled_us));
+            }
         }
-        while let Some(upload) = self
-            .uploads
-            .pop_front_if(|upload| upload.end_sequence <= self.acknowledged_length)
-        {
-            self.acknowledged_times.extend(upload.scheduled_us);
+        if new_count > 0 && self.uploads.is_empty() && std::mem::take(&mut self.has_blob_content) {
+            self.blobs
+                .values_mut()
+                .for_each(|content| *content = Bytes::new());
         }
         Ok(new_count)
     }
@@ -216,17 +223,28 @@ impl ReplicaStore for CheckingStore {
         ))
     }
 
-    fn contains_blob(&mut self, _: &BlobId) -> Result<bool, StoreError> {
-        Ok(false)
+    fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {
+        Ok(self.find_blob(id).is_some())
     }
 
-    fn read_blob(&mut self, _: &BlobId) -> Result<Option<Bytes>, StoreError> {
-        Ok(None)
+    fn read_blob(&mut self, id: &BlobId) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.find_blob(id).cloned())
     }
 
-    fn save_blobs(&mut self, _: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
-        Err(StoreError::Corrupt(
-            "the host sent a blob that no replica uploaded".to_owned(),
-        ))
+    fn has_blobs(&mut self) -> Result<bool, StoreError> {
+        Ok(self.base_blobs.is_some())
+    }
+
+    fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
+        for (id, content) in blobs {
+            let content = content.unwrap_or_default();
+            if BlobId::compute(&content) != id {
+                return Err(StoreError::Corrupt(format!(
+                    "blob {id} has the wrong content"
+                )));
+            }
+            self.add_blob(id, content);
+        }
+        Ok(())
     }
 }

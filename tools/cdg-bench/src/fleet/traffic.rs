@@ -1,6 +1,6 @@
-//! Open-loop traffic: uploads follow a Poisson schedule, whatever the cluster's latency.
+//! Open-loop traffic: uploads and syncs follow a Poisson schedule, whatever the cluster's latency.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -8,18 +8,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::ServerConfig;
 use cdg_protocol::ThreadName;
-use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
-use serde::{Deserialize, Serialize};
+use rand_distr::weighted::WeightedAliasIndex;
 
 use super::event_loop::{EventLoop, IDLE_TIMEOUT};
-use super::latency::{Latencies, Timeline};
+use super::one_shot::OneShotSyncs;
 use super::replica::FleetReplica;
+use super::repository::Repository;
 use super::run_workers;
+use super::samples::Samples;
 use crate::target::get_start_delay;
-use crate::workload::{Generator, Profile, Totals};
+use crate::workload::{Generator, Profile};
 
-/// One replica in this many has the `agent` profile; the others have `typing`.
+/// Outside `mixed`, one replica in this many has the `agent` profile; the others have `typing`.
 const AGENT_INTERVAL: usize = 4;
 /// A loop that is behind its schedule still reads its sockets after this many uploads.
 const MAX_UPLOADS_PER_TURN: usize = 64;
@@ -28,48 +29,24 @@ pub struct ReplicaPlan {
     pub thread: ThreadName,
     /// Unique in the whole fleet.
     pub index: usize,
-    pub uploads_per_second: f64,
+    /// The uploads of a live replica, or the one-shot syncs that a returning replica stands for.
+    pub events_per_second: f64,
+    pub imported_commit: Option<String>,
     pub is_in_watched_shard: bool,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Samples {
-    pub totals: Totals,
-    pub connection_count: usize,
-    /// Connection attempts after every replica had connected.
-    pub dial_count: u64,
-    /// Uploads that were scheduled after the warm-up.
-    pub upload_count: u64,
-    /// Uploads that were acknowledged after the warm-up and before the schedule ended.
-    pub timely_upload_count: u64,
-    pub latencies: Latencies,
-    pub watched_shard_latencies: Latencies,
-    /// How late the generator itself sent each upload. Latencies include it.
-    pub generator_lag: Timeline,
-}
-
-impl Samples {
-    pub fn add_samples(&mut self, other: &Self) {
-        self.totals.add_totals(other.totals);
-        self.connection_count += other.connection_count;
-        self.dial_count += other.dial_count;
-        self.upload_count += other.upload_count;
-        self.timely_upload_count += other.timely_upload_count;
-        self.latencies.add_latencies(&other.latencies);
-        self.watched_shard_latencies
-            .add_latencies(&other.watched_shard_latencies);
-        self.generator_lag.add_timeline(&other.generator_lag);
-    }
 }
 
 pub struct Traffic<'a> {
     pub config: ServerConfig,
     pub generator: &'a Generator,
-    pub plans: Vec<ReplicaPlan>,
+    pub repository: Option<&'a Repository<'a>>,
+    pub live_plans: Vec<ReplicaPlan>,
+    /// Empty without `repository`.
+    pub returning_plans: Vec<ReplicaPlan>,
     pub warm_up: Duration,
     /// Includes `warm_up`.
     pub duration: Duration,
     pub merges_saves: bool,
+    pub verifies_downloads: bool,
     pub start_at: Option<u64>,
 }
 
@@ -83,165 +60,275 @@ struct Coordination {
     has_failed: AtomicBool,
 }
 
-/// The samples of one event loop, and the final checksum of each of its plans.
-type WorkerResult = (Samples, Vec<(usize, u64)>);
+/// The samples of one event loop, and the final checksum of each of its replicas.
+type WorkerResult = (Samples, Vec<(ThreadName, u64)>);
 
-impl Traffic<'_> {
-    /// Sends the traffic, then checks that all replicas of each thread hold the same runs.
-    pub fn run_traffic(&self, worker_count: usize) -> Result<Samples> {
-        let worker_count = worker_count.min(self.plans.len());
+impl<'a> Traffic<'a> {
+    /// Sends the traffic, then checks that all replicas of each thread hold the same runs and blobs.
+    pub fn run_traffic(&'a self, worker_count: usize) -> Result<Samples> {
         let coordination = Coordination {
-            worker_count,
+            worker_count: worker_count.min(self.live_plans.len()),
             ..Coordination::default()
         };
-        let results = run_workers(worker_count, |worker| {
-            let indexes = Vec::from_iter((worker..self.plans.len()).step_by(worker_count));
-            self.run_worker(&indexes, &coordination)
+        self.upload_base_tree()?;
+        let results = run_workers(coordination.worker_count, |worker_index| {
+            Worker::connect(self, worker_index, coordination.worker_count)
+                .context("not every replica connected before the start")
+                .and_then(|worker| worker.run_phases(&coordination))
                 .inspect_err(|_| coordination.has_failed.store(true, SeqCst))
         })?;
         let mut total = Samples::default();
         let mut thread_checksums = BTreeMap::new();
-        for (samples, checksums) in results {
-            total.add_samples(&samples);
-            for (index, checksum) in checksums {
-                let thread = &self.plans[index].thread;
+        for (samples, checksums) in &results {
+            total.add_samples(samples);
+            for (thread, checksum) in checksums {
                 ensure!(
                     *thread_checksums.entry(thread).or_insert(checksum) == checksum,
-                    "the replicas of {thread} hold different runs"
+                    "the replicas of {thread} hold different runs or blobs"
                 );
             }
         }
         Ok(total)
     }
 
-    fn run_worker(&self, indexes: &[usize], coordination: &Coordination) -> Result<WorkerResult> {
-        let mut event_loop = self
-            .connect_replicas(indexes)
-            .context("not every replica connected before the start")?;
+    /// Imports the repository once, so that the first replicas do not all upload it at once.
+    fn upload_base_tree(&self) -> Result<()> {
+        let create_importer = |repository| {
+            let thread = format!("{}-base", self.live_plans[0].thread).parse()?;
+            let editor = self.generator.create_editor("base", 0);
+            let mut replica = FleetReplica::new(thread, editor, self.repository);
+            replica.save_import(repository, "base").map(|()| replica)
+        };
+        EventLoop::new(&self.config)?.sync_once(self.repository.map(create_importer), drop)
+    }
+
+    fn create_replica(&self, purpose: &str, plan: &ReplicaPlan) -> Result<FleetReplica<'a>> {
+        let mut editor = self.generator.create_editor(purpose, plan.index);
+        if editor.profile != Profile::Mixed && plan.index % AGENT_INTERVAL == AGENT_INTERVAL - 1 {
+            editor.profile = Profile::Agent;
+        }
+        let mut replica = FleetReplica::new(plan.thread.clone(), editor, self.repository);
+        replica.store.merges_saves = self.merges_saves;
+        match self.repository.zip(plan.imported_commit.as_ref()) {
+            Some((repository, commit)) => replica.save_import(repository, commit)?,
+            None => replica.save_first_file()?,
+        }
+        Ok(replica)
+    }
+}
+
+/// One event loop and its share of the traffic. A live replica's key is its index in `live_plans`.
+struct Worker<'a> {
+    traffic: &'a Traffic<'a>,
+    live_plans: Vec<&'a ReplicaPlan>,
+    event_loop: EventLoop<'a>,
+    one_shot_syncs: Option<OneShotSyncs<'a>>,
+    syncs_per_second: f64,
+    start: Instant,
+    samples: Samples,
+}
+
+impl<'a> Worker<'a> {
+    fn connect(traffic: &'a Traffic<'a>, index: usize, worker_count: usize) -> Result<Self> {
+        let [live_plans, returning_plans] = [&traffic.live_plans, &traffic.returning_plans]
+            .map(|plans| Vec::from_iter(plans.iter().skip(index).step_by(worker_count)));
+        let mut event_loop = EventLoop::new(&traffic.config)?;
+        if traffic.start_at.is_some() {
+            event_loop.sync_deadline = Some(Instant::now() + get_start_delay(traffic.start_at)?);
+        }
+        let mut one_shot_syncs = None;
+        if let Some(repository) = traffic.repository.filter(|_| !returning_plans.is_empty()) {
+            let replicas = returning_plans
+                .iter()
+                .map(|plan| traffic.create_replica("returning", plan));
+            let replicas = replicas.collect::<Result<VecDeque<_>>>()?;
+            one_shot_syncs = Some(OneShotSyncs::prepare(
+                traffic.generator,
+                repository,
+                replicas,
+                &mut event_loop,
+            )?);
+        }
+        for plan in &live_plans {
+            event_loop.add_live_replica(traffic.create_replica("fleet", plan)?);
+        }
+        let mut worker = Self {
+            traffic,
+            event_loop,
+            one_shot_syncs,
+            syncs_per_second: returning_plans
+                .iter()
+                .map(|plan| plan.events_per_second)
+                .sum(),
+            start: Instant::now(),
+            samples: Samples {
+                connection_count: live_plans.len(),
+                ..Samples::default()
+            },
+            live_plans,
+        };
+        worker.sync_live_replicas()?;
+        worker.event_loop.sync_deadline = None;
+        Ok(worker)
+    }
+
+    fn run_phases(mut self, coordination: &Coordination) -> Result<WorkerResult> {
+        let has_failed = || coordination.has_failed.load(SeqCst);
         if coordination.connected_count.fetch_add(1, SeqCst) + 1 == coordination.worker_count {
-            let start = Instant::now() + get_start_delay(self.start_at)?;
+            let start = Instant::now() + get_start_delay(self.traffic.start_at)?;
             coordination.start.get_or_init(|| start);
         }
-        let start = loop {
+        self.start = loop {
             match coordination.start.get() {
-                Some(&start) => break start,
-                None if coordination.has_failed.load(SeqCst) => return Ok(WorkerResult::default()),
-                None => event_loop.process_events(IDLE_TIMEOUT, &mut |_, _| {})?,
+                Some(&start) if start <= Instant::now() + 2 * IDLE_TIMEOUT => break start,
+                _ if has_failed() => return Ok(WorkerResult::default()),
+                _ => self.process_events(IDLE_TIMEOUT)?,
             }
         };
-        let mut received = Samples::default();
-        let record = &mut |index, replica: &mut FleetReplica<'_>| {
-            self.record_latencies(&mut received, index, replica, start.elapsed())
-        };
-        let mut samples = self.send_uploads(&mut event_loop, indexes, start, record)?;
-        event_loop.sync_replicas(indexes, record)?;
+        self.event_loop.dial_count = 0;
+        self.run_schedule()?;
+        self.sync_live_replicas()?;
+        while self
+            .one_shot_syncs
+            .as_ref()
+            .is_some_and(|syncs| !syncs.is_idle())
+        {
+            self.process_events(IDLE_TIMEOUT)?;
+        }
         coordination.acknowledged_count.fetch_add(1, SeqCst);
         while coordination.acknowledged_count.load(SeqCst) < coordination.worker_count
-            && !coordination.has_failed.load(SeqCst)
+            && !has_failed()
         {
-            event_loop.process_events(IDLE_TIMEOUT, record)?;
+            self.process_events(IDLE_TIMEOUT)?;
         }
-        // Every upload is acknowledged by now, so this sync must deliver all of them.
-        event_loop.sync_replicas(indexes, record)?;
-        samples.add_samples(&received);
-        samples.dial_count = event_loop.dial_count;
+        self.collect_checksums()
+    }
+
+    /// Every upload is acknowledged by now, so one more sync must deliver all of them.
+    fn collect_checksums(mut self) -> Result<WorkerResult> {
+        self.sync_live_replicas()?;
+        self.samples.dial_count = self.event_loop.dial_count;
         let mut checksums = Vec::new();
-        for &index in indexes {
-            let replica = event_loop.get_replica(index);
-            samples.totals.add_totals(replica.totals);
-            checksums.push((index, replica.store.checksum));
-        }
-        Ok((samples, checksums))
-    }
-
-    fn connect_replicas(&self, indexes: &[usize]) -> Result<EventLoop<'_>> {
-        let mut event_loop = EventLoop::new(&self.config)?;
-        for &index in indexes {
-            let plan = &self.plans[index];
-            let mut editor = self.generator.create_editor("fleet", plan.index);
-            if plan.index % AGENT_INTERVAL == AGENT_INTERVAL - 1 {
-                editor.profile = Profile::Agent;
-            }
-            let mut replica = FleetReplica::new(&self.config, plan.thread.clone(), editor)?;
-            replica.store.merges_saves = self.merges_saves;
-            event_loop.add_replica(index, replica);
-        }
-        if self.start_at.is_some() {
-            event_loop.sync_deadline = Some(Instant::now() + get_start_delay(self.start_at)?);
-        }
-        event_loop.sync_replicas(indexes, &mut |_, _| {})?;
-        (event_loop.sync_deadline, event_loop.dial_count) = (None, 0);
-        Ok(event_loop)
-    }
-
-    fn send_uploads<'a>(
-        &self,
-        event_loop: &mut EventLoop<'a>,
-        indexes: &[usize],
-        start: Instant,
-        record: &mut impl FnMut(usize, &mut FleetReplica<'a>),
-    ) -> Result<Samples> {
-        let mut samples = Samples {
-            connection_count: indexes.len(),
-            ..Samples::default()
+        let traffic = self.traffic;
+        let readers = self
+            .live_plans
+            .iter()
+            .filter(|plan| traffic.verifies_downloads && plan.imported_commit.is_some())
+            .map(|plan| {
+                let editor = traffic.generator.create_editor("reader", plan.index);
+                Ok(FleetReplica::new(
+                    plan.thread.clone(),
+                    editor,
+                    traffic.repository,
+                ))
+            });
+        self.event_loop.sync_once(readers, |reader| {
+            checksums.push((reader.thread, reader.store.checksum))
+        })?;
+        let mut collect = |replica: FleetReplica<'_>| {
+            self.samples.totals.add_totals(replica.totals);
+            checksums.push((replica.thread, replica.store.checksum));
         };
-        let mut random = self
-            .generator
-            .create_editor("schedule", self.plans[indexes[0]].index)
+        if let Some(syncs) = self.one_shot_syncs {
+            self.event_loop
+                .sync_once(syncs.returning_replicas.into_iter().map(Ok), &mut collect)?;
+        }
+        (0..self.live_plans.len()).for_each(|key| collect(self.event_loop.remove_replica(key)));
+        Ok((self.samples, checksums))
+    }
+
+    fn run_schedule(&mut self) -> Result<()> {
+        let &Traffic {
+            generator,
+            duration,
+            ..
+        } = self.traffic;
+        let mut random = generator
+            .create_editor("schedule", self.live_plans[0].index)
             .random;
-        let rates = WeightedIndex::new(
-            indexes
-                .iter()
-                .map(|&index| self.plans[index].uploads_per_second),
-        )?;
+        let upload_rates = self.live_plans.iter().map(|plan| plan.events_per_second);
+        let rates = Vec::from_iter(upload_rates.chain([self.syncs_per_second]));
+        let total_rate: f64 = rates.iter().sum();
+        let distribution = WeightedAliasIndex::new(rates)?;
         let mut scheduled = Duration::ZERO;
-        for upload_index in 0.. {
-            let interval_s = -(1.0 - random.random::<f64>()).ln() / rates.total_weight();
-            scheduled += Duration::from_secs_f64(interval_s.min(self.duration.as_secs_f64()));
-            if upload_index % MAX_UPLOADS_PER_TURN == 0 {
-                event_loop.process_events(Duration::ZERO, record)?;
+        for event_index in 0.. {
+            let interval_s = -(1.0 - random.random::<f64>()).ln() / total_rate;
+            scheduled += Duration::from_secs_f64(interval_s.min(duration.as_secs_f64()));
+            if event_index % MAX_UPLOADS_PER_TURN == 0 {
+                self.process_events(Duration::ZERO)?;
             }
-            while let Some(remaining) =
-                (start + scheduled.min(self.duration)).checked_duration_since(Instant::now())
-            {
-                event_loop.process_events(remaining.min(IDLE_TIMEOUT), record)?;
+            let due = self.start + scheduled.min(duration);
+            while let Some(remaining) = due.checked_duration_since(Instant::now()) {
+                self.process_events(remaining.min(IDLE_TIMEOUT))?;
             }
-            if scheduled >= self.duration {
+            if scheduled >= duration {
                 break;
             }
-            let index = indexes[rates.sample(&mut random)];
-            let scheduled_us = scheduled.as_micros() as u64;
-            event_loop.get_replica(index).save_upload(scheduled_us)?;
-            event_loop.advance_client(index)?;
-            record(index, event_loop.get_replica(index));
-            samples.upload_count += u64::from(scheduled >= self.warm_up);
-            samples
-                .generator_lag
-                .record_latency(scheduled_us, start.elapsed().as_micros() as u64);
+            self.start_event(distribution.sample(&mut random), scheduled)?;
         }
-        Ok(samples)
+        Ok(())
     }
 
-    fn record_latencies(
-        &self,
-        samples: &mut Samples,
-        index: usize,
-        replica: &mut FleetReplica<'_>,
-        elapsed: Duration,
-    ) {
-        let now_us = elapsed.as_micros() as u64;
-        let latencies = if self.plans[index].is_in_watched_shard {
-            &mut samples.watched_shard_latencies
-        } else {
-            &mut samples.latencies
+    /// Starts an upload of the live replica `key`, or a one-shot sync if there is no such replica.
+    fn start_event(&mut self, key: usize, scheduled: Duration) -> Result<()> {
+        let scheduled_us = scheduled.as_micros() as u64;
+        if let Some(syncs) = self
+            .one_shot_syncs
+            .as_mut()
+            .filter(|_| key == self.live_plans.len())
+        {
+            syncs.due_times.push_back(scheduled_us);
+            return syncs.advance_syncs(&mut self.event_loop, self.start, &mut self.samples);
+        }
+        self.event_loop.send_upload(key, scheduled_us)?;
+        let (event_loop, mut record) = self.split_recorder();
+        record(key, event_loop.get_replica(key));
+        drop(record);
+        self.samples.upload_count += u64::from(scheduled >= self.traffic.warm_up);
+        let now_us = self.start.elapsed().as_micros() as u64;
+        self.samples
+            .generator_lag
+            .record_latency(scheduled_us, now_us);
+        Ok(())
+    }
+
+    fn process_events(&mut self, timeout: Duration) -> Result<()> {
+        let (event_loop, mut record) = self.split_recorder();
+        event_loop.process_events(timeout, &mut record)?;
+        drop(record);
+        self.one_shot_syncs.as_mut().map_or(Ok(()), |syncs| {
+            syncs.advance_syncs(&mut self.event_loop, self.start, &mut self.samples)
+        })
+    }
+
+    fn sync_live_replicas(&mut self) -> Result<()> {
+        let mut started_count = 0;
+        while !self.event_loop.continue_live_syncs(&mut started_count)? {
+            self.process_events(IDLE_TIMEOUT)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the event loop, and a function that records the new latencies of a live replica.
+    fn split_recorder(&mut self) -> (&mut EventLoop<'a>, impl FnMut(usize, &mut FleetReplica<'a>)) {
+        let (samples, plans, start) = (&mut self.samples, &self.live_plans, self.start);
+        let record = move |key: usize, replica: &mut FleetReplica<'a>| {
+            let elapsed = start.elapsed();
+            let now_us = elapsed.as_micros() as u64;
+            let latencies = match plans[key].is_in_watched_shard {
+                true => &mut samples.watched_shard_latencies,
+                false => &mut samples.latencies,
+            };
+            for scheduled_us in replica.store.acknowledged_times.drain(..) {
+                latencies.acknowledged.record_latency(scheduled_us, now_us);
+                samples
+                    .acknowledgement_counts
+                    .increment(elapsed.as_secs() as usize);
+            }
+            for scheduled_us in replica.store.received_times.drain(..) {
+                latencies.visible.record_latency(scheduled_us, now_us);
+            }
         };
-        for scheduled_us in replica.store.acknowledged_times.drain(..) {
-            latencies.acknowledged.record_latency(scheduled_us, now_us);
-            samples.timely_upload_count +=
-                u64::from((self.warm_up..=self.duration).contains(&elapsed));
-        }
-        for scheduled_us in replica.store.received_times.drain(..) {
-            latencies.visible.record_latency(scheduled_us, now_us);
-        }
+        (&mut self.event_loop, record)
     }
 }

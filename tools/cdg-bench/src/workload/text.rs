@@ -76,6 +76,10 @@ impl TextGenerator {
     }
 
     fn extend_text(&mut self, random: &mut SmallRng) {
+        if self.position > 2 * COPY_WINDOW_BYTES {
+            self.text.drain(..self.position - COPY_WINDOW_BYTES);
+            self.position = COPY_WINDOW_BYTES;
+        }
         let length = self.text.len();
         if length > 16 * self.model.max_copy_bytes
             && random.random_bool(self.model.copy_probability)
