@@ -48,6 +48,7 @@ impl Group {
             "adopted a replica set"
         );
         self.replicas = replicas.clone();
+        self.recovery.raise_floor(replicas.position);
         self.update_quorum();
         self.record_change(context, Change::Replicas(replicas));
         context.update_membership(replicas);

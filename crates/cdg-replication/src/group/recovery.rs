@@ -143,9 +143,7 @@ impl Group {
 
     /// The least log position of a supportable candidate; `None` while recovering.
     pub(super) fn get_floor(&self) -> Option<LogPosition> {
-        self.recovery
-            .floor
-            .map(|floor| floor.max(self.replicas.position))
+        self.recovery.floor
     }
 
     /// Returns whether Raft may see `message`.
@@ -159,6 +157,14 @@ impl Group {
                 }
                 self.get_floor()
                     .is_some_and(|floor| LogPosition::from(message) >= floor)
+            }
+            // A forced recovery on an old set can elect a node that the newer set has demoted. It must
+            // learn that set before this replica erases a longer log for it.
+            MessageType::MsgAppend | MessageType::MsgHeartbeat
+                if self.is_replica() && !self.replicas.voters.contains(&message.from) =>
+            {
+                self.send_query(context, message.from);
+                false
             }
             MessageType::MsgTimeoutNow => self.can_campaign(context),
             _ => self.recovery.floor.is_some(),
@@ -303,10 +309,11 @@ impl Group {
             count_reports(voters) >= raft::majority(voters.len()).min(other_count)
         });
         let floor = floor.unwrap_or_default();
+        // The replica set can outlive every log that held it. The next set needs a later position.
         let term = self
             .list_usable_reports()
             .map(|(_, report)| report.term)
-            .fold(self.raft.term, u64::max);
+            .fold(self.raft.term.max(self.replicas.position.term), u64::max);
         let is_absent = |&node: &NodeId| context.peers.get_silent_ticks(node) >= ELECTION_TICKS;
         if is_complete {
             self.finish_recovery(context, term, floor);

@@ -122,3 +122,56 @@ fn restart_does_not_wait_for_a_voter_whose_disk_has_been_stalled() {
     cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = false);
     assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
 }
+
+/// Demotes a voter, stops the leader and empties the other voter. Returns those three nodes.
+fn lose_both_remaining_voters() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, [stopped, emptied, demoted]) = start_group();
+    assert!(write_key(&mut cluster, stopped, KEY));
+    cluster.run_for(SECOND);
+    cluster.stop_node(demoted, StopMode::Kill);
+    cluster.run_for(12 * SECOND);
+    assert!(write_key(&mut cluster, stopped, "after demotion"));
+    cluster.stop_node(stopped, StopMode::Kill);
+    restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
+    cluster.start_node(demoted);
+    cluster.run_for(2 * SECOND);
+    (cluster, [demoted, stopped, emptied])
+}
+
+#[test]
+fn ignored_voter_may_return_with_a_demotion_at_any_time_of_a_forced_recovery() {
+    for delay_ms in (0..600).step_by(2) {
+        let (mut cluster, [demoted, stopped, _]) = lose_both_remaining_voters();
+        let replication = cluster.get_node(demoted).unwrap().get_replication();
+        replication.force_recover(1);
+        cluster.run_for(SECOND / 1000 * delay_ms);
+        // The new leader is the last to learn of its demotion.
+        cluster.start_node(stopped);
+        cluster.run_for(SECOND / 200);
+        cluster.set_link(stopped, demoted, LinkState::Cut);
+        cluster.run_for(SECOND / 10);
+        assert_recovers_with_keys(&mut cluster, &[KEY]);
+    }
+}
+
+#[test]
+fn forced_recovery_passes_a_replica_set_that_no_remaining_log_holds() {
+    let (mut cluster, [dead, emptied, lagging]) = start_group();
+    assert!(write_key(&mut cluster, dead, KEY));
+    cluster.run_for(SECOND);
+    let old_disk = cluster.copy_disk(lagging);
+    cluster.stop_node(lagging, StopMode::Kill);
+    cluster.run_for(12 * SECOND);
+    assert_recovers_with_keys(&mut cluster, &[KEY]);
+
+    // The old disk learns the set of its promotion, and none of the entries before it.
+    cluster.stop_node(emptied, StopMode::Kill);
+    restart_with_disk(&mut cluster, lagging, old_disk);
+    cluster.run_for(SECOND);
+    cluster.stop_node(dead, StopMode::Kill);
+    restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
+    cluster.run_for(SECOND);
+    cluster.force_recovery(lagging);
+    write_to_leader(&mut cluster, &[emptied, lagging], "later");
+    assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
+}
