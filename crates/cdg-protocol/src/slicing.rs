@@ -85,6 +85,14 @@ impl RunCollector {
         self.remaining.values().next().map(DeltaRange::get_first_id)
     }
 
+    /// Leaves out the deltas of `actor` before the sequence number `end`.
+    pub fn skip_deltas(&mut self, actor: ActorId, end: u32) {
+        match self.remaining.get_mut(&actor) {
+            Some(range) if end < range.end => range.start = range.start.max(end),
+            _ => drop(self.remaining.remove(&actor)),
+        }
+    }
+
     pub fn add_runs(&mut self, runs: &[Run]) -> Result<(), DecodeError> {
         for run in runs {
             if let Some(range) = self.remaining.get_mut(&run.header.id.actor)

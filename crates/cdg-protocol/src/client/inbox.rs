@@ -1,5 +1,6 @@
 //! The items and acknowledgements that a session has received and not yet stored.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use super::{Download, Payload, Progress, ReplicaStore, StoreError, SyncError, Sy
 use crate::range::count_deltas;
 use crate::slicing::partition_runs;
 use crate::wire::{DownloadPosition, ItemHeader, ServerFrame, Uploaders};
-use crate::{Cursor, RunSummary, UploaderRecord};
+use crate::{Cursor, Restoration, RunSummary, UploaderRecord};
 
 /// At this size the session stops decoding frames, and so stops granting credit.
 const MAX_INBOX_BYTES: usize = 4 << 20;
@@ -63,6 +64,8 @@ pub struct Inbox {
     requested: Vec<Download>,
     /// The end of each actor's deltas in that request. The store holds all deltas before it.
     pub requested_lengths: FxHashMap<ActorId, u32>,
+    /// The fields of [`ServerFrame::Restorations`], until the store has the log up to the end offset.
+    restorations: VecDeque<(u64, u64, Vec<Restoration>)>,
     /// Whether the sender of the last item or piece has more.
     expects_items: bool,
     /// Whether an offer or an upload was unanswered at the end of the last turn.
@@ -87,6 +90,7 @@ impl Inbox {
             batch: Batch::default(),
             requested: Vec::new(),
             requested_lengths: FxHashMap::default(),
+            restorations: VecDeque::new(),
             expects_items: false,
             expects_acknowledgement: false,
             has_acknowledgements: false,
@@ -106,6 +110,7 @@ impl Inbox {
             entry_offset: state.downloaded.offset,
             transcript_offset: state.transcript_offset,
             redaction_offset: state.redaction_offset,
+            restoration_hash: state.restoration_hash,
             partial_items: self.reassembly.list_partial_items(),
         }
     }
@@ -124,6 +129,24 @@ impl Inbox {
         !(self.progress.downloads.is_empty() && self.progress.transcripts.is_empty())
     }
 
+    pub fn has_uploaders(&self) -> bool {
+        !self.progress.uploaders.is_empty()
+    }
+
+    /// Adds to the next commit the restorations whose entries are stored, so that no download undoes them.
+    fn release_restorations(&mut self) {
+        while let Some((_, hash, records)) = (self.restorations)
+            .pop_front_if(|(end_offset, ..)| *end_offset <= self.stored.downloaded.offset)
+        {
+            self.progress.state.restoration_hash = hash;
+            for Restoration { ranges, uploaders } in records {
+                self.progress
+                    .uploaders
+                    .extend(uploaders.list_records(&ranges));
+            }
+        }
+    }
+
     /// Starts the batch interval, if this turn received the batch's first items.
     pub fn start_batch(&mut self, now_ms: u64) {
         if self.has_downloads() {
@@ -138,6 +161,7 @@ impl Inbox {
     /// Returns when to commit, or `None` if nothing can be committed.
     pub fn get_commit_ms(&self) -> Option<u64> {
         let has_changes = self.has_downloads()
+            || self.has_uploaders()
             || self.progress.state != self.stored
             || self.batch.commit.has_finished_read;
         if !(self.has_acknowledgements || (has_changes && self.blobs.is_finished())) {
@@ -162,6 +186,7 @@ impl Inbox {
         (self.stored, self.progress.state) = (state, received);
         let has_advanced = self.get_position() != position;
         self.expects_items &= !has_advanced;
+        self.release_restorations();
         Ok(has_advanced)
     }
 
@@ -198,8 +223,16 @@ impl Inbox {
 
     /// Adds a frame of a download.
     pub fn add_frame(&mut self, frame: ServerFrame) -> Result<(), SyncError> {
-        self.expects_items = false;
+        self.expects_items &= matches!(frame, ServerFrame::Restorations { .. });
         match frame {
+            ServerFrame::Restorations {
+                end_offset,
+                hash,
+                records,
+            } => {
+                self.restorations.push_back((end_offset, hash, records));
+                self.release_restorations();
+            }
             ServerFrame::Piece {
                 stream,
                 start,
@@ -332,6 +365,17 @@ impl Inbox {
         now_ms: u64,
         store: &mut dyn ReplicaStore,
     ) -> Result<Commit, SyncError> {
+        let Progress {
+            state,
+            uploaders,
+            downloads,
+            ..
+        } = &mut self.progress;
+        let mut records =
+            (downloads.iter().flat_map(|download| &download.uploaders)).chain(&*uploaders);
+        if state.restoration_hash == 0 && records.any(|(_, record)| record.restored_by.is_some()) {
+            state.restoration_hash = Restoration::UNKNOWN_HASH;
+        }
         let result = if self.blobs.is_finished() {
             self.commit_batch(store)
         } else {
@@ -342,6 +386,7 @@ impl Inbox {
         });
         self.backoff = result.is_err().then_some((now_ms + delay_ms, delay_ms));
         self.has_acknowledgements &= result.is_err();
+        self.release_restorations();
         Ok(result?)
     }
 

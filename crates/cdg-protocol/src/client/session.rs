@@ -90,12 +90,13 @@ impl Session {
     }
 
     /// Returns whether the cluster has the blobs and the text that it had lost and this store holds,
-    /// and the store knows the project's erased blobs.
+    /// and the store knows who restored them, and the project's erased blobs.
     pub fn is_reconciled(&self) -> bool {
         let stored = &self.inbox.stored;
         (stored.blob_loss_count == stored.blob_recovery_count || self.inbox.blobs.is_finished())
             && self.new_timeline.is_none()
             && !self.uploader.has_fills()
+            && !self.inbox.has_uploaders()
             && !self.redaction_check.is_running()
     }
 
@@ -206,11 +207,15 @@ impl Session {
                 ServerFrame::CursorMismatch {
                     cluster,
                     is_expected_cluster,
-                } => {
-                    self.reset_store(store, cluster, is_expected_cluster, status)?;
-                    return Err(Failure::Refused(Refusal::Redirect {
-                        address: self.socket.address.clone(),
-                    }));
+                } => return self.reset_store(store, cluster, is_expected_cluster, status),
+                // Only the log can show that a delta no longer has the restorer that the store names.
+                ServerFrame::Opened(SessionInfo { cluster, .. })
+                    if self
+                        .inbox
+                        .stored
+                        .has_restorers_from_before(cluster.timeline) =>
+                {
+                    return self.reset_store(store, cluster, true, status);
                 }
                 ServerFrame::Opened(info) => self.handle_opened(store, info, status)?,
                 ServerFrame::Inventory { lengths } => {
@@ -308,24 +313,28 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the store offer all its deltas to `cluster`, unless it belongs to another one.
+    /// Makes the store offer all its deltas to `cluster`, unless it belongs to another one. Either
+    /// way the session ends.
     fn reset_store(
         &self,
         store: &mut dyn ReplicaStore,
         cluster: ClusterIdentity,
         is_expected_cluster: bool,
         status: &mut SyncStatus,
-    ) -> Result<(), SyncError> {
+    ) -> Result<(), Failure> {
         if !is_expected_cluster && !self.may_adopt_cluster {
             return Err(SyncError::Invalid(format!(
                 "{} is not the cluster that this store of thread {} has synced with, so nothing was \
                  sent or received: check CDG_SERVER, or run `cdg sync --adopt-cluster` to move the \
                  store and its whole history there",
                 self.socket.address, self.thread
-            )));
+            )).into());
         }
         status.new_timeline_count += u64::from(!is_expected_cluster);
-        Ok(store.reset_progress(cluster.id)?)
+        store.reset_progress(cluster.id)?;
+        Err(Failure::Refused(Refusal::Redirect {
+            address: self.socket.address.clone(),
+        }))
     }
 
     fn is_fetching(&self) -> bool {

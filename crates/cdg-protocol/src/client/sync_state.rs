@@ -3,6 +3,7 @@
 //! ```text
 //! state = version varint(generation) expected_cluster varint(timeline) downloaded acknowledged
 //!         varint(transcript_offset) varint(redaction_offset) varint(blob_loss_count) varint(blob_recovery_count)
+//!         [varint(restoration_hash), unless it is 0]
 //! ```
 
 use cdg_delta::DecodeError;
@@ -33,6 +34,8 @@ pub struct SyncState {
     pub(super) blob_loss_count: u64,
     /// The value of that count when the store last had all its blobs.
     pub(super) blob_recovery_count: u64,
+    /// Identifies the restorers that the store has recorded; 0 for none.
+    pub(super) restoration_hash: u64,
 }
 
 impl SyncState {
@@ -71,6 +74,9 @@ impl SyncState {
         write_varint(&mut output, self.redaction_offset);
         write_varint(&mut output, self.blob_loss_count);
         write_varint(&mut output, self.blob_recovery_count);
+        if self.restoration_hash != 0 {
+            write_varint(&mut output, self.restoration_hash);
+        }
         output
     }
 
@@ -87,6 +93,10 @@ impl SyncState {
             redaction_offset: reader.read_varint()?,
             blob_loss_count: reader.read_varint()?,
             blob_recovery_count: reader.read_varint()?,
+            restoration_hash: match reader.is_empty() {
+                true => 0,
+                false => reader.read_varint()?,
+            },
         };
         reader.expect_end().map(|()| state)
     }
@@ -110,7 +120,15 @@ impl SyncState {
         self.redaction_offset = self.redaction_offset.max(other.redaction_offset);
         self.blob_loss_count = self.blob_loss_count.max(other.blob_loss_count);
         self.blob_recovery_count = self.blob_recovery_count.max(other.blob_recovery_count);
+        // An outdated hash only makes the host send the restorations again.
+        if other.restoration_hash != 0 {
+            self.restoration_hash = other.restoration_hash;
+        }
         true
+    }
+
+    pub(super) fn has_restorers_from_before(&self, timeline: u64) -> bool {
+        self.restoration_hash != 0 && self.timeline != timeline
     }
 
     /// Forgets the log, and makes `cluster` the store's cluster.

@@ -290,7 +290,8 @@ impl UploadQueue {
         Ok(())
     }
 
-    /// Queues a fill of the host's entry at `offset`, and returns false if the store lacks its text.
+    /// Queues a fill of the host's entry at `offset`, with the part of its text that the store holds.
+    /// Returns false if that is none.
     pub fn read_fill(
         &mut self,
         store: &mut dyn ReplicaStore,
@@ -300,12 +301,22 @@ impl UploadQueue {
         let mut collector = RunCollector::new(ranges);
         while let Some(id) = collector.get_missing_id() {
             let run_count = collector.runs.len();
-            if let Some(payload) = store.read_payload(id)?.filter(Payload::has_transcript) {
-                collector.add_runs(&payload.into_runs()?)?;
+            let mut skipped_end = u32::MAX;
+            match store.read_payload(id)? {
+                Some(Payload::Chunk(chunk)) if !chunk.has_transcript() => {
+                    let ranges = RunSummary::from_chunk(&chunk)?.ranges;
+                    let pending = ranges.iter().find(|range| range.contains(id));
+                    skipped_end = pending.map_or(u32::MAX, |range| range.end);
+                }
+                Some(payload) => collector.add_runs(&payload.into_runs()?)?,
+                None => {}
             }
             if collector.runs.len() == run_count {
-                return Ok(false);
+                collector.skip_deltas(id.actor, skipped_end);
             }
+        }
+        if collector.runs.is_empty() {
+            return Ok(false);
         }
         let upload = Upload::Chunk(Chunk::encode(&collector.runs));
         self.uploads.push_back(QueuedUpload::new(

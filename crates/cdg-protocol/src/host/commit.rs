@@ -10,6 +10,7 @@ use super::keys::ThreadKey;
 use super::shards::Completion;
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host};
+use crate::Restoration;
 use crate::ThreadName;
 use crate::range::write_ranges;
 use crate::store::WriteBatch;
@@ -32,12 +33,23 @@ pub(super) struct Append {
     pub connection: Option<ConnectionId>,
 }
 
-/// Adds to `batch` a new `entry`, and the record that its transcript is missing if it is.
+/// Adds to `batch` a new `entry` and its records.
 pub(super) fn write_new_entry(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
     batch.put(
         ThreadKey::Entry.build(thread, entry.end.offset),
         entry.encode(),
     );
+    write_entry_records(batch, thread, entry);
+}
+
+/// Adds to `batch` those of [`ThreadKey::ENTRY_RECORDS`] that `entry` has.
+pub(super) fn write_entry_records(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
+    if let Some(record) = Restoration::new(&entry.ranges, &entry.uploaders) {
+        batch.put(
+            ThreadKey::Restoration.build(thread, entry.start.offset),
+            record.encode(),
+        );
+    }
     if !entry.chunk.has_transcript {
         let mut value = Vec::new();
         write_ranges(&mut value, &entry.ranges);
@@ -129,9 +141,7 @@ impl Host {
             };
             context.outbox.send_frame(context.connection, frame);
         }
-        if !entry.chunk.has_transcript {
-            self.record_missing_transcript(id, &entry);
-        }
+        self.record_restored_entry(id, &entry);
         self.broadcast_entry(id, entry, append.live_runs, !is_redacted);
         self.schedule_join(id);
     }

@@ -39,7 +39,7 @@ impl Host {
         let mut context = self.get_session(connection, SessionKind::Host)?;
         let offset = context.thread.index.committed.offset;
         context.session.download.requested_offset = offset;
-        context.send_missing_transcripts();
+        context.send_restore_records();
         self.outbox
             .send_frame(connection, ServerFrame::Barrier { id, offset });
         self.schedule_download(connection);
@@ -56,7 +56,7 @@ impl Host {
         if !is_subscribed {
             context.thread.subscribers.remove(&connection);
         } else if context.thread.subscribers.insert(connection) {
-            context.send_missing_transcripts();
+            context.send_restore_records();
         }
         self.schedule_download(connection);
         Ok(())

@@ -79,8 +79,9 @@ impl Host {
             candidate.is_whole &= locator.ranges.is_empty();
             let chunk = candidate.upload.chunk.clone();
             let class = ChunkSource::Inline(chunk.clone()).get_job_class();
-            let run = move |log: &mut LogReader<'_>| remove_duplicates(log, &locator, chunk);
-            host.wait_for_job(connection, class, run, move |host, result| {
+            let run =
+                move |log: &mut LogReader<'_>| (remove_duplicates(log, &locator, chunk), locator);
+            host.wait_for_job(connection, class, run, move |host, (result, known)| {
                 if result.is_err()
                     && host
                         .get_session(connection, SessionKind::Host)?
@@ -94,6 +95,11 @@ impl Host {
                 host.discard_item(connection, candidate.item.take())?;
                 let (remainder, duplicate_run_count) = result?;
                 host.outbox.metrics.duplicate_run_count += duplicate_run_count as u64;
+                if candidate.upload.chunk.has_transcript() {
+                    // Another replica may have uploaded these deltas without their text since the barrier.
+                    host.get_session(connection, SessionKind::Host)?
+                        .send_missing_transcripts(|_, ranges| known.overlaps(ranges));
+                }
                 match remainder {
                     None => host.acknowledge_step(connection),
                     Some(upload)

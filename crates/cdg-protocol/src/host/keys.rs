@@ -51,11 +51,16 @@ pub enum ThreadKey {
     Redaction = b'r',
     /// A reported state hash, by its slot.
     StateHash = b's',
+    /// The uploaders of an entry that names a restorer, by its start offset.
+    Restoration = b't',
     /// The state of an item's pieces, by its number.
     Item = b'u',
 }
 
 impl ThreadKey {
+    /// The records that only an entry from after a restore has.
+    pub const ENTRY_RECORDS: [Self; 2] = [Self::MissingTranscript, Self::Restoration];
+
     pub fn build(self, thread: &ThreadName, number: u64) -> Vec<u8> {
         build_thread_key(thread, self as u8, &number.to_be_bytes())
     }

@@ -22,7 +22,7 @@ use super::thread_table::ThreadId;
 use crate::range::read_ranges;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{MAX_ITEM_COUNT, StateHashReport, ThreadSummary};
-use crate::{DeltaRanges, Refusal, ShardId, ThreadName};
+use crate::{DeltaRanges, Refusal, Restoration, ShardId, ThreadName};
 
 /// The small keys of a thread.
 #[derive(Default)]
@@ -30,9 +30,25 @@ pub(super) struct Records {
     pub redactions: Redactions,
     pub items: Vec<(ItemNumber, ItemState)>,
     missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    restorations: BTreeMap<u64, Restoration>,
     state_hashes: BTreeMap<u8, StateHashReport>,
     summary: Option<ThreadSummary>,
     fingerprints: Vec<Fingerprint>,
+}
+
+impl Records {
+    /// Removes the records of the entries from `end_offset` on, and returns their deletion. A backup
+    /// may hold those of an entry that was appended after it had read the log.
+    pub fn truncate(&mut self, thread: &ThreadName, end_offset: u64) -> WriteBatch {
+        let missing = self.missing_transcripts.split_off(&end_offset).into_keys();
+        let mut batch = WriteBatch::default();
+        for offset in missing.chain(self.restorations.split_off(&end_offset).into_keys()) {
+            for kind in ThreadKey::ENTRY_RECORDS {
+                batch.delete(kind.build(thread, offset));
+            }
+        }
+        batch
+    }
 }
 
 pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError> {
@@ -48,6 +64,10 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
                 .insert(number, read_ranges(reader)?);
         } else if kind == ThreadKey::Redaction as u8 {
             redactions.push((number, !value.is_empty()));
+        } else if kind == ThreadKey::Restoration as u8 {
+            records
+                .restorations
+                .insert(number, Restoration::decode(reader)?);
         } else if kind == ThreadKey::StateHash as u8 {
             let (key, hash) = (reader.read_array()?, reader.read_array()?);
             records
@@ -137,14 +157,9 @@ impl Host {
         is_leader: bool,
     ) {
         let thread = &mut self.threads[id];
-        // A backup may hold the records of an entry that was appended after it had read the log.
-        let mut cleanup = WriteBatch::default();
-        for offset in records
-            .missing_transcripts
-            .split_off(&index.end.offset)
-            .into_keys()
-        {
-            cleanup.delete(ThreadKey::MissingTranscript.build(&thread.name, offset));
+        let mut cleanup = records.truncate(&thread.name, index.end.offset);
+        for (offset, record) in records.restorations {
+            thread.restorations.replace_record(offset, Some(record));
         }
         (thread.index, thread.redactions) = (index, records.redactions);
         (thread.missing_transcripts, thread.state_hashes) =

@@ -216,7 +216,7 @@ impl<'a> LogReader<'a> {
                 {
                     max_position = entry.end_position + Locator::SAMPLE_INTERVAL_BYTES;
                 }
-                next_offset = (entry.end_position < max_position).then_some(entry.end.offset);
+                next_offset = (entry.end_position <= max_position).then_some(entry.end.offset);
                 if locator.overlaps(&entry.ranges) && !visit(self, entry)? {
                     return Ok(());
                 }

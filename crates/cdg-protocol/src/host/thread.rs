@@ -7,6 +7,7 @@ use super::cache::CacheKey;
 use super::catalog::CatalogRecord;
 use super::commit::PendingWrite;
 use super::delegation::TranscriptHold;
+use super::fills::Restorations;
 use super::fingerprints::FingerprintSet;
 use super::index::LogIndex;
 use super::jobs::Continuation;
@@ -32,6 +33,7 @@ pub struct Thread {
     pub items: ItemTable,
     /// The committed entries that lack their transcripts, by start offset.
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    pub restorations: Restorations,
     /// One report for each value of a key's first byte.
     pub state_hashes: BTreeMap<u8, StateHashReport>,
     /// In proposal order.
@@ -64,6 +66,7 @@ impl Thread {
             redactions: Redactions::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
+            restorations: Restorations::default(),
             state_hashes: BTreeMap::new(),
             pending: VecDeque::new(),
             pending_bytes: 0,
@@ -92,6 +95,7 @@ impl Thread {
             + self.fingerprints.get_memory_bytes()
             + self.redactions.get_memory_bytes()
             + self.missing_transcripts.len() * size_of::<(u64, DeltaRanges)>()
+            + self.restorations.get_memory_bytes()
             + self.state_hashes.len() * size_of::<StateHashReport>()
     }
 }

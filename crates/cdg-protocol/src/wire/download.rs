@@ -1,7 +1,8 @@
 //! The vocabulary of downloads: four streams of items, and a client's position in them.
 //!
 //! ```text
-//! position = varint(entry_offset) varint(transcript_offset) varint(redaction_offset) partial{4}
+//! position = varint(entry_offset) varint(transcript_offset) varint(redaction_offset)
+//!            varint(restoration_hash) partial{4}
 //! partial  = varint(byte_count) [id, unless byte_count is 0]
 //! header   = stream fields
 //! content  = 0 bytes | 1 id
@@ -97,18 +98,21 @@ pub struct DownloadPosition {
     /// At most `entry_offset`.
     pub transcript_offset: u64,
     pub redaction_offset: u64,
+    /// Identifies the restorations that the client has; 0 for none.
+    pub restoration_hash: u64,
     /// Indexed by [`Stream`].
     pub partial_items: [PartialItem; STREAM_COUNT],
 }
 
 impl DownloadPosition {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
-        for offset in [
+        for value in [
             self.entry_offset,
             self.transcript_offset,
             self.redaction_offset,
+            self.restoration_hash,
         ] {
-            write_varint(output, offset);
+            write_varint(output, value);
         }
         for item in self.partial_items {
             match item.byte_count {
@@ -124,6 +128,7 @@ impl DownloadPosition {
             entry_offset,
             transcript_offset: reader.read_varint()?.min(entry_offset),
             redaction_offset: reader.read_varint()?,
+            restoration_hash: reader.read_varint()?,
             ..Self::default()
         };
         for item in &mut position.partial_items {

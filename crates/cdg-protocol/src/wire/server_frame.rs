@@ -19,7 +19,7 @@ use super::{
     Response, Stream,
 };
 use crate::range::{read_ranges, write_ranges};
-use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal};
+use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal, Restoration};
 
 /// A smaller payload is cheaper to copy than to write as its own buffer.
 const MIN_SHARED_BYTES: usize = 4096;
@@ -50,6 +50,7 @@ mod tag {
     pub const TRANSCRIPT_OFFSET: u8 = 20;
     pub const READ_FINISHED: u8 = 21;
     pub const MISSING_TRANSCRIPTS: u8 = 22;
+    pub const RESTORATIONS: u8 = 23;
 }
 
 /// How a client should reconnect if its host fails.
@@ -121,6 +122,13 @@ pub enum ServerFrame {
     ReadFinished,
     /// The start offset and the deltas of entries whose transcripts the host lacks.
     MissingTranscripts(Vec<(u64, DeltaRanges)>),
+    /// Uploaders that replace those of entries before `end_offset`. With them, the client has the
+    /// restorations that `hash` identifies.
+    Restorations {
+        end_offset: u64,
+        hash: u64,
+        records: Vec<Restoration>,
+    },
     /// The next log entry, in the stream encoding.
     Runs {
         end: Cursor,
@@ -277,6 +285,18 @@ impl ServerEncoder {
                 write_varint(output, *offset);
             }
             ServerFrame::ReadFinished => output.push(tag::READ_FINISHED),
+            ServerFrame::Restorations {
+                end_offset,
+                hash,
+                records,
+            } => {
+                output.push(tag::RESTORATIONS);
+                write_varint(output, *end_offset);
+                write_varint(output, *hash);
+                write_list(output, records, |output, record| {
+                    output.extend(record.encode())
+                });
+            }
             ServerFrame::MissingTranscripts(entries) => {
                 output.push(tag::MISSING_TRANSCRIPTS);
                 write_list(output, entries, |output, (offset, ranges)| {
@@ -422,6 +442,11 @@ impl ClientDecoder {
             },
             tag::TRANSCRIPT_OFFSET => ServerFrame::TranscriptOffset(reader.read_varint()?),
             tag::READ_FINISHED => ServerFrame::ReadFinished,
+            tag::RESTORATIONS => ServerFrame::Restorations {
+                end_offset: reader.read_varint()?,
+                hash: reader.read_varint()?,
+                records: reader.read_list("entry count", usize::MAX, Restoration::decode)?,
+            },
             tag::MISSING_TRANSCRIPTS => ServerFrame::MissingTranscripts(reader.read_list(
                 "entry count",
                 usize::MAX,

@@ -107,6 +107,10 @@ impl Uploaders {
             .sum()
     }
 
+    pub(crate) fn has_restorer(&self) -> bool {
+        (self.0.iter()).any(|(record, _)| record.restored_by.is_some())
+    }
+
     /// Returns the user who uploaded all the deltas, unless some were restored.
     pub(crate) fn get_only_user(&self) -> Option<&Arc<str>> {
         match &self.0[..] {

@@ -164,26 +164,71 @@ fn holder_fills_the_transcript_that_a_restore_has_lost() {
 }
 
 #[test]
-fn only_the_author_or_an_administrator_fills_text_that_was_redacted_after_its_digest() {
-    for token in ["author:write", "root:admin"] {
+fn only_its_author_uploader_or_administrator_fills_text_that_was_redacted_after_its_digest() {
+    for token in ["author:write", WRITER_TOKEN, "root:admin"] {
         let mut world = World::new_tiny();
-        let (editor, message) = lose_transcript(&mut world);
+        let (_, message) = lose_transcript(&mut world);
         world.save_run(
             AUTHOR,
             write_redaction(&mut Writer::new(3), message.header.id, 3, 4),
         );
-        world.sync_replica(AUTHOR).unwrap();
-        assert!(!world.list_host_chunks()[0].has_transcript());
-        world.add_replica_with(THREAD, token, world.replicas[AUTHOR].store.clone());
+        for token in ["other:write", token] {
+            assert!(!world.list_host_chunks()[0].has_transcript());
+            let holder =
+                world.add_replica_with(THREAD, token, world.replicas[AUTHOR].store.clone());
+            world.sync_replica(holder).unwrap();
+        }
         world.assert_convergence();
         assert_eq!(world.list_host_runs().len(), 3);
-        let record = world.replicas[editor].store.get_uploader(message.header.id);
-        assert_eq!(
-            record.unwrap().restored_by.as_deref(),
-            token.split(':').next()
-        );
+        for replica in &world.replicas {
+            let record = replica.store.get_uploader(message.header.id).unwrap();
+            assert_eq!(record.restored_by.as_deref(), token.split(':').next());
+        }
         assert_exact_erasure(&world.list_stored_runs());
     }
+}
+
+#[test]
+fn holder_fills_in_the_sync_that_races_with_the_upload_without_text() {
+    for delay_ms in 0..12 {
+        let mut world = World::new_tiny();
+        let messages = sync_messages(&mut world, 1);
+        let editor = add_ready_replica(&mut world);
+        world.restore_backup(&Default::default());
+        let request = world.start_sync(AUTHOR);
+        world.advance_time(delay_ms);
+        world.start_sync(editor);
+        world.finish_sync(AUTHOR, request).unwrap();
+        assert!(world.list_host_runs() == messages, "delay_ms is {delay_ms}");
+    }
+}
+
+#[test]
+fn holder_of_a_part_of_an_entry_fills_that_part() {
+    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
+    let messages = [(); 3].map(|()| writer.write_random_message(40_000));
+    let add_holder = |world: &mut World, token, count| {
+        let mut store = MemoryStore::default();
+        store.save_chunk(Chunk::encode(&messages[..count])).unwrap();
+        let holder = world.add_replica_with(THREAD, token, store);
+        world.sync_replica(holder).unwrap();
+    };
+    add_holder(&mut world, WRITER_TOKEN, 3);
+    let editor = add_ready_replica(&mut world);
+    world.restore_backup(&Default::default());
+    world.sync_replica(editor).unwrap();
+    // The digest cannot verify a part, so the first one must come from the uploader.
+    for (token, count, filled_count) in [
+        ("other:write", 2, 0),
+        (WRITER_TOKEN, 1, 1),
+        ("other:write", 2, 2),
+    ] {
+        add_holder(&mut world, token, count);
+        assert!(world.list_host_runs() == messages[..filled_count]);
+        world.elect_leader(count);
+    }
+    world.assert_convergence();
+    assert!(world.list_host_runs() == messages);
 }
 
 #[test]

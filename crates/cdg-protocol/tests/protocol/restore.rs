@@ -125,8 +125,14 @@ fn restored_delta_keeps_its_uploader_and_names_who_restored_it() {
         .map(|token| world.add_replica_with(THREAD, token, MemoryStore::default()));
     world.save_run(alice, message.clone());
     world.assert_convergence();
-    for (restorer, restored_by) in [(alice, None), (bob, Some("bob".into()))] {
+    let store = world.replicas[alice].store.clone();
+    for (user, restored_by) in [
+        ("alice", None),
+        ("bob", Some("bob".into())),
+        ("alice", None),
+    ] {
         world.restore_backup(&Default::default());
+        let restorer = world.add_replica_with(THREAD, &format!("{user}:write"), store.clone());
         world.sync_replica(restorer).unwrap();
         let reader = world.add_replica();
         assert!(!world.sync_replica(reader).unwrap().is_new_timeline);
@@ -134,10 +140,14 @@ fn restored_delta_keeps_its_uploader_and_names_who_restored_it() {
             user: "alice".into(),
             restored_by,
         };
-        assert_eq!(
-            world.replicas[reader].store.get_uploader(message.header.id),
-            Some(&expected)
-        );
+        // The cursors of the first two match the log again.
+        for replica in [alice, bob, restorer, reader] {
+            world.sync_replica(replica).unwrap();
+            let record = world.replicas[replica]
+                .store
+                .get_uploader(message.header.id);
+            assert_eq!(record, Some(&expected), "replica {replica}");
+        }
     }
 }
 

@@ -39,6 +39,7 @@ const POSITION: DownloadPosition = DownloadPosition {
     entry_offset: 300,
     transcript_offset: 200,
     redaction_offset: 400,
+    restoration_hash: 0,
     partial_items: [PARTIAL_ITEM; 4],
 };
 const BLOB: BlobId = BlobId([1; 32]);

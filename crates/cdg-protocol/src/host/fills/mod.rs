@@ -4,30 +4,33 @@
 //! transcript. It uploads what it has, so that its own edits can follow. Every sync lists such
 //! entries, and any replica that holds their text fills them.
 
-use cdg_delta::{Chunk, Run};
+mod replacement;
+mod restorers;
 
-use super::duplicates::are_file_deltas_equal;
+use self::replacement::fill_entry;
+pub(super) use self::restorers::Restorations;
 use super::entry::Entry;
-use super::keys::ThreadKey;
-use super::log_reader::{LogReader, select_ranges};
+use super::log_reader::LogReader;
 use super::pieces::ChunkSource;
-use super::rewrite::LogWriter;
-use super::sessions::SessionContext;
+use super::sessions::{SessionContext, SessionKind};
 use super::thread_table::ThreadId;
 use super::{ConnectionId, Host};
-use crate::slicing::align_runs;
-use crate::store::WriteBatch;
-use crate::wire::{MAX_OFFER_COUNT, ServerFrame, Upload, Uploaders};
-use crate::{AccessRole, Identity, Refusal, UploaderRecord};
+use crate::wire::{MAX_OFFER_COUNT, ServerFrame, Upload};
+use crate::{DeltaRange, Refusal, Restoration};
 
 impl SessionContext<'_> {
-    /// Tells a writer which transcripts the log lacks, up to a bounded number of ranges.
-    pub fn send_missing_transcripts(&mut self) {
+    /// Tells the session what restores have changed in the log.
+    pub fn send_restore_records(&mut self) {
+        self.send_missing_transcripts(|_, _| true);
+        self.send_restorations();
+    }
+
+    /// Tells a writer which transcripts the log lacks, up to a bounded number of ranges. `filter` gets
+    /// the start offset and the deltas of each entry.
+    pub fn send_missing_transcripts(&mut self, filter: impl Fn(u64, &[DeltaRange]) -> bool) {
         let mut range_count = 0;
-        let entries = self
-            .thread
-            .missing_transcripts
-            .iter()
+        let entries = (self.thread.missing_transcripts.iter())
+            .filter(|&(&offset, ranges)| filter(offset, ranges))
             .take_while(|(_, ranges)| {
                 range_count += ranges.len();
                 self.session.has_write_role && range_count - ranges.len() < MAX_OFFER_COUNT
@@ -41,9 +44,17 @@ impl SessionContext<'_> {
 }
 
 impl Host {
-    /// Records that the committed `entry` lacks its transcript, and tells the subscribers.
-    pub(super) fn record_missing_transcript(&mut self, id: ThreadId, entry: &Entry) {
+    /// Records the restorers of the committed `entry`. If it lacks its transcript, records that too, and
+    /// tells the subscribers.
+    pub(super) fn record_restored_entry(&mut self, id: ThreadId, entry: &Entry) {
         let thread = &mut self.threads[id];
+        let record = Restoration::new(&entry.ranges, &entry.uploaders);
+        thread
+            .restorations
+            .replace_record(entry.start.offset, record);
+        if entry.chunk.has_transcript {
+            return;
+        }
         thread
             .missing_transcripts
             .insert(entry.start.offset, entry.ranges.clone());
@@ -89,86 +100,60 @@ impl Host {
         let (id, identity) = (context.session.thread, context.identity.clone());
         let is_listed = context.thread.missing_transcripts.contains_key(&offset);
         let (class, item) = (source.get_job_class(), source.get_item());
-        let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
-            Ok(is_listed && fill_entry(log, writer, offset, source, &identity)?)
+        // Returns the offered deltas and the entries that they result in.
+        let run = move |log: &mut LogReader<'_>, writer: &mut _| {
+            let Some(chunk) = source.read_chunk(log)? else {
+                return Ok(None);
+            };
+            let runs = chunk.decode_runs()?;
+            let ranges = Vec::from_iter(runs.iter().map(|run| DeltaRange::from(&run.header)));
+            let entry = is_listed.then(|| log.read_entry(offset)).transpose()?;
+            let parts = entry.map(|entry| fill_entry(log, writer, entry, runs, &identity));
+            Ok(Some((ranges, parts.transpose()?.unwrap_or_default())))
         };
-        self.start_rewrite(id, class, run, move |host, is_filled| {
-            if is_filled == Ok(true) {
-                host.threads[id].missing_transcripts.remove(&offset);
-                host.invalidate_cache(id);
+        self.start_rewrite(id, class, run, move |host, result| {
+            if let Ok(Some((_, parts))) = &result {
+                host.record_fill(id, connection, parts);
             }
             host.resume_step(connection, |host| {
                 host.discard_item(connection, item)?;
-                is_filled.and_then(|_| host.acknowledge_step(connection))
+                let Some((ranges, _)) = result? else {
+                    // A redaction has erased the pieces of the fill.
+                    return host.restart_negotiation(connection);
+                };
+                // Another fill may have divided the entry since the client heard of it.
+                let mut context = host.get_session(connection, SessionKind::Host)?;
+                let offered = context.thread.index.create_locator(ranges);
+                context.send_missing_transcripts(|start, ranges| {
+                    start > offset && offered.overlaps(ranges)
+                });
+                host.acknowledge_step(connection)
             });
         });
     }
-}
 
-/// Returns whether the entry at `offset` has its transcript afterwards.
-fn fill_entry(
-    log: &mut LogReader<'_>,
-    writer: &mut LogWriter,
-    offset: u64,
-    source: ChunkSource,
-    identity: &Identity,
-) -> Result<bool, Refusal> {
-    let mut entry = log.read_entry(offset)?;
-    let (files, Some(chunk)) = (log.read_chunk(&entry)?, source.read_chunk(log)?) else {
-        return Ok(false);
-    };
-    let Some(mut runs) = align_runs(&files, chunk.decode_runs()?)
-        .ok()
-        .filter(|_| !files.has_transcript())
-    else {
-        return Ok(files.has_transcript());
-    };
-    // The digest covers the text with the redactions that its first receiver had seen.
-    let mut has_digest = files.fill_transcript(&runs).is_ok();
-    log.redact_runs(&mut runs)?;
-    let filled = Chunk::encode(&runs);
-    has_digest |= filled.get_transcript_digest() == files.get_transcript_digest();
-    if filled.decode_structure()? != files.decode_structure()?
-        || !are_file_deltas_equal(&runs, &files.decode_file_runs()?)?
-        || !(has_digest || may_fill_without_digest(log, &files, &runs, identity)?)
-    {
-        return Ok(false);
-    }
-    if !has_digest {
-        let mut records = entry.uploaders.list_records(&entry.ranges);
-        for (_, record) in &mut records {
-            record.restored_by = Some(identity.user.clone());
+    /// Records the committed `parts` with which a fill by `connection` has replaced an entry.
+    fn record_fill(&mut self, id: ThreadId, connection: ConnectionId, parts: &[Entry]) {
+        let Some(last) = parts.last() else {
+            return;
+        };
+        self.invalidate_cache(id);
+        for part in parts {
+            self.threads[id]
+                .missing_transcripts
+                .remove(&part.start.offset);
+            self.record_restored_entry(id, part);
         }
-        entry.uploaders = Uploaders::from_records(
-            &entry.ranges,
-            records,
-            &UploaderRecord::new(identity.user.clone()),
-        );
+        let records = parts
+            .iter()
+            .map(|part| Restoration::new(&part.ranges, &part.uploaders));
+        let records = Vec::from_iter(records.flatten());
+        let mut connections = self.threads[id].subscribers.clone();
+        connections.insert(connection);
+        for connection in connections.into_iter().filter(|_| !records.is_empty()) {
+            if let Some(mut context) = self.find_session(connection) {
+                context.send_changed_restorations(last.end.offset, records.clone());
+            }
+        }
     }
-    let mut batch = WriteBatch::default();
-    batch.delete(ThreadKey::MissingTranscript.build(&log.name, offset));
-    writer.replace_chunk(log, entry, &filled, batch)?;
-    Ok(true)
-}
-
-/// A redaction outdates a digest, and then only the author or an administrator may fill. A chunk that
-/// the host had to slice has no digest, and is restored like any lost delta: by any writer, by name.
-fn may_fill_without_digest(
-    log: &mut LogReader<'_>,
-    files: &Chunk,
-    runs: &[Run],
-    identity: &Identity,
-) -> Result<bool, Refusal> {
-    let ranges = log.read_all_redacted_ranges()?;
-    let messages = || {
-        runs.iter()
-            .filter(|run| run.header.operation.has_message_text())
-    };
-    let is_redacted = messages().any(|run| !select_ranges(&ranges, run).is_empty());
-    let is_trusted = identity.has_role(log.name.get_project(), AccessRole::Admin)
-        || messages().all(|run| run.header.author == identity.user);
-    Ok(
-        files.get_transcript_digest() == Some(Chunk::UNKNOWN_TRANSCRIPT_DIGEST)
-            || (is_redacted && is_trusted),
-    )
 }
