@@ -50,7 +50,7 @@ pub struct OneShotSyncs<'a> {
 }
 
 impl<'a> OneShotSyncs<'a> {
-    /// Creates a cold thread for each of `returning_replicas`, which must not be empty.
+    /// Syncs each of `returning_replicas`, which must not be empty, and creates as many cold threads.
     pub fn prepare(
         generator: &'a Generator,
         repository: &'a Repository<'a>,
@@ -62,13 +62,16 @@ impl<'a> OneShotSyncs<'a> {
             generator,
             repository,
             name_prefix: format!("{}-cold", returning_replicas[0].thread),
-            returning_replicas,
+            returning_replicas: VecDeque::new(),
             cold_threads: VecDeque::new(),
             created_count: 0,
             started_count: 0,
             due_times: VecDeque::new(),
             running: FxHashMap::default(),
         };
+        event_loop.sync_once(returning_replicas.into_iter().map(Ok), |replica| {
+            syncs.returning_replicas.push_back(replica)
+        })?;
         let mut cold_threads = VecDeque::new();
         event_loop.sync_once(
             (0..thread_count).map(|_| syncs.create_thread()),
