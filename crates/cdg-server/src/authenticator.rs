@@ -209,7 +209,7 @@ impl Authenticator {
         });
         refresh
             .await
-            .map_err(|error| SyncError::Unavailable(error.to_string()))?
+            .map_err(|error| SyncError::Unavailable(error.to_string().into()))?
     }
 
     fn read_token_shard(&self, client: &mut AdminClient) -> Result<(), SyncError> {

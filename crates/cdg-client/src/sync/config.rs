@@ -3,7 +3,7 @@
 use std::env;
 use std::path::PathBuf;
 
-use super::SyncError;
+use super::{Cause, SyncError};
 use crate::Login;
 
 #[derive(Clone, Default)]
@@ -37,11 +37,7 @@ impl ServerConfig {
     /// Reads `CDG_SERVER` (unless `servers` is given) and `CDG_TOKEN`, with the saved [`Login`] as
     /// their default, and then calls [`Self::apply_environment`].
     pub fn from_environment(servers: Option<&str>) -> Result<Self, SyncError> {
-        Self::find(servers)?.ok_or_else(|| {
-            SyncError::Unavailable(
-                "no server is configured: run `cdg login`, set CDG_SERVER or pass --server".into(),
-            )
-        })
+        Self::find(servers)?.ok_or(SyncError::Unavailable(Cause::NoServer))
     }
 
     /// As [`Self::from_environment`], but returns `None` if no server is configured.
@@ -55,7 +51,7 @@ impl ServerConfig {
         );
         if servers.is_none() || config.token.is_empty() {
             let login = Login::load().map_err(|error| {
-                SyncError::Invalid(format!("cannot read the saved login: {error}"))
+                SyncError::Invalid(Cause::from_setup_error("read the saved login", error))
             })?;
             login
                 .into_iter()
@@ -65,9 +61,7 @@ impl ServerConfig {
             return Ok(None);
         }
         if config.token.is_empty() {
-            return Err(SyncError::Unauthorized(
-                "no token is configured: set CDG_TOKEN or run `cdg login`".into(),
-            ));
+            return Err(SyncError::Unauthorized(Cause::NoToken));
         }
         config.apply_environment().map(Some)
     }
@@ -108,9 +102,7 @@ impl ServerConfig {
         config.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
         for pair in split_list(&read_variable("CDG_ADDRESS_MAP")) {
             let (advertised, reachable) = pair.split_once('=').ok_or_else(|| {
-                SyncError::Invalid(format!(
-                    "invalid CDG_ADDRESS_MAP entry {pair:?}: expected ADVERTISED=REACHABLE"
-                ))
+                SyncError::Invalid(Cause::InvalidAddressMapping { entry: pair.into() })
             })?;
             config
                 .address_map

@@ -11,11 +11,11 @@ use cdg_protocol::client::LinkStatus;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use super::SyncError;
 use super::endpoint::{Endpoint, Route};
 use super::layers::{LayerStack, create_closed_error};
 use super::network::SocketEvent;
 use super::resolver::{CONNECTION_ATTEMPT_DELAY, Resolution, prefer_address};
+use super::{Cause, SyncError};
 
 /// The kernel takes no more data while it holds this much that it has not sent, so a live edit does
 /// not wait behind a whole socket buffer.
@@ -161,19 +161,17 @@ impl Connection {
     }
 
     fn create_error(&self) -> SyncError {
-        let address = &self.endpoint.address;
+        let address = self.endpoint.address.clone();
         let mut causes = self.errors.iter().filter_map(io::Error::get_ref);
         if let Some(rustls::Error::InvalidCertificate(cause)) =
             causes.find_map(|cause| cause.downcast_ref())
         {
-            return SyncError::Unauthorized(format!(
-                "the certificate of {address} is not trusted ({cause}): check CDG_TOKEN and CDG_CA_FILE"
-            ));
+            let reason = cause.to_string();
+            return SyncError::Unauthorized(Cause::UntrustedCertificate { address, reason });
         }
-        let mut messages = Vec::from_iter(self.errors.iter().map(io::Error::to_string));
-        messages.dedup();
-        let messages = messages.join("; ");
-        SyncError::Unavailable(format!("connection to {address} failed: {messages}"))
+        let mut reasons = Vec::from_iter(self.errors.iter().map(io::Error::to_string));
+        reasons.dedup();
+        SyncError::Unavailable(Cause::Connection { address, reasons })
     }
 }
 

@@ -13,7 +13,9 @@ use mio::Waker;
 use parking_lot::Mutex;
 
 use super::network::{Network, SocketEvent};
-use super::{ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
+use super::{
+    Cause, ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
+};
 
 /// How often live sync looks for deltas that other processes have saved in the store.
 const STORE_POLL_INTERVAL_MS: u64 = 100;
@@ -80,7 +82,7 @@ impl SyncDriver {
             .name("cdg-sync".into())
             .spawn(move || worker.run_loop(&receiver))
             .map_err(|error| {
-                SyncError::Unavailable(format!("cannot start the sync thread: {error}"))
+                SyncError::Unavailable(Cause::from_setup_error("start the sync thread", error))
             })?;
         Ok(Self {
             commands,

@@ -12,7 +12,7 @@ use tungstenite::http::Uri;
 
 use super::layers::{Layer, LayerStack, Preamble, TlsLayer, WebSocketLayer};
 use super::tls::{TlsConfigs, Verification};
-use super::{ServerConfig, SyncError};
+use super::{Cause, ServerConfig, SyncError};
 
 const UNPROXIED_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
@@ -159,9 +159,8 @@ fn parse_host(name: &str) -> Result<ServerName<'static>, SyncError> {
 }
 
 fn create_address_error(address: &str) -> SyncError {
-    SyncError::Invalid(format!(
-        "invalid server address {address:?}: expected HOST:PORT or https://HOST[:PORT][/PATH]"
-    ))
+    let address = address.to_owned();
+    SyncError::Invalid(Cause::InvalidAddress { address })
 }
 
 fn is_loopback(host: &ServerName<'_>) -> bool {

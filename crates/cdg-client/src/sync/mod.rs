@@ -11,7 +11,7 @@ mod requests;
 pub mod resolver;
 mod tls;
 
-pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
+pub use cdg_protocol::client::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
 pub use cdg_protocol::wire::StateHashReport;
 pub use config::ServerConfig;
 pub use driver::SyncDriver;

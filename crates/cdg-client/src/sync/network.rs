@@ -14,7 +14,7 @@ use super::connection::Connection;
 use super::endpoint::{Endpoint, Route};
 use super::resolver::{Resolution, resolve_name};
 use super::tls::TlsConfigs;
-use super::{ServerConfig, SyncError};
+use super::{Cause, ServerConfig, SyncError};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -44,8 +44,9 @@ pub struct Network {
 
 impl Network {
     pub fn new(config: ServerConfig) -> Result<Self, SyncError> {
-        let convert_error =
-            |error| SyncError::Unavailable(format!("cannot create the network poller: {error}"));
+        let convert_error = |error| {
+            SyncError::Unavailable(Cause::from_setup_error("create the network poller", error))
+        };
         let poll = Poll::new().map_err(convert_error)?;
         Ok(Self {
             config,

@@ -16,7 +16,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
 
-use super::{ServerConfig, SyncError};
+use super::{Cause, ServerConfig, SyncError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Verification {
@@ -53,7 +53,7 @@ impl TlsConfigs {
 }
 
 fn convert_setup_error(error: rustls::Error) -> SyncError {
-    SyncError::Invalid(format!("cannot configure TLS: {error}"))
+    SyncError::Invalid(Cause::from_setup_error("configure TLS", error))
 }
 
 fn build_tls_config(
@@ -97,10 +97,10 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SyncEr
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .map_err(|error| {
-            SyncError::Invalid(format!(
-                "cannot read certificates from {}: {error}",
-                path.display()
-            ))
+            SyncError::Invalid(Cause::UnreadableCertificates {
+                path: path.to_owned(),
+                reason: error.to_string(),
+            })
         })
 }
 

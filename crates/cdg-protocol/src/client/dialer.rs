@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use super::SyncError;
 use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
+use super::{Cause, SyncError};
 use crate::Refusal;
 use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
 
@@ -137,9 +137,7 @@ impl Dialer {
                 self.probe_ms = probe.is_suspected().then_some(transport.now_ms);
                 Ok(probe)
             }
-            None if self.servers.is_empty() => {
-                Err(SyncError::Invalid("no server address is configured".into()))
-            }
+            None if self.servers.is_empty() => Err(SyncError::Invalid(Cause::NoServer)),
             None => Ok(Socket::connect(transport, self.take_address(None))),
         }
     }
@@ -509,10 +507,10 @@ impl Dialer {
                 self.servers.push(socket.address.clone());
             }
             match (&socket.error, &failure) {
-                (Some(SyncError::Unauthorized(message)), Failure::Error(_))
+                (Some(SyncError::Unauthorized(cause)), Failure::Error(_))
                     if self.mark_untrusted(&socket.address) =>
                 {
-                    failure = SyncError::Unavailable(message.clone()).into();
+                    failure = SyncError::Unavailable(cause.clone()).into();
                 }
                 // The relaying node has failed, and not the host.
                 (Some(_), Failure::Error(_)) => socket
@@ -638,7 +636,7 @@ mod tests {
             dialer.handle_failure(
                 &mut transport,
                 None,
-                SyncError::Unavailable(String::new()).into(),
+                SyncError::Unavailable("reset".into()).into(),
             );
             dialer.retry_ms - transport.now_ms
         }));

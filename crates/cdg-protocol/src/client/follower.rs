@@ -1,8 +1,8 @@
 //! A download that the host has delegated to a follower. Any failure returns it to the host.
 
-use super::SyncError;
 use super::inbox::Inbox;
 use super::socket::{Socket, Transport};
+use super::{Cause, SyncError};
 use crate::wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Stream};
 
 /// A follower that answers pings but sends no entries for this many response timeouts is not
@@ -72,10 +72,8 @@ impl FollowerConnection {
                 .deadline_ms
                 .get_or_insert(now_ms + STALL_TIMEOUT_FACTOR * self.socket.get_timeout_ms())
         {
-            return Err(SyncError::Unavailable(format!(
-                "follower {} is behind",
-                self.socket.address
-            )));
+            let address = self.socket.address.clone();
+            return Err(SyncError::Unavailable(Cause::LaggingFollower { address }));
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ use cdg_graph::DeltaId;
 
 use self::blobs::BlobDownload;
 use self::dialer::{Dialer, Failure, Relocation};
-pub use self::error::SyncError;
+pub use self::error::{Cause, SyncError};
 use self::inbox::Inbox;
 pub use self::memory_store::MemoryStore;
 use self::reassembly::Reassembly;

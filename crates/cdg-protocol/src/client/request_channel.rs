@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::dialer::{Dialer, Failure, Relocation};
 use super::socket::{Socket, Transport};
-use super::{ClientOutput, SocketId, SyncError};
+use super::{Cause, ClientOutput, SocketId, SyncError};
 use crate::wire::{ClientFrame, Request, Response, ServerFrame};
 use crate::{Refusal, split_token};
 
@@ -102,8 +102,8 @@ impl RequestChannel {
                 .last_error
                 .take()
                 .or_else(|| self.socket.as_ref()?.get_silence_error());
-            let message = format!("no server responded within {} ms", self.timeout_ms);
-            Err(error.unwrap_or(SyncError::Unavailable(message)))
+            let timeout_ms = self.timeout_ms;
+            Err(error.unwrap_or(SyncError::Unavailable(Cause::RequestTimeout { timeout_ms })))
         })
     }
 

@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 use super::session::Session;
 use super::socket::{Socket, Transport};
 use super::{
-    ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
+    Cause, ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout,
+    Until,
 };
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
@@ -265,22 +266,20 @@ impl SyncRequests {
             request.get_deadline_ms(transport) <= transport.now_ms
         });
         for request in Vec::from_iter(expired) {
-            let cause = last_error
-                .map(|error| format!(": {error}"))
-                .unwrap_or_default();
-            let message = match request.timeout {
-                SyncTimeout::Deadline(duration) => format!(
-                    "sync did not finish within {} ms{cause}",
-                    duration.as_millis()
-                ),
-                SyncTimeout::Silence(duration) => format!(
-                    "sync made no progress for {} ms{cause}",
-                    duration.as_millis()
-                ),
+            let last_error = last_error.cloned().map(Box::new);
+            let cause = match request.timeout {
+                SyncTimeout::Deadline(timeout) => Cause::Deadline {
+                    timeout,
+                    last_error,
+                },
+                SyncTimeout::Silence(timeout) => Cause::NoProgress {
+                    timeout,
+                    last_error,
+                },
             };
             transport.outputs.push_back(ClientOutput::SyncFinished {
                 request: request.id,
-                result: Err(SyncError::Unavailable(message)),
+                result: Err(SyncError::Unavailable(cause)),
             });
         }
     }

@@ -10,7 +10,7 @@ use super::requests::SyncRequests;
 use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
-use super::{ReplicaStore, SyncError, SyncStatus};
+use super::{Cause, ReplicaStore, SyncError, SyncStatus};
 use crate::wire::{
     ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest, ServerFrame,
     SessionInfo,
@@ -249,10 +249,9 @@ impl Session {
                         u64::from(delay_ms) + transport.draw_number(2 * u64::from(delay_ms));
                     self.uploader
                         .handle_refusal(accepted_count, transport.now_ms + delay_ms);
-                    status.last_error = Some(SyncError::Unavailable(format!(
-                        "{} refuses uploads: it is overloaded or its disk is full",
-                        self.socket.address
-                    )));
+                    let address = self.socket.address.clone();
+                    status.last_error =
+                        Some(SyncError::Unavailable(Cause::RefusedUploads { address }));
                 }
                 ServerFrame::DigestMismatch { accepted_count } => {
                     self.uploader.handle_digest_mismatch(accepted_count)
@@ -275,9 +274,7 @@ impl Session {
                 }
                 ServerFrame::StateHashMismatch => {
                     status.hash_mismatch_count += 1;
-                    let message = "this replica's state hash differs from another replica's at \
-                        the same version: run `cdg verify` on both";
-                    return Err(SyncError::Corrupt(message.into()).into());
+                    return Err(SyncError::Corrupt(Cause::StateHashMismatch).into());
                 }
                 frame => self.inbox.add_frame(frame)?,
             }
@@ -323,12 +320,8 @@ impl Session {
         status: &mut SyncStatus,
     ) -> Result<(), Failure> {
         if !is_expected_cluster && !self.may_adopt_cluster {
-            return Err(SyncError::Invalid(format!(
-                "{} is not the cluster that this store of thread {} has synced with, so nothing was \
-                 sent or received: check CDG_SERVER, or run `cdg sync --adopt-cluster` to move the \
-                 store and its whole history there",
-                self.socket.address, self.thread
-            )).into());
+            let (address, thread) = (self.socket.address.clone(), self.thread.clone());
+            return Err(SyncError::Invalid(Cause::OtherCluster { address, thread }).into());
         }
         status.new_timeline_count += u64::from(!is_expected_cluster);
         store.reset_progress(cluster.id)?;

@@ -5,7 +5,7 @@ use std::mem;
 
 use bytes::{Buf, BytesMut};
 
-use super::{ClientOutput, SocketId, SyncError};
+use super::{Cause, ClientOutput, SocketId, SyncError};
 use crate::cursor::mix_bits;
 use crate::wire::negotiation::RESTART_MARKER;
 use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame};
@@ -320,11 +320,10 @@ impl Socket {
 
     pub fn get_silence_error(&self) -> Option<SyncError> {
         let create_error = || {
-            SyncError::Unavailable(format!(
-                "{} did not respond within {} ms",
-                self.address,
-                self.get_timeout_ms()
-            ))
+            SyncError::Unavailable(Cause::SilentServer {
+                address: self.address.clone(),
+                timeout_ms: self.get_timeout_ms(),
+            })
         };
         self.is_suspected().then(create_error)
     }

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inbox::Commit;
 use super::socket::Socket;
-use super::{PendingTranscript, ReplicaStore, SyncError};
+use super::{Cause, PendingTranscript, ReplicaStore, SyncError};
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
 
@@ -69,11 +69,9 @@ impl TranscriptFetcher {
         {
             None => Some(Ok(())),
             Some(chunk) => self.is_answered(chunk).then(|| {
-                Err(SyncError::Unavailable(format!(
-                    "the cluster lost the transcript from delta {} on in a restore, and no replica \
-                     that holds it has synced since",
-                    chunk.ranges[0].get_first_id()
-                )))
+                Err(SyncError::Unavailable(Cause::LostTranscript {
+                    first_delta: chunk.ranges[0].get_first_id(),
+                }))
             }),
         }
     }

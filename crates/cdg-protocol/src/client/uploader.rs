@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::blobs::BlobUpload;
 use super::socket::Socket;
 use super::upload_queue::{QueuedUpload, SentDeltas, UploadQueue};
-use super::{ReplicaStore, SyncError};
+use super::{Cause, ReplicaStore, SyncError};
 use crate::wire::{ClientFrame, ContentHash, MAX_OFFER_COUNT, Upload, compute_content_hash};
 use crate::{DeltaRange, DeltaRanges};
 
@@ -84,10 +84,10 @@ impl Uploader {
 
     pub fn handle_opened(&mut self, user: Arc<str>, has_write_role: bool, project: &str) {
         self.role_error = (!has_write_role).then(|| {
-            SyncError::Unauthorized(format!(
-                "user {user:?} lacks the write role in project {project:?}: the store keeps its \
-                 unacknowledged saves, and downloads continue"
-            ))
+            SyncError::Unauthorized(Cause::MissingWriteRole {
+                user: user.to_string(),
+                project: project.to_owned(),
+            })
         });
         (self.is_open, self.queue.user, self.queue.is_read_only) = (true, user, !has_write_role);
     }

@@ -1,7 +1,7 @@
 //! Files arrive before transcripts, and text that a restore has lost is filled by any holder.
 
 use cdg_delta::{Chunk, Run, RunBody};
-use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError, Until};
+use cdg_protocol::client::{Cause, MemoryStore, ReplicaStore, SyncError, Until};
 use cdg_protocol::host::HostConfig;
 use cdg_protocol::wire::{ClientFrame, Upload};
 
@@ -140,7 +140,10 @@ fn holder_fills_the_transcript_that_a_restore_has_lost() {
     let (editor, message) = lose_transcript(&mut world);
     let result = fetch_transcript(&mut world, editor, &message);
     assert!(
-        matches!(&result, Err(SyncError::Unavailable(text)) if text.contains("lost")),
+        matches!(
+            &result,
+            Err(SyncError::Unavailable(Cause::LostTranscript { .. }))
+        ),
         "{result:?}"
     );
 

@@ -71,7 +71,7 @@ fn full_disk_refuses_uploads_and_serves_downloads() {
     world.nodes[0].host.set_overload(Some("the disk is full"));
     world.save_run(second, Writer::new(2).write_message("two"));
     assert!(
-        matches!(world.sync_replica(second), Err(SyncError::Unavailable(message)) if message.contains("disk is full"))
+        matches!(world.sync_replica(second), Err(SyncError::Unavailable(cause)) if cause.to_string().contains("disk is full"))
     );
     assert_eq!(world.replicas[second].store.get_delta_count(), 2);
     world.nodes[0].host.set_overload(None);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cdg_delta::{Chunk, FileMode, Operation, RunBody};
 use cdg_graph::ActorId;
-use cdg_protocol::client::{MemoryStore, Progress, ReplicaStore, SyncError, SyncState};
+use cdg_protocol::client::{Cause, MemoryStore, Progress, ReplicaStore, SyncError, SyncState};
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::{Request, Response};
 use cdg_protocol::{Refusal, UploaderRecord};
@@ -32,7 +32,7 @@ fn another_cluster_is_refused_until_it_is_adopted() {
     staging.save_run(laptop, Writer::new(1).write_message("production"));
     let result = staging.sync_replica(laptop);
     assert!(
-        matches!(&result, Err(SyncError::Invalid(text)) if text.contains("--adopt-cluster")),
+        matches!(&result, Err(SyncError::Invalid(Cause::OtherCluster { .. }))),
         "{result:?}"
     );
     assert_eq!(

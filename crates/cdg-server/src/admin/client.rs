@@ -174,5 +174,5 @@ impl AdminClient {
 }
 
 pub(crate) fn create_decode_error(error: impl Display) -> SyncError {
-    SyncError::Corrupt(format!("invalid admin response: {error}"))
+    SyncError::Corrupt(format!("invalid admin response: {error}").into())
 }

@@ -88,7 +88,7 @@ pub fn create_backup(
     if identify_source(client)?.0 != source {
         let reason =
             "the cluster was replaced, restored or forced to recover during the backup; repeat it";
-        return Err(SyncError::Unavailable(reason.to_owned()).into());
+        return Err(SyncError::Unavailable(reason.into()).into());
     }
     repository.write_manifest(report.generation, source, shards)?;
     repository.prune_generations(keep_count.get())?;
@@ -100,7 +100,7 @@ fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, usize), Sy
     let status = client.read_membership()?;
     let timeline = status
         .timeline
-        .ok_or_else(|| SyncError::Unavailable("some shards have no host".to_owned()))?;
+        .ok_or_else(|| SyncError::Unavailable("some shards have no host".into()))?;
     Ok((
         BackupSource {
             cluster_id: ClusterId(status.cluster_id),
@@ -201,8 +201,7 @@ impl BackupWriter<'_> {
             self.report.unchanged_page_count = unchanged_page_count;
         }
         Err(SyncError::Unavailable(format!(
-            "erasures interrupted {MAX_SECTION_ATTEMPT_COUNT} copies of shard {shard}; repeat the backup when they have ended"
-        ))
+            "erasures interrupted {MAX_SECTION_ATTEMPT_COUNT} copies of shard {shard}; repeat the backup when they have ended").into())
         .into())
     }
 

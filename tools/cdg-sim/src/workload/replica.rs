@@ -123,10 +123,8 @@ impl Replica {
             SocketEvent::Data(bytes) => self.client.handle_bytes(socket, &bytes),
             SocketEvent::Closed => {
                 self.connections.remove(&socket);
-                self.client.handle_closed(
-                    socket,
-                    SyncError::Unavailable("connection closed".to_owned()),
-                );
+                self.client
+                    .handle_closed(socket, SyncError::Unavailable("connection closed".into()));
             }
         }
     }

@@ -90,7 +90,7 @@ impl BlobPipeline {
 
     pub fn get_error(&self) -> Option<SyncError> {
         let (_, reason) = self.failure.as_ref()?;
-        Some(SyncError::Unavailable(reason.to_string()))
+        Some(SyncError::Unavailable(reason.to_string().into()))
     }
 
     pub fn get_deadline_ms(&self, now_ms: u64) -> Option<u64> {
@@ -110,8 +110,8 @@ impl BlobPipeline {
             let results = match response.map_err(SyncError::from) {
                 Ok(Response::Blobs(results)) if results.len() == operations.len() => results,
                 Ok(_) => return Err(create_result_error()),
-                Err(SyncError::Unavailable(reason)) => {
-                    vec![BlobResult::Unavailable(reason.into()); operations.len()]
+                Err(SyncError::Unavailable(cause)) => {
+                    vec![BlobResult::Unavailable(cause.to_string().into()); operations.len()]
                 }
                 Err(error) => return Err(error),
             };

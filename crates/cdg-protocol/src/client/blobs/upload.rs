@@ -12,7 +12,7 @@ use cdg_delta::{BlobId, Operation, RunHeader};
 use rustc_hash::FxHashMap;
 
 use super::{create_result_error, read_manifest_part};
-use crate::client::{ReplicaStore, SyncError};
+use crate::client::{Cause, ReplicaStore, SyncError};
 use crate::wire::blobs::count_pieces;
 use crate::wire::{BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult};
 
@@ -194,9 +194,7 @@ impl BlobUpload {
             }
             (None, _) if self.is_restoring => return Ok(None),
             (None, _) => {
-                return Err(SyncError::Corrupt(format!(
-                    "a saved delta names blob {id}, which neither the store nor the cluster has"
-                )));
+                return Err(SyncError::Corrupt(Cause::LostBlob { blob: id }));
             }
         };
         // The cluster can accept or compare redacted content only when it has all of its ranges.
@@ -247,9 +245,10 @@ impl BlobUpload {
                 }
             }
             BlobResult::Missing { .. } if state.attempt_count == MAX_ATTEMPT_COUNT => {
-                return Err(SyncError::Unavailable(format!(
-                    "the cluster has rejected {MAX_ATTEMPT_COUNT} uploads of blob {id}"
-                )));
+                return Err(SyncError::Unavailable(Cause::RejectedBlob {
+                    blob: id,
+                    attempt_count: MAX_ATTEMPT_COUNT,
+                }));
             }
             BlobResult::Missing { stored_piece_count } => {
                 state.attempt_count += 1;
