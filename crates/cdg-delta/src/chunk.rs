@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! chunk      = files [transcript]
-//! files      = version varint(run count) structure compressed(code) descriptor crc32
+//! files      = version varint(run count) structure compressed(code) [keystrokes] descriptor crc32
 //! structure  = compressed(header*) [groups] compressed(sizes) compressed(tags) compressed(operands)
 //! groups     = compressed(codes) compressed(counts), if there are several runs
 //! sizes      = (tag bytes, operand bytes, code bytes)*, for each header
+//! keystrokes = compressed(keystroke times), in version 3
 //! descriptor = varint(decompressed transcript bytes) [digest]
 //! transcript = transcript block, then the CRC-32 of the files part's checksum and that block
 //! ```
@@ -14,6 +15,9 @@
 //! part* has the text of messages, their external IDs, and all times. A replica that has only files
 //! parts is ready to work, so the two parts can travel and be stored apart. A transcript under
 //! [`MIN_SEPARATE_TRANSCRIPT_BYTES`] has no digest, and always stays with its files part.
+//!
+//! Conflicts depend on the times of keystrokes, so only a chunk of version 3, whose files part has a
+//! copy of them, is split. A files part of version 2 that is stored alone remains valid.
 
 use std::sync::Arc;
 
@@ -22,6 +26,7 @@ use bytes::Bytes;
 use crate::binary::{Reader, append_checksum, verify_checksum, write_compressed, write_varint};
 use crate::body::Columns;
 use crate::header_codec::HeaderEncoder;
+use crate::keystroke_times::{KeystrokeTimes, encode_keystroke_times};
 use crate::limits::{
     MAX_CHUNK_BYTES, MAX_CHUNK_RUN_COUNT, MAX_HEADER_SECTION_BYTES, TARGET_CHUNK_BYTES,
     TARGET_TRANSCRIPT_BYTES, check_limit,
@@ -30,9 +35,14 @@ use crate::message_group::{GroupDecoder, GroupEncoder};
 use crate::transcript::{TranscriptColumns, TranscriptDigest};
 use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange};
 
-const FORMAT_VERSION: u8 = 2;
+const UNSPLIT_VERSION: u8 = 2;
+const SPLITTABLE_VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 4;
 const MIN_SEPARATE_TRANSCRIPT_BYTES: usize = 1024;
+/// The keystroke times are copied if they take at most this size plus this fraction of the transcript.
+/// Otherwise they are much of the transcript, which then stays with its files part.
+const KEYSTROKE_TIME_ALLOWANCE_BYTES: usize = 128;
+const KEYSTROKE_TIME_DIVISOR: usize = 64;
 const COMPRESSION_LEVEL: i32 = 3;
 /// For the text of a backlog, which every other replica downloads. It is a tenth smaller.
 const BACKLOG_COMPRESSION_LEVEL: i32 = 9;
@@ -45,6 +55,7 @@ pub struct Chunk {
     run_count: u32,
     headers_start: u32,
     sizes_start: u32,
+    keystrokes_start: u32,
     descriptor_start: u32,
     files_end: u32,
     decoded_file_bytes: u32,
@@ -68,12 +79,17 @@ impl Chunk {
     /// Encodes valid `runs` that together fit the chunk limits. [`Self::encode_all`] takes any number.
     pub fn encode(runs: &[Run]) -> Self {
         let transcript = TranscriptColumns::from_runs(runs);
-        let mut descriptor = Vec::new();
-        write_varint(&mut descriptor, transcript.get_byte_count() as u64);
-        if transcript.get_byte_count() >= MIN_SEPARATE_TRANSCRIPT_BYTES {
+        let (mut keystrokes, mut descriptor) = (Vec::new(), Vec::new());
+        let byte_count = transcript.get_byte_count();
+        write_varint(&mut descriptor, byte_count as u64);
+        if byte_count >= MIN_SEPARATE_TRANSCRIPT_BYTES {
             descriptor.extend(transcript.compute_digest());
+            let times = encode_keystroke_times(runs);
+            if times.len() <= KEYSTROKE_TIME_ALLOWANCE_BYTES + byte_count / KEYSTROKE_TIME_DIVISOR {
+                write_compressed(&mut keystrokes, &times, 1);
+            }
         }
-        let (mut output, code) = encode_files_part(runs, &descriptor);
+        let (mut output, code) = encode_files_part(runs, &keystrokes, &descriptor);
         append_transcript_part(&mut output, &transcript, &code, runs);
         Self::from_encoded(output)
     }
@@ -133,7 +149,10 @@ impl Chunk {
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
         let get_offset = |reader: &Reader<'_>| (bytes.len() - reader.get_remaining().len()) as u32;
         let mut reader = Reader::new(&bytes);
-        reader.expect_version(FORMAT_VERSION)?;
+        let version = reader.read_u8()?;
+        if ![UNSPLIT_VERSION, SPLITTABLE_VERSION].contains(&version) {
+            return Err(DecodeError::UnsupportedVersion(version));
+        }
         let run_count = reader.read_u32()?;
         let headers_start = get_offset(&reader);
         let mut file_bytes = reader.skip_compressed()?;
@@ -142,6 +161,10 @@ impl Chunk {
         }
         let sizes_start = get_offset(&reader);
         for _ in 0..4 {
+            file_bytes += reader.skip_compressed()?;
+        }
+        let keystrokes_start = get_offset(&reader);
+        if version == SPLITTABLE_VERSION {
             file_bytes += reader.skip_compressed()?;
         }
         let descriptor_start = get_offset(&reader);
@@ -154,6 +177,7 @@ impl Chunk {
             run_count,
             headers_start,
             sizes_start,
+            keystrokes_start,
             descriptor_start,
             files_end: get_offset(&reader),
             decoded_file_bytes: u32::try_from(file_bytes).unwrap_or(u32::MAX),
@@ -201,10 +225,12 @@ impl Chunk {
     }
 
     /// Returns the files part as a chunk, and the transcript part, without copying. A chunk whose
-    /// transcript is small or missing is returned as it is.
+    /// transcript is small, missing or needed for conflicts is returned as it is.
     pub fn split_transcript(&self) -> (Self, Option<Bytes>) {
         let mut files = self.clone();
-        let transcript = (self.has_transcript() && self.is_transcript_separable())
+        let is_splittable =
+            self.is_transcript_separable() && !self.get_keystroke_block().is_empty();
+        let transcript = (self.has_transcript() && is_splittable)
             .then(|| files.bytes.split_off(self.files_end as usize));
         (files, transcript)
     }
@@ -241,6 +267,31 @@ impl Chunk {
 
     fn get_files_part(&self) -> &[u8] {
         &self.bytes[..self.files_end as usize]
+    }
+
+    /// It is empty in version 2.
+    fn get_keystroke_block(&self) -> &[u8] {
+        &self.bytes[self.keystrokes_start as usize..self.descriptor_start as usize]
+    }
+
+    /// Decodes the times of single-character splices. Only version 2 needs the transcript for that.
+    pub fn decode_keystroke_times(&self) -> Result<KeystrokeTimes, DecodeError> {
+        match self.get_keystroke_block() {
+            [] => KeystrokeTimes::decode(&encode_keystroke_times(&self.decode_runs()?)),
+            block => KeystrokeTimes::decode(&Reader::new(block).read_compressed(MAX_CHUNK_BYTES)?),
+        }
+    }
+
+    fn verify_keystroke_times(&self, runs: &[Run]) -> Result<(), DecodeError> {
+        let block = self.get_keystroke_block();
+        if !block.is_empty()
+            && Reader::new(block).read_compressed(MAX_CHUNK_BYTES)? != encode_keystroke_times(runs)
+        {
+            return Err(DecodeError::Invalid(
+                "the keystroke times of the files part differ from those of the transcript",
+            ));
+        }
+        Ok(())
     }
 
     fn get_transcript_block(&self) -> Result<&[u8], DecodeError> {
@@ -383,6 +434,7 @@ impl Chunk {
         self.verify_digest(&transcript)?;
         let mut runs = self.decode_partial_runs(None, &boundaries)?;
         transcript.complete_runs(&mut runs, file_columns)?;
+        self.verify_keystroke_times(&runs)?;
         runs.iter().try_for_each(Run::validate_body).map(|()| runs)
     }
 
@@ -415,7 +467,7 @@ impl Chunk {
         write_varint(&mut descriptor, self.decoded_transcript_bytes.into());
         let digest = self.get_transcript_digest().filter(|_| has_same_deltas);
         descriptor.extend(digest.unwrap_or(Self::UNKNOWN_TRANSCRIPT_DIGEST));
-        Self::from_encoded(encode_files_part(runs, &descriptor).0)
+        Self::from_encoded(encode_files_part(runs, self.get_keystroke_block(), &descriptor).0)
     }
 }
 
@@ -432,7 +484,7 @@ fn select_compression_level(runs: &[Run]) -> i32 {
 }
 
 /// Returns the files part of `runs`, and their code.
-fn encode_files_part(runs: &[Run], descriptor: &[u8]) -> (Vec<u8>, String) {
+fn encode_files_part(runs: &[Run], keystrokes: &[u8], descriptor: &[u8]) -> (Vec<u8>, String) {
     let mut header_encoder = HeaderEncoder::default();
     let (mut headers, mut sizes) = (Vec::with_capacity(128), Vec::with_capacity(3 * runs.len()));
     let mut columns = Columns::default();
@@ -453,7 +505,11 @@ fn encode_files_part(runs: &[Run], descriptor: &[u8]) -> (Vec<u8>, String) {
     }
     let level = select_compression_level(runs);
     let mut output = Vec::with_capacity(256);
-    output.push(FORMAT_VERSION);
+    output.push(if keystrokes.is_empty() {
+        UNSPLIT_VERSION
+    } else {
+        SPLITTABLE_VERSION
+    });
     write_varint(&mut output, runs.len() as u64);
     write_compressed(&mut output, &headers, level);
     if runs.len() > 1 {
@@ -464,6 +520,7 @@ fn encode_files_part(runs: &[Run], descriptor: &[u8]) -> (Vec<u8>, String) {
         write_compressed(&mut output, column, COMPRESSION_LEVEL);
     }
     write_compressed(&mut output, columns.text.as_bytes(), level);
+    output.extend_from_slice(keystrokes);
     output.extend_from_slice(descriptor);
     append_checksum(&mut output, 0);
     (output, columns.text)

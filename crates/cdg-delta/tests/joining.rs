@@ -152,9 +152,75 @@ fn redaction_commutes_with_joining() {
     }
 }
 
+/// Returns keystrokes and chunks of a message, with `line_count` further lines in each chunk.
+fn generate_conversation(line_count: usize) -> Vec<Run> {
+    let mut saves = generate_saves(1, 3000);
+    for save in saves
+        .iter_mut()
+        .filter(|save| save.header.operation.has_message_text())
+    {
+        save.body = RunBody::from_text("a line\n".repeat(line_count) + save.body.get_text());
+    }
+    join_runs(saves)
+}
+
+#[track_caller]
+fn assert_keystroke_times(chunk: &Chunk, runs: &[Run]) {
+    let times = chunk.decode_keystroke_times().unwrap();
+    for save in split_into_deltas(runs) {
+        let mut splices = save.body.list_splices();
+        if splices.any(|splice| splice.delete_count as usize + splice.text.chars().count() == 1) {
+            assert_eq!(
+                times.find_time_ms(save.header.id),
+                Some(save.header.time_ms)
+            );
+        }
+    }
+}
+
+#[test]
+fn keystroke_times_stay_with_the_files_part() {
+    for (line_count, is_split) in [(0, false), (100, true)] {
+        let runs = generate_conversation(line_count);
+        let (files, transcript) = Chunk::encode(&runs).split_transcript();
+        assert_eq!(transcript.is_some(), is_split);
+        assert_keystroke_times(&files, &runs);
+        if is_split {
+            let sliced = files.replace_file_runs(&files.decode_file_runs().unwrap()[9..], false);
+            assert_keystroke_times(&sliced, &runs[9..]);
+        }
+    }
+}
+
+#[test]
+fn a_stored_files_part_of_version_2_still_accepts_its_transcript() {
+    let runs = generate_conversation(0);
+    let chunk = Chunk::encode(&runs);
+    let bytes = chunk.as_bytes();
+    let files = (0..bytes.len())
+        .find_map(|end| Chunk::from_bytes(bytes.slice(..end)).ok())
+        .unwrap();
+    assert_eq!((bytes[0], files.has_transcript()), (2, false));
+    assert_eq!(
+        files.decode_keystroke_times().err(),
+        Some(DecodeError::MissingTranscript)
+    );
+    assert_eq!(
+        files.replace_file_runs(&files.decode_file_runs().unwrap(), true),
+        files
+    );
+    assert_eq!(files.fill_transcript(&runs).as_ref(), Ok(&chunk));
+    assert_eq!(
+        files
+            .attach_transcript(&bytes[files.as_bytes().len()..])
+            .as_ref(),
+        Ok(&chunk)
+    );
+}
+
 #[test]
 fn a_files_part_reads_alone_and_accepts_only_its_own_transcript() {
-    let runs = join_runs(generate_saves(1, 3000));
+    let runs = generate_conversation(100);
     let chunk = Chunk::encode(&runs);
     let (files, transcript) = chunk.split_transcript();
     let (files, transcript) = (

@@ -21,7 +21,9 @@ use crate::range::{read_ranges, write_ranges};
 use crate::wire::{ItemHeader, Uploaders, read_shared_bytes};
 use crate::{Cursor, DeltaRanges, RunSummary};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+/// It has the same layout, but its files part lacks keystroke times. So its chunk is served whole.
+const UNSPLIT_FORMAT_VERSION: u8 = 2;
 /// The memory that an entry or a frame takes beside its chunk, approximately.
 pub(super) const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// A summary is kept if the chunk has this many runs for each of its ranges and dependencies.
@@ -173,7 +175,10 @@ impl Entry {
 
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
-        reader.expect_version(FORMAT_VERSION)?;
+        let version = reader.read_u8()?;
+        if ![UNSPLIT_FORMAT_VERSION, FORMAT_VERSION].contains(&version) {
+            return Err(DecodeError::UnsupportedVersion(version));
+        }
         let (start, end_position) = (Cursor::decode(reader)?, reader.read_varint()?);
         let (ranges, uploaders) = (read_ranges(reader)?, Uploaders::decode(reader)?);
         let code = reader.read_u32()?;
@@ -181,7 +186,7 @@ impl Entry {
         let summary =
             (code & 4 != 0).then(|| RunSummary::read_dependencies(reader, ranges.clone()));
         let summary = summary.transpose()?.map(Arc::new);
-        let chunk = if code & 1 == 0 {
+        let mut chunk = if code & 1 == 0 {
             let bytes = read_shared_bytes(reader, bytes);
             StoredChunk {
                 summary,
@@ -204,6 +209,9 @@ impl Entry {
             return Err(DecodeError::Invalid(
                 "the sizes of a log entry are inconsistent",
             ));
+        }
+        if version == UNSPLIT_FORMAT_VERSION {
+            chunk.files_bytes = chunk.byte_count;
         }
         Ok(Self {
             start,

@@ -44,7 +44,7 @@ pub(crate) use uploaders::NameDecoder;
 
 /// The first bytes from a client. They distinguish the protocol from HTTP and TLS.
 pub const PREFACE: &[u8; 3] = b"\xCDG\0";
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 
 /// The largest frame from a client. Only lists of actors exceed a piece and its envelope.
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
