@@ -35,6 +35,8 @@ pub struct Fragment<'a> {
     /// The number of visible characters before the fragment.
     pub offset: u32,
     pub span: Span,
+    /// Where [`Weave::read_content`] finds the first character.
+    pub content_start: u32,
     /// The deletions in the version, in no particular order. Empty for visible characters.
     pub deleters: &'a [Deleter],
 }
@@ -100,16 +102,56 @@ impl Weave {
         &mut self,
         graph: &Graph,
         clock: Clock,
+        visit: impl FnMut(Fragment<'_>),
+    ) -> Result<()> {
+        self.visit_range_fragments(graph, clock, 0..u32::MAX, visit)
+    }
+
+    /// As [`Self::visit_fragments`], for the visible characters in `range` and the deleted ones that
+    /// are in it or at its ends.
+    pub fn visit_range_fragments(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        range: Range<u32>,
         mut visit: impl FnMut(Fragment<'_>),
     ) -> Result<()> {
         self.select_version(graph, clock)?;
-        let (tree, mut offset) = (&self.tree, 0);
-        tree.list_leaves(0).try_for_each(|leaf| {
-            tree.map_pieces(leaf, |pieces, deletions| {
-                offset =
-                    visit_piece_fragments(&tree.stretches, deletions, offset, pieces, &mut visit)
-            })
-        })
+        let (first_leaf, mut offset) = self.tree.find_preceding_leaf(range.start);
+        let tree = &self.tree;
+        for leaf in tree.list_leaves(first_leaf) {
+            offset = tree.map_pieces(leaf, |pieces, deletions| {
+                let stretches = &tree.stretches;
+                visit_piece_fragments(stretches, deletions, offset, &range, pieces, &mut visit)
+            })?;
+            if offset > range.end {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the concatenated characters, visible or not, at `ranges` of [`Fragment::content_start`].
+    pub fn read_content(&self, ranges: impl Iterator<Item = Range<u32>>) -> Result<String> {
+        let mut content_ranges = ContentRanges::default();
+        ranges.for_each(|range| content_ranges.push(range.start, range.len() as u32));
+        self.content.read_text(&content_ranges, &self.tree.storage)
+    }
+
+    /// Lists sorted ranges of the version `clock` whose fragments include all that the deltas outside
+    /// its ancestor `other_clock` inserted or deleted.
+    pub fn list_edited_ranges(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        other_clock: Clock,
+    ) -> Result<Vec<Range<u32>>> {
+        self.select_version(graph, clock)?;
+        let leaves = self.tree.list_changed_leaves(graph, other_clock)?;
+        let ranges = leaves
+            .into_iter()
+            .map(|leaf| self.tree.compute_text_range(leaf));
+        Ok(ranges.collect())
     }
 
     /// Returns the changes that turn the text at `from` into the text at `to`.
@@ -202,16 +244,25 @@ impl Weave {
     }
 }
 
-/// Visits the fragments of `pieces`, which start at `offset`. Returns the offset after them.
+/// Visits the fragments in `range` of `pieces`, which start at `offset`. Returns the offset after
+/// them, or any offset after `range`.
 fn visit_piece_fragments(
     stretches: &Stretches,
     deletions: &DeletionLists,
     mut offset: u32,
+    range: &Range<u32>,
     pieces: &[Piece],
     visit: &mut impl FnMut(Fragment<'_>),
 ) -> u32 {
     let mut deleters = Vec::new();
     for piece in pieces.iter().filter(|piece| !piece.is_sentinel()) {
+        if offset < range.start {
+            let end = offset + deletions.get_visible_range(piece, &stretches.counts).len() as u32;
+            if end < range.start {
+                offset = end;
+                continue;
+            }
+        }
         let inserted_length = piece.get_inserted_length(&stretches.counts);
         let mut start = 0;
         while start < inserted_length {
@@ -237,14 +288,28 @@ fn visit_piece_fragments(
                     _ => {}
                 }
             }
-            let span = get_span(stretches, Slice::from_piece(piece, start..start + length));
-            visit(Fragment {
-                offset,
-                span,
-                deleters: &deleters,
-            });
             if deleters.is_empty() {
-                offset += span.length;
+                if offset >= range.end {
+                    return u32::MAX;
+                }
+                let boundary = if offset < range.start {
+                    range.start
+                } else {
+                    range.end
+                };
+                length = (boundary - offset).min(length.into()) as u16;
+            }
+            if offset >= range.start {
+                let slice = Slice::from_piece(piece, start..start + length);
+                visit(Fragment {
+                    offset,
+                    span: get_span(stretches, slice),
+                    content_start: slice.content_start,
+                    deleters: &deleters,
+                });
+            }
+            if deleters.is_empty() {
+                offset += u32::from(length);
             }
             start += length;
         }

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use crate::error::Result;
 use crate::origins::{TracedSpan, is_from_git};
 use crate::other_threads::OtherThreads;
+use crate::transcripts::read_with_transcripts;
 use crate::worktree::Worktree;
 
 /// Inclusive ranges of line numbers, counted from 1.
@@ -98,9 +99,11 @@ fn describe_conversation(
     (message, thread, certainty): &Link,
     format_url: &dyn Fn(&str, DeltaId) -> String,
 ) -> Result<Value> {
-    let chain = threads
-        .open_replica(thread)?
-        .map(|replica| replica.get_document().list_message_chain(*message));
+    let chain = threads.open_replica(thread)?.map(|replica| {
+        read_with_transcripts(replica.get_document(), |document| {
+            document.list_message_chain(*message)
+        })
+    });
     let chain = chain.transpose()?.unwrap_or_default();
     let contributor = match chain.first().map(|cause| cause.role) {
         Some(Role::Tool | Role::Assistant) => "ai",

@@ -37,6 +37,7 @@ mod platform;
 mod record;
 mod setup;
 mod threads;
+mod transcripts;
 mod watch;
 mod worktree;
 
@@ -56,5 +57,6 @@ pub use other_threads::OtherThreads;
 pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};
 pub use setup::{InitOutcome, clone_thread, fork_worktree, init_worktree};
 pub use threads::LocalThread;
+pub use transcripts::read_with_transcripts;
 pub use watch::{WatchEvent, watch_repository};
 pub use worktree::{Worktree, start_sync_driver};

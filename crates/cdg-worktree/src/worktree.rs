@@ -378,12 +378,8 @@ impl Worktree {
 
     pub fn list_conflicted_paths(&mut self) -> Result<Vec<String>> {
         let head = self.get_recorded_head()?;
-        let conflicts =
-            self.get_document()
-                .list_conflicts(&head, None, None, cdg_core::Unit::Scalar)?;
-        Ok(Vec::from_iter(BTreeSet::from_iter(
-            conflicts.iter().map(|conflict| conflict.path.to_string()),
-        )))
+        let paths = self.get_document().list_conflicted_paths(&head, |_| true)?;
+        Ok(paths.iter().map(ToString::to_string).collect())
     }
 
     pub fn list_blocked_files(&mut self) -> Result<Vec<BlockedFile>> {

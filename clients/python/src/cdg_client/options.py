@@ -34,5 +34,18 @@ class MessageListOptions(ReadOptions, total=False):
     """How long to wait for text that the store does not have yet."""
 
 
+class PathListOptions(ReadOptions, total=False):
+    after: str | None
+    """The last path of the previous page."""
+    limit: int | None
+
+
+class ChangeListOptions(ReadOptions, total=False):
+    skip: int | None
+    limit: int | None
+
+
 class CommentListOptions(ReadOptions, total=False):
+    after: DeltaId | None
+    limit: int | None
     path: str | None

@@ -8,9 +8,11 @@ from typing import Any, Self, Unpack, cast, overload
 from .connection import Connection, fork_lock
 from .options import (
     CallOptions,
+    ChangeListOptions,
     CommentListOptions,
     EditOptions,
     MessageListOptions,
+    PathListOptions,
     ReadOptions,
     WriteOptions,
 )
@@ -172,11 +174,11 @@ class Replica:
         )
         return cast(FileText, result)
 
-    def read_files(self, **options: Unpack[ReadOptions]) -> dict[str, str]:
+    def read_files(self, **options: Unpack[PathListOptions]) -> dict[str, str]:
         """Return the text of every text file, by path."""
         return cast(dict[str, str], self.call_method("read_files", **options)["files"])
 
-    def list_files(self, **options: Unpack[ReadOptions]) -> list[str]:
+    def list_files(self, **options: Unpack[PathListOptions]) -> list[str]:
         return cast(list[str], self.call_method("list_files", **options)["paths"])
 
     def blame_file(
@@ -193,7 +195,9 @@ class Replica:
         )
         return cast(list[BlameSpan], result["spans"])
 
-    def list_changes(self, message: DeltaId, **options: Unpack[ReadOptions]) -> list[ChangeSpan]:
+    def list_changes(
+        self, message: DeltaId, **options: Unpack[ChangeListOptions]
+    ) -> list[ChangeSpan]:
         result = self.call_method("list_changes", message=message, **options)
         return cast(list[ChangeSpan], result["spans"])
 
@@ -266,8 +270,11 @@ class Replica:
         )
         return cast(MergeResult, result)
 
-    def list_branches(self, **options: Unpack[CallOptions]) -> list[str]:
-        return cast(list[str], self.call_method("list_branches", **options)["branches"])
+    def list_branches(
+        self, *, after: str | None = None, limit: int | None = None, **options: Unpack[CallOptions]
+    ) -> list[str]:
+        result = self.call_method("list_branches", after=after, limit=limit, **options)
+        return cast(list[str], result["branches"])
 
     def list_conflicts(
         self,

@@ -1,6 +1,6 @@
 //! Reads that need message text which has not arrived yet.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cdg_graph::DeltaId;
 
@@ -10,12 +10,19 @@ use crate::{Document, Error, Store};
 
 /// A read that lacks more transcripts than this probably needs them all.
 const MAX_SINGLE_FETCH_COUNT: usize = 4;
+const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(5));
 
 /// Fetches the transcripts that the attempts of one read report as missing.
 pub struct TranscriptFetcher {
     start_time: Instant,
     timeout: SyncTimeout,
     fetch_count: usize,
+}
+
+impl Default for TranscriptFetcher {
+    fn default() -> Self {
+        Self::new(DEFAULT_TIMEOUT)
+    }
 }
 
 impl TranscriptFetcher {

@@ -137,6 +137,27 @@ impl Branches {
         (std::ptr::eq(&head[..], version) || head[..] == *version).then_some(*clock)
     }
 
+    /// Returns whether `clock` is that of some head, as of its last read.
+    pub fn has_head_clock(&self, clock: Clock) -> bool {
+        self.branches.values().any(|branch| branch.clock == clock)
+    }
+
+    /// Lists in sorted order the branches with a delta outside `clock`. It computes no head.
+    pub fn list_unmerged_names(&self, graph: &Graph, clock: Clock) -> Vec<Arc<str>> {
+        let branches = self.branches.iter().filter(|(_, branch)| {
+            let additions = branch
+                .additions
+                .iter()
+                .map(|(&actor, &sequence)| DeltaId { actor, sequence });
+            additions
+                .chain(branch.head.iter().copied())
+                .any(|id| !graph.includes(clock, id))
+        });
+        let mut names = Vec::from_iter(branches.map(|(name, _)| name.clone()));
+        names.sort_unstable();
+        names
+    }
+
     pub fn list_names(&self) -> Vec<Arc<str>> {
         let mut names: Vec<_> = self.branches.keys().cloned().collect();
         names.sort_unstable();

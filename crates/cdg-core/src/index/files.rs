@@ -36,6 +36,17 @@ pub(crate) struct FileRecord {
     newest_splice_run: RunNumber,
 }
 
+impl FileRecord {
+    /// Returns false if no version of the file has a conflict, other than a path collision.
+    pub fn may_have_conflicts(&self) -> bool {
+        let creation_count = usize::from(matches!(self.id, FileId::Created(_)));
+        self.has_concurrent_splices
+            || self.register_runs.len() > creation_count
+            || !self.removals.is_empty()
+            || !self.blob.is_empty()
+    }
+}
+
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct FileTable {
     records: Vec<FileRecord>,

@@ -97,6 +97,10 @@ impl Index {
         sequences.clear();
         // Returns the last message so far.
         let mut add_row = |row: RunSeries<'_>| {
+            self.runs.add_cause(row.cause, row.id.actor);
+            for message in row.messages {
+                self.runs.add_cause(message.cause, row.id.actor);
+            }
             match (row.kind, row.messages) {
                 (SeriesKind::Message(_), []) => sequences.push(row.id.sequence),
                 (_, group) => sequences.extend(group.iter().map(|message| message.sequence)),
@@ -162,6 +166,7 @@ impl Index {
         } else {
             self.get_cause(header.cause)
         };
+        self.runs.add_cause(message, id.actor);
         let kind = match header.operation {
             Operation::Splices { .. } => RunKind::Splices,
             Operation::ExtendMessage {
@@ -209,6 +214,7 @@ impl Index {
                 self.later_chunks.entry(*message).or_default().push(run)
             }
             Operation::SetMessageParent { message } if self.check_message(*message).is_ok() => {
+                self.runs.add_cause(self.runs[run].message, message.actor);
                 self.parent_writes.entry(*message).or_default().push(run)
             }
             Operation::Import { commit, manifest } => self.imports.push(ImportRecord {

@@ -80,6 +80,14 @@ impl Index {
         (self.graph.get_depth(id).unwrap_or(u64::MAX), id)
     }
 
+    /// Sorts `items` so that loading the delta of each decodes each chunk about once.
+    pub fn sort_by_chunk<T>(&self, items: &mut [T], get_id: impl Fn(&T) -> DeltaId) {
+        items.sort_by_cached_key(|item| {
+            let id = get_id(item);
+            (self.graph.get_actor_number(id.actor), id.sequence)
+        });
+    }
+
     pub fn check_delta(&self, id: DeltaId) -> Result<()> {
         match self.graph.contains(id) {
             true => Ok(()),
@@ -144,10 +152,9 @@ impl Index {
 
     /// Lists the files in which `message` caused splices. A file may repeat.
     pub fn list_edited_files(&self, message: DeltaId) -> impl Iterator<Item = FileId> {
-        let records = self.runs.list_records(RunNumber::default());
-        records
-            .filter(move |(_, run)| run.message == message && run.kind == RunKind::Splices)
-            .filter_map(|(_, run)| Some(self.files[run.file?].id))
+        (self.runs.list_dependent_records(&[message], false))
+            .filter(move |run| run.message == message && run.kind == RunKind::Splices)
+            .filter_map(|run| Some(self.files[run.file?].id))
     }
 
     /// Returns the last delta of `run` that the version `clock` contains.

@@ -19,6 +19,10 @@ impl<T> Default for Register<T> {
 }
 
 impl<T> Register<T> {
+    pub fn is_empty(&self) -> bool {
+        self.chains.is_empty()
+    }
+
     /// Lists the values of all writes, on all branches.
     pub fn list_values(&self) -> impl Iterator<Item = &T> {
         self.chains.iter().flatten().map(|(_, value)| value)

@@ -8,11 +8,14 @@ use std::ops::{Index, Range};
 
 use cdg_delta::Certainty;
 use cdg_graph::{ActorId, DeltaId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::FileNumber;
 use super::paged_vec::PagedVec;
+
+/// A new dependent of an actor is compared with this many of its latest ones.
+const COMPARED_DEPENDENT_COUNT: usize = 16;
 
 /// The replica-local number of a [`RunRecord`]. Ancestors have lower numbers.
 #[derive(
@@ -70,6 +73,8 @@ struct ActorRuns {
     messages: Vec<u32>,
     /// The first sequence number of each record.
     records: SmallVec<[(u32, RunNumber); 2]>,
+    /// The other actors with a delta whose cause or parent is of this actor. They may repeat.
+    dependents: SmallVec<[ActorId; 2]>,
 }
 
 impl ActorRuns {
@@ -118,6 +123,41 @@ impl RunTable {
     pub(super) fn add_messages(&mut self, actor: ActorId, sequences: &[u32]) {
         let actor = self.actors.entry(actor).or_default();
         actor.messages.extend_from_slice(sequences);
+    }
+
+    /// Notes that `cause` is the cause or the parent of a delta of `actor`.
+    #[inline]
+    pub(super) fn add_cause(&mut self, cause: DeltaId, actor: ActorId) {
+        if cause.actor != actor {
+            let dependents = &mut self.actors.entry(cause.actor).or_default().dependents;
+            if !dependents[dependents.len().saturating_sub(COMPARED_DEPENDENT_COUNT)..]
+                .contains(&actor)
+            {
+                dependents.push(actor);
+            }
+        }
+    }
+
+    /// Lists records that include all those that `messages` caused, and with `has_descendants` also
+    /// those of the messages that they led to.
+    pub fn list_dependent_records(
+        &self,
+        messages: &[DeltaId],
+        has_descendants: bool,
+    ) -> impl Iterator<Item = &RunRecord> + use<'_> {
+        let mut actors = FxHashSet::from_iter(messages.iter().map(|message| message.actor));
+        let mut pending = Vec::from_iter(actors.iter().copied());
+        while let Some(actor) = pending.pop() {
+            for &dependent in self
+                .actors
+                .get(&actor)
+                .iter()
+                .flat_map(|runs| &runs.dependents)
+            {
+                pending.extend((actors.insert(dependent) && has_descendants).then_some(dependent));
+            }
+        }
+        (actors.into_iter()).flat_map(|actor| self.list_actor_runs(actor, 0..u32::MAX))
     }
 
     pub(super) fn find_last_record(&self, actor: ActorId) -> Option<RunNumber> {

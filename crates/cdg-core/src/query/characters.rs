@@ -198,6 +198,7 @@ impl<S: Source> Document<S> {
                     offset,
                     span,
                     deleters,
+                    ..
                 } = fragment;
                 let end = match span.origin {
                     Some(origin) if span.is_typed => (Some(origin.advance_by(span.length)), 0),

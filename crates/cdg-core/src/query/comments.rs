@@ -7,17 +7,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_graph::{Clock, DeltaId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::anchors::AnchoredRange;
-use super::lines::Lines;
 use crate::cache::ChunkPart;
 use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source, Unit};
 
-const COMMENT_INDEX_NAME: &str = "comments-1";
+const COMMENT_INDEX_NAME: &str = "comments-2";
 /// A diff keeps the punctuation and the common words of text that is replaced by unrelated text.
 /// Text counts as replaced if less than one in this many of its characters remain in words.
 const MAX_LENGTH_PER_KEPT_CHARACTER: u64 = 4;
@@ -61,20 +60,13 @@ fn list_comment_ranges<'a>(
 
 impl FileReader<'_> {
     /// Returns whether the text of `comment`, which now has `range`, is deleted or replaced.
-    fn is_text_deleted(
-        &mut self,
-        comment: &AnchoredRange,
-        range: Range<u32>,
-        lines: &Lines<'_>,
-    ) -> Result<bool> {
+    fn is_text_deleted(&mut self, comment: &AnchoredRange, range: Range<u32>) -> Result<bool> {
         if range.is_empty() {
             return Ok(comment.length > 0);
         }
-        let (graph, clock, mut characters) = (
-            &self.index.graph,
-            self.clock,
-            lines.get_text(range.clone()).chars(),
-        );
+        let (graph, clock) = (&self.index.graph, self.clock);
+        let text = self.get_weave().read_range(graph, clock, range.clone())?;
+        let mut characters = text.chars();
         let (mut kept_length, mut kept_count, mut new_count) = (0, 0, 0);
         self.get_weave().visit_spans(graph, clock, range, |span| {
             for (index, character) in (0..span.length).zip(&mut characters) {
@@ -96,23 +88,32 @@ impl FileReader<'_> {
                 && kept_count * MAX_LENGTH_PER_KEPT_CHARACTER < comment.length.into()))
     }
 
-    /// Lists the comments of the file, each with the range between its anchors.
-    pub(super) fn map_comment_anchors(&mut self) -> Result<Vec<(AnchoredRange, Range<u32>)>> {
+    /// Lists the comments of the file that `is_selected`, each with the range between its anchors.
+    pub(super) fn map_comment_anchors(
+        &mut self,
+        is_selected: impl Fn(DeltaId) -> bool,
+    ) -> Result<Vec<(AnchoredRange, Range<u32>)>> {
         let (graph, clock) = (&self.index.graph, self.clock);
-        let mut comments = Vec::from_iter(list_comment_ranges(self.index, self.state, clock));
+        let comments = list_comment_ranges(self.index, self.state, clock);
+        let mut comments = Vec::from_iter(comments.filter(|comment| is_selected(comment.delta)));
         // Each comment selects its own version.
         graph.sort_for_replay(&mut comments, |comment| comment.get_parent_clock(graph));
         let ranges = AnchoredRange::map_ranges(&comments, self.get_weave(), graph, clock)?;
         Ok(comments.into_iter().zip(ranges).collect())
     }
 
-    fn locate_comments(&mut self, is_file_hidden: bool) -> Result<CommentLocations> {
-        let (graph, comments) = (&self.index.graph, self.map_comment_anchors()?);
-        let text = self.read_text()?;
-        let (lines, mut locations, mut deleted) =
-            (Lines::new(&text), CommentLocations::default(), Vec::new());
+    fn locate_comments(
+        &mut self,
+        is_file_hidden: bool,
+        ids: &FxHashSet<DeltaId>,
+    ) -> Result<CommentLocations> {
+        let (graph, comments) = (
+            &self.index.graph,
+            self.map_comment_anchors(|id| ids.contains(&id))?,
+        );
+        let (mut locations, mut deleted) = (CommentLocations::default(), Vec::new());
         for (comment, range) in comments {
-            if is_file_hidden || self.is_text_deleted(&comment, range.clone(), &lines)? {
+            if is_file_hidden || self.is_text_deleted(&comment, range.clone())? {
                 deleted.push((comment, if is_file_hidden { 0 } else { range.start }));
             } else {
                 locations.insert(
@@ -160,10 +161,21 @@ impl<S: Source> Document<S> {
         path: Option<&str>,
         unit: Unit,
     ) -> Result<Vec<Comment>> {
-        let (since, clock) = (self.get_clock(since)?, self.check_out(version)?);
-        let files = self.index.comments.keys();
-        let mut states =
-            Vec::from_iter(files.filter_map(|&file| self.tree.find_last_state(file, &self.index)));
+        self.list_comment_page(version, since, path, None, None, unit)
+    }
+
+    /// As [`Self::list_comments_since`], for up to `limit` comments after the comment `after`.
+    pub fn list_comment_page(
+        &mut self,
+        version: &[DeltaId],
+        since: &[DeltaId],
+        path: Option<&str>,
+        after: Option<DeltaId>,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Comment>> {
+        after.map_or(Ok(()), |after| self.index.check_delta(after))?;
+        let (since, mut states) = (self.get_clock(since)?, self.list_commented_files(version)?);
         if let Some(path) = path {
             let visible_file = self.tree.paths.find_file(path);
             states.retain(|state| {
@@ -174,66 +186,83 @@ impl<S: Source> Document<S> {
                 return Err(Error::FileNotFound(path.to_owned()));
             }
         }
-        let list_new_ids = |index: &Index, state: &FileState| {
-            let ids = list_comment_ranges(index, state, clock).map(|range| range.delta);
-            Vec::from_iter(ids.filter(|&id| !index.graph.includes(since, id)))
-        };
-        states.retain(|state| !list_new_ids(&self.index, state).is_empty());
-        if states.is_empty() {
-            return Ok(Vec::new());
-        }
+        self.read_comment_page(version, states, since, after, limit, unit)
+    }
 
-        let mut stored = self.load_file_index::<CommentLocations>(COMMENT_INDEX_NAME, clock);
-        let (mut outdated_states, mut is_hidden) = (Vec::new(), FxHashMap::default());
-        for mut state in states.iter().cloned() {
-            let file = state.entry.file;
-            let is_complete = |locations: &CommentLocations| {
-                list_new_ids(&self.index, &state)
-                    .iter()
-                    .all(|id| locations.contains_key(id))
-            };
-            if !stored.get_entry(file).is_some_and(is_complete) {
-                is_hidden.insert(
-                    file,
-                    state.entry.blob.take().is_some() || self.tree.find_claim(file).is_none(),
-                );
-                outdated_states.push(state);
-            }
+    /// As [`Self::list_comments`], for the first `limit` comments at the paths that `is_selected`.
+    pub fn select_comments(
+        &mut self,
+        version: &[DeltaId],
+        is_selected: impl Fn(&str) -> bool,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Comment>> {
+        let mut states = self.list_commented_files(version)?;
+        states.retain(|state| is_selected(&state.entry.path));
+        self.read_comment_page(version, states, Clock::default(), None, limit, unit)
+    }
+
+    /// Moves the tree to `version`, and lists the files with a comment in any version.
+    fn list_commented_files(&mut self, version: &[DeltaId]) -> Result<Vec<FileState>> {
+        self.check_out(version)?;
+        let files = self.index.comments.keys();
+        Ok(files
+            .filter_map(|&file| self.tree.find_last_state(file, &self.index))
+            .collect())
+    }
+
+    fn read_comment_page(
+        &mut self,
+        version: &[DeltaId],
+        states: Vec<FileState>,
+        since: Clock,
+        after: Option<DeltaId>,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Comment>> {
+        let clock = self.get_clock(version)?;
+        let (index, mut keys) = (&self.index, Vec::new());
+        let after_key = after.map(|after| index.get_order_key(after));
+        for (state_index, state) in states.iter().enumerate() {
+            let ids = list_comment_ranges(index, state, clock).map(|range| range.delta);
+            let ids = ids.filter(|&id| !index.graph.includes(since, id));
+            keys.extend(ids.map(|id| (index.get_order_key(id), state_index)));
         }
-        let entries = self.map_text_files(outdated_states, clock, |reader| {
-            let file = reader.state.entry.file;
-            Ok((file, reader.locate_comments(is_hidden[&file])?))
-        })?;
-        for (file, locations) in entries {
-            stored.insert_entry(file, locations);
+        keys.retain(|&(key, _)| Some(key) > after_key);
+        keys.sort_unstable();
+        keys.truncate(limit.unwrap_or(usize::MAX));
+        let mut files = Vec::from_iter(
+            states
+                .into_iter()
+                .map(|state| (state, FxHashSet::default())),
+        );
+        for ((_, id), state_index) in keys {
+            files[state_index].1.insert(id);
         }
-        self.save_file_index(&stored, version);
+        files.retain(|(_, ids)| !ids.is_empty());
 
         let mut comments = Vec::new();
-        for state in &states {
+        for ((state, ids), mut locations) in files
+            .iter()
+            .zip(self.locate_comments(version, clock, &files)?)
+        {
             let offsets = self.build_result_offset_map(state, clock, unit)?;
-            let locations = stored
-                .get_entry(state.entry.file)
-                .expect("the file was scanned");
-            for comment in list_new_ids(&self.index, state) {
-                let (offset, length) = offsets.convert_to_units(locations[&comment].range.clone());
-                let (path, deleted_text) = (
-                    state.entry.path.clone(),
-                    locations[&comment].deleted_text.clone(),
-                );
+            for &comment in ids {
+                let location = locations.remove(&comment).expect("the comment was located");
+                let (offset, length) = offsets.convert_to_units(location.range);
                 comments.push(Comment {
                     comment,
-                    path,
+                    path: state.entry.path.clone(),
                     offset,
                     length,
                     text: String::new(),
                     author: Arc::default(),
-                    deleted_text,
+                    deleted_text: location.deleted_text,
                 });
             }
         }
-        // The comments of one actor share chunks.
-        comments.sort_unstable_by_key(|comment| comment.comment);
+        self.index
+            .sort_by_chunk(&mut comments, |comment| comment.comment);
         for comment in &mut comments {
             let run = self
                 .loader
@@ -242,5 +271,42 @@ impl<S: Source> Document<S> {
         }
         comments.sort_by_cached_key(|comment| self.index.get_order_key(comment.comment));
         Ok(comments)
+    }
+
+    /// Returns, for each of `files`, the locations of at least its given comments.
+    fn locate_comments(
+        &mut self,
+        version: &[DeltaId],
+        clock: Clock,
+        files: &[(FileState, FxHashSet<DeltaId>)],
+    ) -> Result<Vec<CommentLocations>> {
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut stored = self.load_file_index::<CommentLocations>(COMMENT_INDEX_NAME, clock);
+        let (mut results, mut outdated_states, mut requests) =
+            (Vec::new(), Vec::new(), FxHashMap::default());
+        for (mut state, mut ids) in files.iter().cloned() {
+            let file = state.entry.file;
+            let locations = stored.get_entry(file).unwrap_or_default();
+            ids.retain(|id| !locations.contains_key(id));
+            if !ids.is_empty() {
+                let is_hidden =
+                    state.entry.blob.take().is_some() || self.tree.find_claim(file).is_none();
+                requests.insert(file, (results.len(), is_hidden, ids));
+                outdated_states.push(state);
+            }
+            results.push(locations);
+        }
+        let entries = self.map_text_files(outdated_states, clock, |reader| {
+            let (index, is_hidden, ids) = &requests[&reader.state.entry.file];
+            Ok((*index, reader.locate_comments(*is_hidden, ids)?))
+        })?;
+        for (index, locations) in entries {
+            results[index].extend(locations);
+            stored.insert_entry(files[index].0.entry.file, &results[index]);
+        }
+        self.save_file_index(&stored, version);
+        Ok(results)
     }
 }

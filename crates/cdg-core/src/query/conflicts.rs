@@ -1,5 +1,6 @@
 //! Conflicts: concurrent changes that merged deterministically but may not have merged correctly.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_delta::FileId;
@@ -7,14 +8,17 @@ use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use super::file_index::FileIndex;
 use super::merge_sides::{MergeSides, has_common_descendant};
-use super::text_conflicts::{FileCheck, Overlap};
+use super::text_conflicts::{FileCheck, FileOverlaps, Overlap};
 use crate::index::{FileRecord, Index, Register};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
-use crate::{Document, FileEntry, Result, Source, Unit};
+use crate::{Document, Error, FileEntry, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-1";
+const OVERLAP_INDEX_NAME: &str = "overlaps-2";
+/// Whether each file has an overlap. It is far smaller than the overlaps themselves.
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,7 +54,6 @@ pub struct Conflict {
 pub(crate) struct MergeCheck {
     /// The target and the source.
     pub versions: [Frontier; 2],
-    sides: MergeSides,
     /// The union of `versions`.
     pub clock: Clock,
     tree_conflicts: Vec<Conflict>,
@@ -269,62 +272,82 @@ impl<S: Source> Document<S> {
         &mut self,
         version: &[DeltaId],
         path: Option<&str>,
-        mut skip_count: usize,
+        skip_count: usize,
         limit: Option<usize>,
         unit: Unit,
     ) -> Result<Vec<Conflict>> {
         let clock = self.check_out(version)?;
-        let mut states = match path {
-            Some(path) => vec![self.tree.get_file(path)?],
-            None => self.tree.select_states(
-                self.index
-                    .files
-                    .list_records()
-                    .iter()
-                    .map(|record| record.id),
-            ),
-        };
-        let colliding_file = path.map(|_| states[0].entry.file);
-        let mut conflicts = self.create_finder(clock, None).list_tree_conflicts(
-            &self.tree,
-            &states,
-            colliding_file,
-        );
-        skip_count -= conflicts.drain(..skip_count.min(conflicts.len())).len();
+        let file = path.map(|path| self.tree.get_file(path)).transpose()?;
+        let candidates =
+            self.list_conflict_candidates(clock, file.map(|state| state.entry.file), |_| true);
+        self.complete_conflict_page(version, candidates, skip_count, limit, unit)
+    }
 
-        states.retain(|state| self.may_have_overlaps(state));
+    /// As [`Self::list_conflict_page`], for the paths that `is_selected`.
+    pub fn select_conflicts(
+        &mut self,
+        version: &[DeltaId],
+        is_selected: impl Fn(&str) -> bool,
+        skip_count: usize,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        let clock = self.check_out(version)?;
+        let candidates = self.list_conflict_candidates(clock, None, is_selected);
+        self.complete_conflict_page(version, candidates, skip_count, limit, unit)
+    }
+
+    /// Returns a page of `conflicts` followed by the overlaps of `states`.
+    fn complete_conflict_page(
+        &mut self,
+        version: &[DeltaId],
+        (mut conflicts, states): (Vec<Conflict>, Vec<FileState>),
+        mut skip_count: usize,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        let clock = self.get_clock(version)?;
+        skip_count -= conflicts.drain(..skip_count.min(conflicts.len())).len();
         let (mut batch_size, limit) = limit.map_or((usize::MAX, usize::MAX), |limit| (1, limit));
         conflicts.truncate(limit);
         if states.is_empty() {
             return Ok(conflicts);
         }
-        let mut stored = self.load_file_index::<Vec<Overlap>>(OVERLAP_INDEX_NAME, clock);
+        let mut stored = self.load_file_index::<FileOverlaps>(OVERLAP_INDEX_NAME, clock);
         for (index, state) in states.iter().enumerate() {
             if conflicts.len() == limit {
                 break;
             }
-            if stored.get_entry(state.entry.file).is_none() {
+            let needed_count = skip_count.saturating_add(limit - conflicts.len());
+            let find_entry = |stored: &FileIndex<FileOverlaps>, state: &FileState| {
+                let entry = stored.get_entry(state.entry.file)?;
+                (entry.is_complete || entry.overlaps.len() >= needed_count)
+                    .then_some(entry.overlaps)
+            };
+            let mut overlaps = find_entry(&stored, state);
+            if overlaps.is_none() {
                 // Files share chunks, so they are merged together. Doubling lets a page end early.
                 let missing = states[index..]
                     .iter()
-                    .filter(|state| stored.get_entry(state.entry.file).is_none());
+                    .filter(|state| find_entry(&stored, state).is_none());
                 let batch = Vec::from_iter(missing.take(batch_size).cloned());
                 batch_size = batch_size.saturating_mul(2);
-                for (state, overlaps) in batch.iter().zip(self.find_overlaps(&batch, clock)?) {
-                    stored.insert_entry(state.entry.file, overlaps);
+                for (state, entry) in
+                    batch
+                        .iter()
+                        .zip(self.find_overlaps(&batch, clock, needed_count)?)
+                {
+                    stored.insert_entry(state.entry.file, &entry);
+                    overlaps.get_or_insert(entry.overlaps);
                 }
             }
-            let overlaps = stored
-                .get_entry(state.entry.file)
-                .expect("the file was scanned");
+            let overlaps = overlaps.unwrap_or_default();
             let (skipped, overlaps) = overlaps.split_at(skip_count.min(overlaps.len()));
             skip_count -= skipped.len();
             if !overlaps.is_empty() {
                 let offsets = self.build_result_offset_map(state, clock, unit)?;
-                let (finder, overlaps) = (
-                    self.create_finder(clock, None),
-                    overlaps.iter().take(limit - conflicts.len()),
-                );
+                let finder = self.create_finder(clock, None);
+                let overlaps = overlaps.iter().take(limit - conflicts.len());
                 conflicts.extend(
                     overlaps.map(|overlap| finder.convert_overlap(state, overlap, &offsets)),
                 );
@@ -332,6 +355,67 @@ impl<S: Source> Document<S> {
         }
         self.save_file_index(&stored, version);
         Ok(conflicts)
+    }
+
+    /// Lists the paths that have a conflict and that `is_selected`.
+    ///
+    /// It needs no transcript. Keystrokes whose times are not stored, which takes a files part of chunk
+    /// version 2, count as conflicting.
+    pub fn list_conflicted_paths(
+        &mut self,
+        version: &[DeltaId],
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<BTreeSet<Arc<str>>> {
+        let clock = self.check_out(version)?;
+        let (conflicts, mut states) = self.list_conflict_candidates(clock, None, is_selected);
+        let mut paths = BTreeSet::from_iter(conflicts.into_iter().map(|conflict| conflict.path));
+        states.retain(|state| !paths.contains(&state.entry.path));
+        if states.is_empty() {
+            return Ok(paths);
+        }
+        let mut stored = self.load_file_index::<bool>(CONFLICTED_FILE_INDEX_NAME, clock);
+        let missing = states
+            .iter()
+            .filter(|state| stored.get_entry(state.entry.file).is_none());
+        let missing = Vec::from_iter(missing.cloned());
+        let mut batches = vec![&missing[..]];
+        while let Some(batch) = batches.pop() {
+            match self.find_overlaps(batch, clock, 1) {
+                Err(Error::MissingTranscript(_)) if batch.len() > 1 => {
+                    batches.extend(batch.chunks(1))
+                }
+                Err(Error::MissingTranscript(_)) => {}
+                entries => batch.iter().zip(entries?).for_each(|(state, entry)| {
+                    stored.insert_entry(state.entry.file, &!entry.overlaps.is_empty())
+                }),
+            }
+        }
+        self.save_file_index(&stored, version);
+        states.retain(|state| stored.get_entry(state.entry.file) != Some(false));
+        paths.extend(states.into_iter().map(|state| state.entry.path));
+        Ok(paths)
+    }
+
+    /// Returns the file-tree conflicts of `file` or of all files, and by path those files that may have
+    /// overlaps, at the paths that `is_selected`. The tree must be at `clock`.
+    fn list_conflict_candidates(
+        &self,
+        clock: Clock,
+        file: Option<FileId>,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> (Vec<Conflict>, Vec<FileState>) {
+        let records = self.index.files.list_records().iter();
+        let records = records.filter(|record| record.may_have_conflicts());
+        let mut states = match file {
+            Some(file) => self.tree.select_states(std::iter::once(file)),
+            None => self.tree.select_states(records.map(|record| record.id)),
+        };
+        states.retain(|state| is_selected(&state.entry.path));
+        let mut conflicts =
+            (self.create_finder(clock, None)).list_tree_conflicts(&self.tree, &states, file);
+        conflicts.retain(|conflict| is_selected(&conflict.path));
+        states.retain(|state| self.may_have_overlaps(state));
+        (conflicts, states)
     }
 
     /// Lists up to `limit` conflicts that merging `source` into `target` would add. Offsets refer to
@@ -372,15 +456,15 @@ impl<S: Source> Document<S> {
                 .intersection(&source_files)
                 .map(|&file| self.index.files[file].id),
         );
+        let versions = [target, source].map(|version| version.iter().copied().collect());
         Ok(MergeCheck {
-            versions: [target, source].map(|version| version.iter().copied().collect()),
-            sides,
             clock,
             tree_conflicts: self
                 .create_finder(clock, Some(sides))
                 .list_tree_conflicts(&self.tree, &states, None),
             duplicate_files,
-            files: self.check_text_files(states, sides, clock)?,
+            files: self.check_text_files(states, &versions, sides, clock)?,
+            versions,
         })
     }
 
@@ -426,16 +510,16 @@ impl<S: Source> Document<S> {
             if conflicts.len() >= limit {
                 break;
             }
-            let mut overlaps =
-                self.list_checked_overlaps(file, &check.versions, check.sides, check.clock)?;
-            let offsets = if is_applied {
+            let mut overlaps = file.overlaps.clone();
+            let mut offsets = self.build_result_offset_map(&file.state, check.clock, unit)?;
+            if is_applied {
                 for (overlap, region) in overlaps.iter_mut().zip(&file.regions) {
                     overlap.range = region.clone();
                 }
-                OffsetMap::from_text(&file.text, unit)
-            } else {
-                self.build_result_offset_map(&file.state, check.clock, unit)?
-            };
+                for duplicate in file.duplicates.iter().rev() {
+                    offsets.apply_splice(duplicate.clone(), "");
+                }
+            }
             let finder = self.create_finder(check.clock, None);
             conflicts.extend(
                 overlaps
@@ -457,20 +541,18 @@ impl<S: Source> Document<S> {
                 .filter(|file| is_clean(file))
                 .map(|file| file.state.clone()),
         );
-        let mut overlaps = match self.find_overlaps(&states, check.clock) {
+        let mut overlaps = match self.find_overlaps(&states, check.clock, 1) {
             // A record that changes nothing is harmless, and better than waiting for a transcript.
-            Err(crate::Error::MissingTranscript(_)) => return Ok(()),
+            Err(Error::MissingTranscript(_)) => return Ok(()),
             overlaps => overlaps?.into_iter(),
         };
         check.files.retain(|file| {
-            !is_clean(file) || overlaps.next().is_some_and(|overlaps| !overlaps.is_empty())
+            !is_clean(file)
+                || overlaps
+                    .next()
+                    .is_some_and(|entry| !entry.overlaps.is_empty())
         });
         Ok(())
-    }
-
-    pub(super) fn may_have_overlaps(&self, state: &FileState) -> bool {
-        let record = self.index.files.find_record(state.entry.file);
-        state.entry.blob.is_none() && record.is_some_and(|record| record.has_concurrent_splices)
     }
 
     /// Returns a map that converts valid scalar ranges of a file to `unit`. Scalars need no text.

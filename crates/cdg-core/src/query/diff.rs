@@ -59,11 +59,8 @@ impl<S: Source> Document<S> {
         unit: Unit,
     ) -> Result<Vec<FileDiff>> {
         let clocks = (self.get_clock(from)?, self.get_clock(to)?);
-        let mut diffs = Vec::new();
-        for pair in self.compare_trees(from, to)? {
-            let splices = self.compute_splices(&pair, clocks, unit)?;
-            diffs.push(create_diff(pair, splices));
-        }
+        let pairs = self.compare_trees(from, to)?;
+        let mut diffs = self.add_splices(pairs, clocks, unit)?;
         diffs.retain(|diff| diff.old != diff.new || !diff.splices.is_empty());
         Ok(diffs)
     }
@@ -78,7 +75,10 @@ impl<S: Source> Document<S> {
         let (to_clock, new) = self.open_text_file(to, path)?;
         let from_clock = self.check_out(from)?;
         let pair = (self.tree.find_state(new.entry.file), Some(new));
-        self.compute_splices(&pair, (from_clock, to_clock), Unit::Scalar)
+        Ok(self
+            .add_splices(vec![pair], (from_clock, to_clock), Unit::Scalar)?
+            .remove(0)
+            .splices)
     }
 
     fn compare_trees(&mut self, from: &[DeltaId], to: &[DeltaId]) -> Result<Vec<StatePair>> {
@@ -142,19 +142,25 @@ impl<S: Source> Document<S> {
         Ok(pairs)
     }
 
-    fn compute_splices(
+    /// Files share chunks, so all of `pairs` are merged together.
+    fn add_splices(
         &mut self,
-        (old, new): &StatePair,
+        pairs: Vec<StatePair>,
         (from, to): (Clock, Clock),
         unit: Unit,
-    ) -> Result<Vec<(u64, u64, String)>> {
+    ) -> Result<Vec<FileDiff>> {
         let is_text = |state: &&FileState| state.entry.blob.is_none();
-        let Some(new) = new.as_ref().filter(is_text) else {
-            return Ok(Vec::new());
-        };
-        self.map_weave(new, &[from, to], |index, weave, offsets| {
+        let old_states = pairs
+            .iter()
+            .filter_map(|(old, _)| old.as_ref().filter(is_text));
+        let old_files = FxHashSet::from_iter(old_states.map(|state| state.entry.file));
+        let states = pairs
+            .iter()
+            .filter_map(|(_, new)| new.as_ref().filter(is_text));
+        let states = Vec::from_iter(states.cloned());
+        let splices = self.map_weaves(&states, &[from, to], |index, state, weave, offsets| {
             let graph = &index.graph;
-            if old.as_ref().filter(is_text).is_none() {
+            if !old_files.contains(&state.entry.file) {
                 let text = weave.read_text(graph, to)?;
                 return Ok(if text.is_empty() {
                     Vec::new()
@@ -182,6 +188,12 @@ impl<S: Source> Document<S> {
                     (offset, delete_count, change.text)
                 });
             Ok(splices.collect())
-        })
+        })?;
+        let mut splices = splices.into_iter();
+        let diffs = pairs.into_iter().map(|pair| {
+            let splices = pair.1.as_ref().filter(is_text).and_then(|_| splices.next());
+            create_diff(pair, splices.unwrap_or_default())
+        });
+        Ok(diffs.collect())
     }
 }

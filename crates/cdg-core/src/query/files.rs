@@ -188,11 +188,19 @@ impl<S: Source> Document<S> {
 
     /// Reads the text files at `paths`, in parallel.
     pub fn read_files(&mut self, version: &[DeltaId], paths: &[&str]) -> Result<Vec<String>> {
+        self.map_paths(version, paths, |reader| reader.read_text())
+    }
+
+    /// As [`Self::map_files`], for the text files at `paths` and in their order.
+    pub fn map_paths<T: Send>(
+        &mut self,
+        version: &[DeltaId],
+        paths: &[&str],
+        read: impl Fn(&mut FileReader<'_>) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
         let clock = self.check_out(version)?;
         let states = paths.iter().map(|path| self.tree.get_text_file(path));
-        self.map_text_files(states.collect::<Result<_>>()?, clock, |reader| {
-            reader.read_text()
-        })
+        self.map_text_files(states.collect::<Result<_>>()?, clock, read)
     }
 
     /// Reads a text file or a binary file. A redacted binary file is empty.

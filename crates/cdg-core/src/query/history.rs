@@ -73,21 +73,34 @@ impl Index {
         }
     }
 
-    /// Lists the last delta in `clock` of each record that `is_selected`.
-    fn select_records(
+    /// Lists the last delta in `clock` of each of `records`.
+    fn list_last_ids<'a>(
         &self,
         clock: Clock,
-        is_selected: impl Fn(&RunRecord) -> bool,
+        records: impl Iterator<Item = &'a RunRecord>,
     ) -> Vec<DeltaId> {
-        let records = self.runs.list_records(RunNumber::default());
         records
-            .filter(|(_, run)| is_selected(run))
-            .filter_map(|(_, run)| self.get_last_included_id(run, clock))
+            .filter_map(|run| self.get_last_included_id(run, clock))
             .collect()
     }
 }
 
 impl<S: Source> Document<S> {
+    /// Lists, by name, the branches that have a delta outside `version`.
+    pub fn list_unmerged_branches(&mut self, version: &[DeltaId]) -> Result<Vec<Arc<str>>> {
+        let clock = self.get_clock(version)?;
+        Ok(self
+            .index
+            .branches
+            .list_unmerged_names(&self.index.graph, clock))
+    }
+
+    /// Removes the repeats of `ids`, and orders them so that reading each decodes few chunks.
+    pub fn sort_for_reading(&self, ids: &mut Vec<DeltaId>) {
+        self.index.sort_by_chunk(ids, |&id| id);
+        ids.dedup();
+    }
+
     /// Returns the stored run that holds `delta`.
     pub fn get_run(&mut self, delta: DeltaId) -> Result<Run> {
         self.loader
@@ -165,25 +178,30 @@ impl<S: Source> Document<S> {
                     .take(limit)
                     .collect());
             }
-            HistoryFilter::File(file) => index.select_records(clock, |run| {
-                run.file
-                    .is_some_and(|number| index.files[number].id == file)
-            }),
+            HistoryFilter::File(file) => {
+                let records = index
+                    .runs
+                    .list_records(RunNumber::default())
+                    .map(|(_, run)| run);
+                let has_file = |run: &&RunRecord| {
+                    run.file
+                        .is_some_and(|number| index.files[number].id == file)
+                };
+                index.list_last_ids(clock, records.filter(has_file))
+            }
             HistoryFilter::Cause(message) => {
                 index.check_message(message)?;
-                let mut ids = index.select_records(clock, |run| {
-                    run.message == message && run.get_id() != message
-                });
+                let records = index.runs.list_dependent_records(&[message], false);
+                let records =
+                    records.filter(|run| run.message == message && run.get_id() != message);
+                let mut ids = index.list_last_ids(clock, records);
                 let first_range = index.list_message_ranges(message, Some(clock)).next();
                 let chunks = first_range.filter(|&(id, count)| id == message && count > 1);
                 ids.extend(chunks.map(|(id, count)| id.advance_by(count - 1)));
                 ids
             }
             HistoryFilter::ForksAndMerges => {
-                let markers = index.markers.iter();
-                markers
-                    .filter_map(|&run| index.get_last_included_id(&index.runs[run], clock))
-                    .collect()
+                index.list_last_ids(clock, index.markers.iter().map(|&run| &index.runs[run]))
             }
         };
         let before_key = before.map(|before| index.get_order_key(before));

@@ -13,8 +13,13 @@ pub(super) struct Lines<'a> {
 
 impl<'a> Lines<'a> {
     pub fn new(text: &'a str) -> Self {
+        Self::with_start(text, 0)
+    }
+
+    /// Returns the lines of the part of a file that begins at the scalar offset `start`.
+    pub fn with_start(text: &'a str, start: u32) -> Self {
         let is_ascii = text.is_ascii();
-        let mut starts = vec![(0, 0)];
+        let mut starts = vec![(start, 0)];
         let ends = memchr::memchr_iter(b'\n', text.as_bytes()).map(|index| index + 1);
         for end in ends.chain([text.len()]) {
             let (offset, start) = starts[starts.len() - 1];

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use crate::index::RunNumber;
@@ -46,19 +46,16 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<MessageEdit>> {
         self.index.check_message(message)?;
         let clock = self.get_clock(version)?;
-        let records = self
-            .index
-            .runs
-            .list_records(RunNumber::default())
-            .map(|(_, run)| run);
+        let records = self.index.runs.list_dependent_records(&[message], true);
         let records = records.filter(|run| run.file.is_some());
-        let runs = Vec::from_iter(records.filter_map(|run| {
+        let mut runs = Vec::from_iter(records.filter_map(|run| {
             Some((
                 run.get_id(),
                 self.index.get_last_included_id(run, clock)?,
                 run.message,
             ))
         }));
+        self.index.sort_by_chunk(&mut runs, |&(.., cause)| cause);
         let (mut is_descendant, mut selected_runs) =
             (FxHashMap::from_iter([(message, true)]), Vec::new());
         for run @ (_, _, cause) in runs {
@@ -99,20 +96,33 @@ impl<S: Source> Document<S> {
         Ok(edits)
     }
 
-    /// Maps each message that `is_selected` to the files that it changed in `version`. A file has its
+    /// Maps each of `messages`, or every message, to the files that it changed in `version`. A file has its
     /// path in `version`, or its last path if it is removed, and the least certain cause of those changes.
     pub fn list_changed_paths(
         &mut self,
         version: &[DeltaId],
-        is_selected: impl Fn(DeltaId) -> bool,
+        messages: Option<&[DeltaId]>,
     ) -> Result<FxHashMap<DeltaId, BTreeMap<Arc<str>, Certainty>>> {
         let clock = self.check_out(version)?;
         let (index, mut file_paths) = (&self.index, FxHashMap::default());
         let mut paths = FxHashMap::<_, BTreeMap<_, _>>::default();
-        for (_, run) in index.runs.list_records(RunNumber::default()) {
+        let records: Box<dyn Iterator<Item = _>> = match messages {
+            Some(messages) => {
+                let causes = FxHashSet::from_iter(messages);
+                let records = index.runs.list_dependent_records(messages, false);
+                Box::new(records.filter(move |run| causes.contains(&run.message)))
+            }
+            None => Box::new(
+                index
+                    .runs
+                    .list_records(RunNumber::default())
+                    .map(|(_, run)| run),
+            ),
+        };
+        for run in records {
             if let Some(file) = run
                 .file
-                .filter(|_| is_selected(run.message) && index.graph.includes(clock, run.get_id()))
+                .filter(|_| index.graph.includes(clock, run.get_id()))
             {
                 let find_path = || {
                     Some(

@@ -303,7 +303,7 @@ impl<S: Source> Document<S> {
             Ok((
                 hash_text_file(reader)?,
                 reader.state.entry.path.clone(),
-                reader.map_comment_anchors()?,
+                reader.map_comment_anchors(|_| true)?,
             ))
         })?;
         let mut comments = Vec::new();
@@ -318,9 +318,7 @@ impl<S: Source> Document<S> {
                 ));
             }
         }
-        // In this order, each chunk is decoded once.
-        comments
-            .sort_by_cached_key(|((_, id), ..)| (self.index.graph.get_actor_number(id.actor), *id));
+        self.index.sort_by_chunk(&mut comments, |((_, id), ..)| *id);
         for ((_, id), _, _, content) in &mut comments {
             let run = self.loader.load_run(&self.index, *id, ChunkPart::Files)?;
             *content = Some([run.header.author, run.body.get_text().into()]);

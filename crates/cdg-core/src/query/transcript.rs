@@ -279,12 +279,7 @@ impl<S: Source> Document<S> {
         clock: Clock,
     ) -> Result<Vec<Message>> {
         let mut order = Vec::from_iter(0..ids.len());
-        order.sort_by_cached_key(|&index| {
-            (
-                self.index.graph.get_actor_number(ids[index].actor),
-                ids[index].sequence,
-            )
-        });
+        self.index.sort_by_chunk(&mut order, |&index| ids[index]);
         let (mut messages, mut are_ids_updated) = (vec![None; ids.len()], false);
         for index in order {
             let (message, external_id) = self.load_message(ids[index], Some(clock))?;

@@ -137,13 +137,13 @@ fn keystrokes_on_one_line_conflict_unless_they_are_seconds_apart() {
 }
 
 #[test]
-fn only_conflicts_between_keystrokes_need_the_transcript() {
-    for (text, expected) in [("yy", Ok(1)), ("y", Err(ErrorKind::Unavailable))] {
+fn conflicts_need_no_transcript() {
+    for (text, time_ms, expected_count) in [("yy", 0, 1), ("y", 3000, 0), ("y", 60_000, 1)] {
         let mut fixture = Fixture::with_text("ab\n");
         let base = fixture.get_head();
         fixture.edit_head((0, 0, "x"));
         let mut writes = (fixture.document)
-            .begin_transaction(&mut fixture.writer, Some(&base), 0)
+            .begin_transaction(&mut fixture.writer, Some(&base), time_ms)
             .unwrap();
         writes
             .append_message(Role::User, &"long prompt ".repeat(200), None, None)
@@ -158,8 +158,11 @@ fn only_conflicts_between_keystrokes_need_the_transcript() {
             ready.add_chunk(chunk.split_transcript().0).unwrap();
         }
         let conflicts = ready.list_conflicts(&fixture.get_head(), None, None, Unit::Scalar);
-        let count = conflicts.map(|conflicts| conflicts.len());
-        assert_eq!(count.map_err(|error| error.get_kind()), expected);
+        assert_eq!(conflicts.unwrap().len(), expected_count);
+        let error = ready
+            .list_messages(&commit.version, None, None)
+            .unwrap_err();
+        assert_eq!(error.get_kind(), ErrorKind::Unavailable);
     }
 }
 
@@ -210,6 +213,51 @@ fn merge_keeps_one_copy_of_equal_changes() {
         for (target, source) in [(first, second), (second, first)] {
             let (mut fixture, conflicts) = merge_edits(base, target, source);
             assert_eq!((&*fixture.read_text("a"), conflicts), (expected, vec![]));
+        }
+    }
+}
+
+#[test]
+fn merge_keeps_one_copy_of_an_insertion_that_is_longer_than_its_context() {
+    for line_length in [5, 300] {
+        let format_line = |number| format!("{number:0line_length$}\n");
+        let [base, insertion] =
+            [0..5000, 5000..9000].map(|numbers| String::from_iter(numbers.map(format_line)));
+        let offset = base.len() / 2;
+        let splices = [(offset as u64, 0, &*insertion)];
+        let (mut fixture, conflicts) = merge_edits(&base, &splices, &splices);
+        assert!(fixture.read_text("a") == [&base[..offset], &insertion, &base[offset..]].concat());
+        assert_eq!(conflicts, []);
+    }
+}
+
+#[test]
+fn pages_of_a_long_file_equal_the_whole_list() {
+    use rand::prelude::*;
+    for seed in 0..20 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut draw_splice = |_| {
+            (
+                random.random_range(0..1000),
+                random.random_range(0..12),
+                *["", "xy", "x\ny\n"].choose(&mut random).unwrap(),
+            )
+        };
+        let base: String = (1000..1400).map(|number| format!("{number}\n")).collect();
+        let [target, source, unchecked] =
+            [20, 20, 40].map(|count| Vec::from_iter((0..count).map(&mut draw_splice)));
+        let (mut fixture, _) = merge_edits(&base, &target, &source);
+        let merged = fixture.get_head();
+        for splice in unchecked {
+            fixture.edit_at(&merged, splice);
+        }
+        let (head, expected) = (fixture.get_head(), list_conflicts(&mut fixture));
+        assert!(expected.len() > 5);
+        for limit in 1..=expected.len() {
+            let page = fixture
+                .document
+                .list_conflicts(&head, None, Some(limit), Unit::Scalar);
+            assert_eq!(page.unwrap(), expected[..limit], "seed {seed}");
         }
     }
 }
@@ -376,10 +424,7 @@ fn resolution_clears_rename_and_binary_conflicts() {
         [ConflictKind::Rename, ConflictKind::Binary]
     );
     let (path, head) = (fixture.list_paths().remove(0), fixture.get_head());
-    let changed_paths = fixture
-        .document
-        .list_changed_paths(&head, |_| true)
-        .unwrap();
+    let changed_paths = fixture.document.list_changed_paths(&head, None).unwrap();
     assert_eq!(
         Vec::from_iter(
             changed_paths

@@ -98,7 +98,7 @@ fn prompt_lists_the_deletions_renames_and_binaries_of_its_descendants() {
     );
     let paths = fixture
         .document
-        .list_changed_paths(&head, |_| true)
+        .list_changed_paths(&head, Some(&[call]))
         .unwrap();
     assert_eq!(
         paths[&call],

@@ -166,15 +166,84 @@ fn check_version(
         document.list_messages(version, None, None).unwrap(),
         expected.list_messages()
     );
+    let comments = expected.list_comments(&files);
+    if let [first, second, ..] = &comments[..] {
+        let page = document.list_comment_page(
+            version,
+            &[],
+            None,
+            Some(first.comment),
+            Some(1),
+            Unit::Scalar,
+        );
+        assert_eq!(page.unwrap(), std::slice::from_ref(second));
+    }
     assert_eq!(
         document.list_comments(version, None, Unit::Scalar).unwrap(),
-        expected.list_comments(&files)
+        comments
     );
-    let conflicts = document
-        .list_conflicts(version, None, None, Unit::Scalar)
-        .unwrap();
-    assert_eq!(conflicts, expected.list_conflicts(&files));
+    let conflicts = expected.list_conflicts(&files);
+    check_conflicts(document, version, &conflicts);
     conflicts.iter().map(|conflict| conflict.kind).collect()
+}
+
+/// Pages come first, because a whole list would fill the index from which they are read.
+fn check_conflicts(
+    document: &mut Document<MemorySource>,
+    version: &[DeltaId],
+    expected: &[cdg_core::Conflict],
+) {
+    let paths = document.list_conflicted_paths(version, |_| true).unwrap();
+    assert_eq!(
+        paths,
+        expected
+            .iter()
+            .map(|conflict| conflict.path.clone())
+            .collect()
+    );
+    for (index, page) in expected.chunks(1).enumerate() {
+        let actual = document.list_conflict_page(version, None, index, Some(1), Unit::Scalar);
+        assert_eq!(actual.unwrap(), page);
+    }
+    assert_eq!(
+        document
+            .list_conflicts(version, None, None, Unit::Scalar)
+            .unwrap(),
+        expected
+    );
+    let details = document
+        .describe_conflicts(version, expected, Unit::Scalar)
+        .unwrap();
+    for (conflict, detail) in expected.iter().zip(details) {
+        for side in detail
+            .sides
+            .into_iter()
+            .filter(|_| conflict.offset.is_some())
+        {
+            let file = document
+                .find_file(version, &conflict.path)
+                .unwrap()
+                .unwrap()
+                .file;
+            let entries = document.list_files(&[side.delta]).unwrap();
+            let entry = entries
+                .iter()
+                .find(|entry| entry.file == file && entry.blob.is_none());
+            let Some(entry) = entry else { continue };
+            let text = document.read_file(&[side.delta], &entry.path).unwrap();
+            let rest: String = text
+                .split_inclusive('\n')
+                .skip(side.line.unwrap() - 1)
+                .collect();
+            let start = rest
+                .find(&side.text.unwrap())
+                .expect("the side's version has its text");
+            assert!(
+                !rest[..start].contains('\n'),
+                "the text starts on a later line"
+            );
+        }
+    }
 }
 
 /// Checks that the diff, in UTF-8 offsets, turns the files of `from` into those of `to`.

@@ -51,6 +51,20 @@ impl PieceTree {
         }
     }
 
+    /// Returns the leaf of the character before the text offset `offset`, and its first text offset.
+    pub fn find_preceding_leaf(&mut self, offset: u32) -> (u32, u32) {
+        self.publish_edits();
+        let cursor = self.find_leaf(offset.min(self.get_text_length()));
+        (cursor.leaf, cursor.leaf_start.saturating_sub(1))
+    }
+
+    /// Returns the text offsets of the leaf `number`. All edits must be published.
+    pub fn compute_text_range(&self, number: u32) -> Range<u32> {
+        let leaf = self.get_leaf(number);
+        let start = self.compute_leaf_offset(leaf);
+        start.saturating_sub(1)..(start + self.get_leaf_length(leaf)).saturating_sub(1)
+    }
+
     /// Visits the visible characters in `range`, which counts text offsets.
     #[inline]
     pub fn visit_slices(

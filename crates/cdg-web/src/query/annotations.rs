@@ -24,7 +24,14 @@ impl QueryReader<'_> {
     }
 
     pub(super) fn list_comments(&mut self, version: &[DeltaId], limit: usize) -> Result {
-        let comments = self.document.list_comments(version, None, Unit::Scalar)?;
+        let comments = (self.document).list_comment_page(
+            version,
+            &[],
+            None,
+            None,
+            Some(limit.saturating_add(1)),
+            Unit::Scalar,
+        )?;
         let mut page = Vec::from_iter(comments.iter().take(limit).enumerate());
         page.sort_by_key(|(_, comment)| &comment.path);
         let mut items = vec![Value::Null; page.len()];
@@ -67,10 +74,11 @@ impl QueryReader<'_> {
         let format_quote =
             |text: Option<String>| text.map(|text| truncate_text(&text, MAX_QUOTE_LENGTH));
         let mut items = Vec::new();
-        for conflict in conflicts.iter().take(limit) {
-            let detail = self
-                .document
-                .describe_conflict(version, conflict, Unit::Scalar)?;
+        let page = &conflicts[..conflicts.len().min(limit)];
+        let details = self
+            .document
+            .describe_conflicts(version, page, Unit::Scalar)?;
+        for (conflict, detail) in page.iter().zip(details) {
             let mut sides = Vec::new();
             for side in detail.sides {
                 sides.push(json!({

@@ -13,7 +13,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Document;
-use cdg_core::Unit;
 use cdg_delta::FileMode;
 use cdg_graph::Frontier;
 use rayon::prelude::*;
@@ -269,22 +268,10 @@ impl Recorder<'_> {
         version: &Frontier,
         paths: &[String],
     ) -> Result<Vec<String>> {
-        let (document, mut conflicted_paths) = (self.replica.get_document(), Vec::new());
-        for path in paths {
-            if document.find_file(version, path)?.is_none() {
-                continue;
-            }
-            let has_conflict =
-                match document.list_conflicts(version, Some(path), Some(1), Unit::Scalar) {
-                    // Concurrent keystrokes conflict until their times arrive and show live typing.
-                    Err(cdg_core::Error::MissingTranscript(_)) => true,
-                    conflicts => !conflicts?.is_empty(),
-                };
-            if has_conflict {
-                conflicted_paths.push(path.clone());
-            }
-        }
-        Ok(conflicted_paths)
+        let selected = BTreeSet::from_iter(paths.iter().map(String::as_str));
+        let document = self.replica.get_document();
+        let paths = document.list_conflicted_paths(version, |path| selected.contains(path))?;
+        Ok(paths.iter().map(ToString::to_string).collect())
     }
 
     /// Lists the files that must keep their base, because of an open call or a spooled change.

@@ -12,6 +12,7 @@ use crate::threads::LocalThread;
 use crate::worktree::start_sync_driver;
 
 const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(15));
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     thread: LocalThread,
@@ -38,6 +39,8 @@ struct LiveSync {
     pending_sync: Option<Receiver<Result<SyncReport, SyncError>>>,
     has_finished_sync: bool,
     has_succeeded: bool,
+    reported_pending_bytes: u64,
+    next_progress_time: Instant,
 }
 
 /// Syncs `store` once.
@@ -124,6 +127,7 @@ impl Connection {
         }
         self.thread = thread;
         let store = self.thread.open_store()?;
+        let reported_pending_bytes = store.get_counts()?.pending_transcript_bytes;
         let driver = start_sync_driver(&store, &self.server)?;
         driver.set_live_until(Some(Until::Files));
         Ok(State::Live(Box::new(LiveSync {
@@ -133,6 +137,8 @@ impl Connection {
             pending_sync: None,
             has_finished_sync: false,
             has_succeeded: false,
+            reported_pending_bytes,
+            next_progress_time: Instant::now(),
         })))
     }
 }
@@ -154,6 +160,15 @@ impl LiveSync {
         {
             failure.check_result(thread.note_sync(Err(&error)), report);
             failure.report_failure(format!("not connected: {error}"), report);
+        }
+        if Instant::now() >= self.next_progress_time
+            && let Ok(counts) = self.store.get_counts()
+        {
+            self.next_progress_time = Instant::now() + PROGRESS_INTERVAL;
+            let byte_count = counts.pending_transcript_bytes;
+            if std::mem::replace(&mut self.reported_pending_bytes, byte_count) != byte_count {
+                report(WatchEvent::TranscriptProgress(thread, byte_count));
+            }
         }
         match &self.pending_sync {
             None if self.is_connected && !self.has_finished_sync => {

@@ -44,6 +44,8 @@ pub enum WatchEvent<'a> {
     /// The host had an unrelated thread with the requested name.
     Renamed(&'a LocalThread),
     Connected(&'a LocalThread),
+    /// The bytes of message text that the store still lacks, at most once a second and finally 0.
+    TranscriptProgress(&'a LocalThread, u64),
     /// Local recording continues, and the watcher retries.
     Failed(&'a str),
 }

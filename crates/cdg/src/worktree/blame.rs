@@ -11,7 +11,7 @@ use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
-use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree};
+use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree, read_with_transcripts};
 use serde::Serialize;
 use serde_json::json;
 
@@ -266,7 +266,7 @@ fn load_cause(
     delta: DeltaId,
     message: DeltaId,
 ) -> Result<CauseView> {
-    let header = document.get_run_header(delta)?;
+    let header = read_with_transcripts(document, |document| document.get_run_header(delta))?;
     let mut candidates = Vec::new();
     for candidate in header
         .attribution

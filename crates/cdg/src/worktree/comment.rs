@@ -24,6 +24,9 @@ pub struct CommentArguments {
     /// The number of commented characters [default: to the end of the line]
     #[arg(long, requires = "message")]
     length: Option<u64>,
+    /// List at most this many comments, the oldest
+    #[arg(short = 'n', long, value_name = "COUNT", conflicts_with = "message")]
+    max_count: Option<usize>,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -48,7 +51,12 @@ pub fn run_comment(arguments: CommentArguments) -> Result<()> {
         .map(|location| Location::parse(&worktree, &location))
         .transpose()?;
     let (Some(location), Some(message)) = (&location, &arguments.message) else {
-        return print_comments(&mut worktree, location, arguments.format);
+        return print_comments(
+            &mut worktree,
+            location,
+            arguments.max_count,
+            arguments.format,
+        );
     };
     let (version, text) = location.read_text(&mut worktree, None)?;
     let line = location
@@ -71,16 +79,16 @@ pub fn run_comment(arguments: CommentArguments) -> Result<()> {
 fn print_comments(
     worktree: &mut Worktree,
     location: Option<Location>,
+    max_count: Option<usize>,
     format: FormatArguments,
 ) -> Result<()> {
     let (prefix, line_filter) = location
         .map(|location| (location.path, location.line))
         .unwrap_or_default();
     let head = worktree.get_head()?;
-    let mut comments = worktree
-        .get_document()
-        .list_comments(&head, None, Unit::Scalar)?;
-    comments.retain(|comment| is_within_path(&comment.path, &prefix));
+    let is_selected = |path: &str| is_within_path(path, &prefix);
+    let mut comments =
+        (worktree.get_document()).select_comments(&head, is_selected, max_count, Unit::Scalar)?;
     comments.sort_by_key(|comment| (comment.path.clone(), comment.offset));
     let mut views = Vec::new();
     for group in comments.chunk_by(|left, right| left.path == right.path) {

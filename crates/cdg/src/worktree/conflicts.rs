@@ -1,6 +1,5 @@
 //! `cdg conflicts` and `cdg resolve`.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
@@ -23,6 +22,12 @@ pub struct ConflictsArguments {
     /// Only these files and directories
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// Print at most this many conflicts
+    #[arg(short = 'n', long, value_name = "COUNT")]
+    max_count: Option<usize>,
+    /// Omit this many conflicts at the start
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    skip: usize,
     /// Write both sides into the files, between conflict markers
     #[arg(long)]
     markers: bool,
@@ -73,7 +78,17 @@ pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
     if arguments.markers {
         write_markers(&mut worktree, &arguments.paths)?;
     }
-    let (head, conflicts) = list_conflicts(&mut worktree, &arguments.paths)?;
+    let (filter, head) = (
+        PathFilter::new(&worktree, &arguments.paths)?,
+        worktree.get_head()?,
+    );
+    let conflicts = worktree.get_document().select_conflicts(
+        &head,
+        |path| filter.matches_path(path),
+        arguments.skip,
+        arguments.max_count,
+        Unit::Scalar,
+    )?;
     let report = describe_conflicts(&mut worktree, &head, &conflicts)?;
     arguments
         .format
@@ -82,7 +97,11 @@ pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
 
 pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
     worktree.update_files()?;
-    let conflicts = list_conflicts(worktree, paths)?.1.into_iter();
+    let (filter, head) = (PathFilter::new(worktree, paths)?, worktree.get_head()?);
+    let is_selected = |path: &str| filter.matches_path(path);
+    let conflicts = (worktree.get_document())
+        .select_conflicts(&head, is_selected, 0, None, Unit::Scalar)?
+        .into_iter();
     let overlaps = conflicts.filter(|conflict| conflict.offset.is_some());
     let paths = Vec::from_iter(BTreeSet::from_iter(
         overlaps.map(|conflict| conflict.path.to_string()),
@@ -100,15 +119,7 @@ pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
 
 pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
     let mut worktree = super::open_recorded_worktree()?;
-    let list_paths = |conflicts: Vec<Conflict>| -> BTreeSet<String> {
-        conflicts
-            .iter()
-            .map(|conflict| conflict.path.to_string())
-            .collect()
-    };
-    let paths = Vec::from_iter(list_paths(
-        list_conflicts(&mut worktree, &arguments.paths)?.1,
-    ));
+    let (_, paths) = list_conflicted_paths(&mut worktree, &arguments.paths)?;
     for path in &arguments.paths {
         ensure!(
             !paths.is_empty() || path.symlink_metadata().is_ok(),
@@ -119,9 +130,9 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
         let source = resolve_revision(&mut worktree, revision)?;
         worktree.restore_files(&source, &paths)?;
     }
-    let (head, remaining) = list_conflicts(&mut worktree, &arguments.paths)?;
+    let (head, remaining) = list_conflicted_paths(&mut worktree, &arguments.paths)?;
     worktree.write_at(Some(&head), |transaction| {
-        Ok(list_paths(remaining)
+        Ok(remaining
             .iter()
             .try_for_each(|path| transaction.resolve_conflicts(path))?)
     })?;
@@ -138,17 +149,15 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
         })
 }
 
-pub fn list_conflicts(
+/// Returns the head, and its conflicted paths within `paths`.
+fn list_conflicted_paths(
     worktree: &mut Worktree,
     paths: &[PathBuf],
-) -> Result<(Frontier, Vec<Conflict>)> {
-    let filter = PathFilter::new(worktree, paths)?;
-    let head = worktree.get_head()?;
-    let mut conflicts = worktree
-        .get_document()
-        .list_conflicts(&head, None, None, Unit::Scalar)?;
-    conflicts.retain(|conflict| filter.matches_path(&conflict.path));
-    Ok((head, conflicts))
+) -> Result<(Frontier, Vec<String>)> {
+    let (filter, head) = (PathFilter::new(worktree, paths)?, worktree.get_head()?);
+    let paths =
+        (worktree.get_document()).list_conflicted_paths(&head, |path| filter.matches_path(path))?;
+    Ok((head, paths.iter().map(ToString::to_string).collect()))
 }
 
 pub fn describe_conflicts(
@@ -157,10 +166,15 @@ pub fn describe_conflicts(
     conflicts: &[Conflict],
 ) -> Result<ConflictReport> {
     let mut report = ConflictReport::default();
-    for message in conflicts.iter().flat_map(|conflict| &conflict.messages) {
-        if let Entry::Vacant(entry) = report.chains.entry(*message) {
-            entry.insert(MessageView::load_chain(worktree, *message)?);
-        }
+    let messages = conflicts.iter().flat_map(|conflict| &conflict.messages);
+    let (mut messages, inputs) = (
+        Vec::from_iter(messages.copied()),
+        worktree.list_pending_inputs()?,
+    );
+    worktree.get_document().sort_for_reading(&mut messages);
+    for message in messages {
+        let chain = MessageView::read_chain(worktree.get_document(), &inputs, message)?;
+        report.chains.insert(message, chain);
     }
     for group in conflicts.chunk_by(|left, right| left.path == right.path) {
         let mut text = String::new();
@@ -168,7 +182,8 @@ pub fn describe_conflicts(
             text = worktree.get_document().read_file(version, &group[0].path)?;
         }
         let lines = Vec::from_iter(list_lines(&text));
-        for conflict in group {
+        let details = (worktree.get_document()).describe_conflicts(version, group, Unit::Scalar)?;
+        for (conflict, detail) in group.iter().zip(details) {
             let excerpt = conflict.offset.map(|offset| {
                 let (line, column) = locate_offset(&lines, offset);
                 Excerpt {
@@ -177,10 +192,6 @@ pub fn describe_conflicts(
                     text: truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH).into_owned(),
                 }
             });
-            let detail =
-                worktree
-                    .get_document()
-                    .describe_conflict(version, conflict, Unit::Scalar)?;
             report.conflicts.push(ConflictView {
                 base: detail.base,
                 sides: detail.sides,

@@ -6,7 +6,7 @@ use anyhow::Result;
 use cdg_delta::{Operation, Role};
 use cdg_graph::Frontier;
 use cdg_web::Link;
-use cdg_worktree::{Worktree, build_agent_trace, export_commit};
+use cdg_worktree::{Worktree, build_agent_trace, export_commit, read_with_transcripts};
 use serde_json::json;
 
 use super::arguments::{LinkArguments, resolve_revision};
@@ -108,9 +108,9 @@ fn find_first_prompt(worktree: &mut Worktree, version: &Frontier) -> Result<Opti
     for id in document.list_message_ids(version)? {
         if let Operation::Message {
             role: Role::User, ..
-        } = document.get_run_header(id)?.operation
+        } = document.get_run_structure(id)?.operation
         {
-            let text = document.get_message(id)?.text;
+            let text = read_with_transcripts(document, |document| document.get_message(id))?.text;
             return Ok(text
                 .trim()
                 .lines()

@@ -1,13 +1,13 @@
 //! `cdg log`: the messages, with the files that each changed.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
-use cdg_worktree::Worktree;
+use cdg_worktree::{Worktree, read_with_transcripts};
 use serde::Serialize;
 
 use super::arguments::split_revisions;
@@ -67,15 +67,10 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
             .flat_map(|version| version.iter().copied())
             .collect()
     };
-    let list_paths = |worktree: &mut Worktree, selected: Option<BTreeSet<DeltaId>>| -> Result<_> {
-        let is_selected = |id| {
-            selected
-                .as_ref()
-                .is_none_or(|selected| selected.contains(&id))
-        };
+    let list_paths = |worktree: &mut Worktree, messages: Option<&[DeltaId]>| -> Result<_> {
         let mut paths_by_cause = worktree
             .get_document()
-            .list_changed_paths(&version, is_selected)?;
+            .list_changed_paths(&version, messages)?;
         paths_by_cause.retain(|_, paths| {
             paths.retain(|path, _| filter.matches_path(path));
             !paths.is_empty()
@@ -102,7 +97,9 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
                 .as_ref()
                 .is_none_or(|paths| paths.contains_key(id))
         });
-        let mut page = worktree.get_document().select_messages(&version, &ids)?;
+        let mut page = read_with_transcripts(worktree.get_document(), |document| {
+            document.select_messages(&version, &ids)
+        })?;
         page.retain(|message| {
             arguments
                 .grep
@@ -117,7 +114,7 @@ pub fn run_log(arguments: LogArguments) -> Result<()> {
     }
     let mut paths_by_cause = match filtered_paths {
         Some(paths) => paths,
-        None => list_paths(&mut worktree, Some(messages.iter().copied().collect()))?,
+        None => list_paths(&mut worktree, Some(&messages))?,
     };
     let (mut entries, inputs) = (Vec::new(), worktree.list_pending_inputs()?);
     for id in messages {

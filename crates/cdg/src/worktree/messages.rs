@@ -8,7 +8,7 @@ use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
 use cdg_index::MessageRecord;
-use cdg_worktree::{PendingInputs, Worktree};
+use cdg_worktree::{PendingInputs, Worktree, read_with_transcripts};
 use serde::Serialize;
 
 use super::output::{Printer, Style, format_count, format_time, truncate_text};
@@ -43,7 +43,7 @@ impl From<MessageRecord> for MessageView {
 
 impl MessageView {
     pub fn load(document: &mut Document, inputs: &PendingInputs, message: DeltaId) -> Result<Self> {
-        let message = document.get_message(message)?;
+        let message = read_with_transcripts(document, |document| document.get_message(message))?;
         Self::new(document.get_source(), inputs, message)
     }
 
@@ -58,7 +58,8 @@ impl MessageView {
         inputs: &PendingInputs,
         message: DeltaId,
     ) -> Result<Vec<Self>> {
-        let chain = document.list_message_chain(message)?;
+        let chain =
+            read_with_transcripts(document, |document| document.list_message_chain(message))?;
         chain
             .into_iter()
             .map(|message| Self::new(document.get_source(), inputs, message))

@@ -34,20 +34,21 @@ pub fn build_patches(
     to: &[DeltaId],
     filter: &PathFilter,
 ) -> Result<Vec<FilePatch>> {
+    let mut diffs = document.list_changed_files(from, to)?;
+    diffs.retain(|diff| {
+        diff.old
+            .iter()
+            .chain(&diff.new)
+            .any(|entry| filter.matches_path(&entry.path))
+    });
+    let new_texts = read_texts(document, to, diffs.iter().map(|diff| &diff.new))?;
+    let old_texts = read_texts(document, from, diffs.iter().map(|diff| &diff.old))?;
     let mut patches = Vec::new();
-    for diff in document.list_changed_files(from, to)? {
+    for ((diff, old_text), new_text) in diffs.iter().zip(old_texts).zip(new_texts) {
         let (old, new) = (diff.old.as_ref(), diff.new.as_ref());
         let (Some(source), Some(target)) = (old.or(new), new.or(old)) else {
             continue;
         };
-        if !filter.matches_path(&source.path) && !filter.matches_path(&target.path) {
-            continue;
-        }
-        let mut read_text = |version, entry: Option<&FileEntry>| match entry {
-            Some(entry) if entry.blob.is_none() => document.read_file(version, &entry.path),
-            _ => Ok(String::new()),
-        };
-        let (old_text, new_text) = (read_text(from, old)?, read_text(to, new)?);
         let (status, metadata) = describe_metadata(old, new);
         let format_name = |prefix, entry: Option<&FileEntry>| {
             entry.map_or("/dev/null".to_owned(), |entry| {
@@ -79,6 +80,20 @@ pub fn build_patches(
     }
     patches.sort_by(|left, right| left.path.cmp(&right.path));
     Ok(patches)
+}
+
+/// Reads `entries` together, because files share chunks. An absent or binary file is empty.
+fn read_texts<'a>(
+    document: &mut Document,
+    version: &[DeltaId],
+    entries: impl Iterator<Item = &'a Option<FileEntry>> + Clone,
+) -> Result<Vec<String>> {
+    let entries = entries.map(|entry| entry.as_ref().filter(|entry| entry.blob.is_none()));
+    let paths = Vec::from_iter(entries.clone().flatten().map(|entry| &*entry.path));
+    let mut texts = document.read_files(version, &paths)?.into_iter();
+    Ok(entries
+        .map(|entry| entry.and_then(|_| texts.next()).unwrap_or_default())
+        .collect())
 }
 
 /// Returns the file's status and git's extended header lines.

@@ -4,7 +4,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use cdg_client::Document;
-use cdg_core::Unit;
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
@@ -107,7 +106,7 @@ fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
         },
     );
     let mut edits = Vec::new();
-    for edit in document.list_message_edits(&all_deltas, message, Unit::Scalar)? {
+    for edit in document.list_message_edit_versions(&all_deltas, message)? {
         let files = build_patches(document, &edit.from, &edit.to, &filter)?;
         edits.push(Edit {
             message: edit.message,

@@ -39,6 +39,7 @@ struct Status {
     /// The last imported git commit.
     commit: Option<Arc<str>>,
     delta_count: u64,
+    pending_transcript_bytes: u64,
     /// In all threads of the repository.
     unacknowledged_count: u64,
     /// The other threads of which the host may lack deltas.
@@ -78,14 +79,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
     let conflicted_paths = worktree.list_conflicted_paths()?;
-    let document = worktree.get_document();
-    let mut unmerged_branches = Vec::new();
-    for branch in document.list_branches() {
-        let head = document.get_head(&branch)?;
-        if !document.contains_version(&version, &head)? {
-            unmerged_branches.push(branch);
-        }
-    }
+    let unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
     let commit = worktree.find_last_commit(&version)?;
     let unsynced = LocalThread::list_unsynced(layout.get_repository_directory())?;
     let unsynced_names = unsynced
@@ -100,6 +94,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         store: layout.get_store_directory().display().to_string(),
         commit,
         delta_count: counts.delta_count,
+        pending_transcript_bytes: counts.pending_transcript_bytes,
         unacknowledged_count: unsynced
             .iter()
             .map(|thread| thread.unacknowledged_count)
@@ -152,6 +147,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         0 => format!("{saved} saved"),
         count => format!("{saved} saved, {count} not acknowledged (use `cdg sync`)"),
     })?;
+    if status.pending_transcript_bytes > 0 {
+        printer.print_line(super::sync::format_pending_transcripts(
+            status.pending_transcript_bytes,
+        ))?;
+    }
     printer.print_line(format!(
         "`cdg watch` is {}",
         if status.watching {

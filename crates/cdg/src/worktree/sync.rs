@@ -50,6 +50,7 @@ type SyncResult = Result<SyncReport, SyncError>;
 
 /// One sync of a store, in progress.
 pub struct Transfer {
+    store: Store,
     driver: SyncDriver,
     files: Receiver<SyncResult>,
     complete: Receiver<SyncResult>,
@@ -75,6 +76,7 @@ impl TransferArguments {
             receiver
         });
         Ok(Transfer {
+            store: store.clone(),
             driver,
             files,
             complete,
@@ -104,14 +106,18 @@ impl Transfer {
                 result => return Ok(result.expect("the driver answers every sync")?),
             }
             let status = self.driver.get_status();
+            let pending_bytes = self.store.get_counts()?.pending_transcript_bytes;
+            let suffix = (pending_bytes > 0)
+                .then(|| format!("; {}", format_pending_transcripts(pending_bytes)));
             progress.set_message(match status.last_error.filter(|_| !status.is_connected) {
                 Some(error) => format!("Retrying: {}", escape_controls(&error.to_string())),
                 None => format!(
-                    "Uploaded {} ({}), downloaded {} ({})",
+                    "Uploaded {} ({}), downloaded {} ({}){}",
                     format_count(status.uploaded_count, "delta"),
                     HumanBytes(status.bytes_sent),
                     format_count(status.downloaded_count, "delta"),
                     HumanBytes(status.bytes_received),
+                    suffix.unwrap_or_default(),
                 ),
             });
             progress.tick();
@@ -259,6 +265,16 @@ fn sync_previous_threads(
         }
     }
     Ok(threads)
+}
+
+pub fn format_pending_transcripts(byte_count: u64) -> String {
+    match byte_count {
+        0 => "all messages have arrived".to_owned(),
+        _ => format!(
+            "{} of messages have not arrived yet",
+            HumanBytes(byte_count)
+        ),
+    }
 }
 
 pub fn format_rename_notice(thread: &LocalThread) -> Option<String> {

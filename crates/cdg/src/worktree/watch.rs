@@ -8,7 +8,7 @@ use cdg_worktree::{Layout, WatchEvent, watch_repository};
 use serde_json::{Value, json};
 
 use super::output::{FormatArguments, format_count};
-use super::sync::{ServerArguments, format_rename_notice};
+use super::sync::{ServerArguments, format_pending_transcripts, format_rename_notice};
 
 #[derive(clap::Args)]
 pub struct WatchArguments {
@@ -114,6 +114,15 @@ fn describe_event(event: WatchEvent<'_>, has_server: bool) -> (Option<&Layout>, 
             None,
             json!({ "event": "connected", "thread": thread.get_name() }),
             format!("Connected to thread {}", thread.get_name()),
+        ),
+        WatchEvent::TranscriptProgress(thread, byte_count) => (
+            None,
+            json!({ "event": "transcripts", "thread": thread.get_name(), "pending_transcript_bytes": byte_count }),
+            format!(
+                "Thread {}: {}",
+                thread.get_name(),
+                format_pending_transcripts(byte_count)
+            ),
         ),
         WatchEvent::Failed(message) => (
             None,

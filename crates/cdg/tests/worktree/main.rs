@@ -8,6 +8,7 @@ mod origins;
 
 mod editing;
 mod editors;
+mod files_first;
 mod fixture;
 mod forks;
 mod git_imports;

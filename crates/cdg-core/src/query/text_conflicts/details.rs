@@ -1,14 +1,20 @@
 //! The base and the sides of a conflict.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_graph::DeltaId;
+use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::Weave;
 use serde::Serialize;
 
-use super::replacements::{Replacement, apply_replacements, list_replacements};
+use super::excerpts::{Excerpt, apply_replacements, read_excerpts, select_replacements};
+use super::line_breaks::LineBreaks;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::intersect_clocks;
 use crate::{Conflict, Document, Result, Source, Unit};
+
+/// The characters that are read first on each side of a conflict.
+const INITIAL_MARGIN: u32 = 256;
 
 /// Lines count from 1. They and the texts are set only for an overlap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -33,19 +39,32 @@ pub struct ConflictSide {
     pub text: Option<String>,
 }
 
-/// Returns the number that the line at `offset` has after `replacements`.
-fn find_line_number(lines: &Lines<'_>, offset: u32, replacements: &[Replacement]) -> usize {
-    let mut line = lines.find_line(offset) + 1;
-    for Replacement { range, text } in replacements
-        .iter()
-        .take_while(|replacement| replacement.range.start < offset)
-    {
-        line -= lines.find_line(range.end.min(offset)) - lines.find_line(range.start);
-        if range.end < offset {
-            line += text.matches('\n').count();
+/// Reads `range`, and the whole of each replacement that touches it.
+fn read_conflict_excerpt(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    range: &Range<u32>,
+    ancestors: &[Clock],
+) -> Result<Excerpt> {
+    let (length, mut margin) = (weave.get_length(graph, clock)?, INITIAL_MARGIN);
+    loop {
+        let outer =
+            range.start.saturating_sub(margin)..length.min(range.end.saturating_add(margin));
+        let excerpt =
+            read_excerpts(weave, graph, clock, std::slice::from_ref(&outer), ancestors)?.remove(0);
+        // The replacements of the base, the first ancestor, include those of the sides.
+        let is_cut = select_replacements(&excerpt.replacements[0], range)
+            .iter()
+            .any(|replacement| {
+                (replacement.range.start == outer.start && outer.start > 0)
+                    || (replacement.range.end == outer.end && outer.end < length)
+            });
+        if !is_cut {
+            return Ok(excerpt);
         }
+        margin = margin.saturating_mul(8);
     }
-    line
 }
 
 impl<S: Source> Document<S> {
@@ -56,53 +75,96 @@ impl<S: Source> Document<S> {
         conflict: &Conflict,
         unit: Unit,
     ) -> Result<ConflictDetail> {
-        let (mut sides, mut clocks) = (Vec::new(), Vec::new());
-        for &delta in conflict.deltas.iter() {
+        Ok(self
+            .describe_conflicts(version, std::slice::from_ref(conflict), unit)?
+            .remove(0))
+    }
+
+    /// As [`Self::describe_conflict`]. Consecutive conflicts of one file share the counting of its lines.
+    pub fn describe_conflicts(
+        &mut self,
+        version: &[DeltaId],
+        conflicts: &[Conflict],
+        unit: Unit,
+    ) -> Result<Vec<ConflictDetail>> {
+        let mut ids = Vec::from_iter(
+            conflicts
+                .iter()
+                .flat_map(|conflict| conflict.deltas.iter().copied()),
+        );
+        self.sort_for_reading(&mut ids);
+        let mut sides = rustc_hash::FxHashMap::default();
+        for delta in ids {
             let header = self.get_run_structure(delta)?;
-            clocks.push(self.get_clock(&[delta])?);
-            sides.push(ConflictSide {
+            let side = ConflictSide {
                 delta,
                 message: self.index.get_cause(delta),
                 author: header.author,
                 branch: header.branch,
                 line: None,
                 text: None,
+            };
+            sides.insert(delta, side);
+        }
+        let mut details = Vec::new();
+        let is_same_text = |left: &Conflict, right: &Conflict| {
+            (&left.path, left.offset.is_some()) == (&right.path, right.offset.is_some())
+        };
+        for group in conflicts.chunk_by(is_same_text) {
+            let group_details = Vec::from_iter(group.iter().map(|conflict| ConflictDetail {
+                sides: conflict.deltas.iter().map(|id| sides[id].clone()).collect(),
+                ..ConflictDetail::default()
+            }));
+            details.extend(match group[0].offset {
+                Some(_) => self.add_conflict_texts(version, group, &group_details, unit)?,
+                None => group_details,
             });
         }
-        let Some((offset, length)) = conflict.offset.zip(conflict.length) else {
-            return Ok(ConflictDetail {
-                sides,
-                ..ConflictDetail::default()
+        Ok(details)
+    }
+
+    /// Returns `details` with the lines and the texts of `overlaps`, which are in one file.
+    fn add_conflict_texts(
+        &mut self,
+        version: &[DeltaId],
+        overlaps: &[Conflict],
+        details: &[ConflictDetail],
+        unit: Unit,
+    ) -> Result<Vec<ConflictDetail>> {
+        let mut ancestor_lists = Vec::new();
+        for overlap in overlaps {
+            let clocks = overlap.deltas.iter().map(|&id| self.get_clock(&[id]));
+            let mut clocks = clocks.collect::<Result<Vec<_>>>()?;
+            clocks.insert(0, intersect_clocks(&mut self.index.graph, &clocks)?);
+            ancestor_lists.push(clocks);
+        }
+        let (clock, state) = self.open_text_file(version, &overlaps[0].path)?;
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let (graph, mut details) = (&index.graph, details.to_vec());
+            let offsets = offsets.get_map(weave, graph, clock, unit)?;
+            let ranges = overlaps.iter().map(|overlap| {
+                offsets.convert_to_scalars(overlap.offset.unwrap_or(0), overlap.length.unwrap_or(0))
             });
-        };
-        let base = intersect_clocks(&mut self.index.graph, &clocks)?;
-        let (clock, state) = self.open_text_file(version, &conflict.path)?;
-        self.map_weave(
-            &state,
-            &[&clocks[..], &[clock]].concat(),
-            |index, weave, offsets| {
-                let graph = &index.graph;
-                let range = offsets
-                    .get_map(weave, graph, clock, unit)?
-                    .convert_to_scalars(offset, length)?;
-                let text = weave.read_text(graph, clock)?;
-                let (lines, mut sides) = (Lines::new(&text), sides.clone());
-                for (side, &side_clock) in sides.iter_mut().zip(&clocks) {
-                    let replacements = list_replacements(weave, graph, clock, side_clock)?;
-                    side.line = Some(find_line_number(&lines, range.start, &replacements));
-                    side.text = Some(apply_replacements(&lines, &range, &replacements));
+            let ranges = ranges.collect::<Result<Vec<_>>>()?;
+            let end = ranges.iter().map(|range| range.start).max().unwrap_or(0);
+            let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
+            for ((detail, range), ancestors) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
+            {
+                let excerpt = read_conflict_excerpt(weave, graph, clock, &range, ancestors)?;
+                let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
+                let sides = ancestors.iter().zip(&excerpt.replacements).skip(1);
+                for (side, (&side_clock, replacements)) in detail.sides.iter_mut().zip(sides) {
+                    let first = select_replacements(replacements, &range).first();
+                    let start =
+                        first.map_or(range.start, |first| range.start.min(first.range.start));
+                    side.line = Some(line_breaks.count_before(graph, side_clock, start) + 1);
+                    side.text = Some(apply_replacements(&lines, &range, replacements));
                 }
-                Ok(ConflictDetail {
-                    line: Some(lines.find_line(range.start) + 1),
-                    base: Some(apply_replacements(
-                        &lines,
-                        &range,
-                        &list_replacements(weave, graph, clock, base)?,
-                    )),
-                    merged: Some(lines.get_text(range).to_owned()),
-                    sides,
-                })
-            },
-        )
+                detail.line = Some(line_breaks.count_before(graph, clock, range.start) + 1);
+                detail.base = Some(apply_replacements(&lines, &range, &excerpt.replacements[0]));
+                detail.merged = Some(lines.get_text(range).to_owned());
+            }
+            Ok(details)
+        })
     }
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use cdg_graph::{DeltaId, Graph};
 
-use super::replacements::Replacement;
+use super::excerpts::Replacement;
 use crate::Result;
 use crate::query::lines::Lines;
 
@@ -37,7 +37,8 @@ struct Group {
     side_ranges: [Range<u32>; 2],
 }
 
-fn group_differences(merged: &Lines<'_>, start: u32, differences: &[Difference]) -> Vec<Group> {
+fn group_differences(merged: &Lines<'_>, differences: &[Difference]) -> Vec<Group> {
+    let start = merged.get_start(0);
     let (mut groups, mut shifts) = (Vec::<Group>::new(), [start.wrapping_neg(); 2]);
     for (index, difference) in differences.iter().enumerate() {
         let lines = merged.find_lines(&difference.range);
@@ -84,7 +85,8 @@ fn find_first_duplicates(
         insertions.truncate(MAX_INSERTION_COUNT);
         insertions
     });
-    let is_line_start = |offset: u32| offset == 0 || merged.get_text(offset - 1..offset) == "\n";
+    let is_line_start =
+        |offset: u32| offset == merged.get_start(0) || merged.get_text(offset - 1..offset) == "\n";
     let read_lines = |ranges: &[Range<u32>]| match ranges {
         [range] if is_line_start(range.start) && is_line_start(range.end) => {
             Some(merged.get_text(range.clone())).filter(|text| text.contains(char::is_alphanumeric))
@@ -121,12 +123,10 @@ fn find_first_duplicates(
     ranges
 }
 
-/// Lists the sorted ranges to delete from `merged`. `replacements` turn its lines from the offset
-/// `start` on into each of `sides`.
+/// Lists the sorted ranges to delete from `merged`. `replacements` turn it into each of `sides`.
 /// `list_insertions` splits a range of `merged` by the deltas that inserted it.
 pub(super) fn find_duplicates(
     merged: &Lines<'_>,
-    start: u32,
     sides: [&str; 2],
     replacements: [&[Replacement]; 2],
     graph: &Graph,
@@ -146,7 +146,7 @@ pub(super) fn find_duplicates(
     }
     differences.sort_by_key(|difference| difference.range.start);
     let (groups, sides) = (
-        group_differences(merged, start, &differences),
+        group_differences(merged, &differences),
         sides.map(Lines::new),
     );
     let (mut duplicates, mut remaining) = (Vec::new(), &groups[..]);

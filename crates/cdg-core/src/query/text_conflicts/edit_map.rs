@@ -49,6 +49,8 @@ pub(super) struct Effect {
     /// The edits. An ID may repeat. Deleting text that the other version never had is no edit.
     pub ids: Vec<DeltaId>,
     pub has_insertions: bool,
+    /// Whether an edit is known to have several characters.
+    pub has_long_edit: bool,
     /// The positions of the deleted characters, as sorted, maximal ranges.
     pub deletions: Vec<Range<u32>>,
 }
@@ -82,6 +84,7 @@ impl Effect {
                     continue;
                 }
                 effect.ids.push(id);
+                effect.has_long_edit |= span.step == 0 && length > 1;
                 let start = span.positions.start + index;
                 match span.deleted {
                     Some(_) => effect.deletions.push(start..start + part_length),
@@ -99,7 +102,7 @@ pub(super) struct EditMap {
 }
 
 impl EditMap {
-    /// `lines` is the text of `weave` at `clock`.
+    /// `lines` is a part of the text of `weave` at `clock`.
     pub fn build(
         weave: &mut Weave,
         graph: &Graph,
@@ -113,7 +116,8 @@ impl EditMap {
             }
             line
         };
-        weave.visit_fragments(graph, clock, |fragment| {
+        let range = lines.get_range(&(0..lines.get_count()));
+        weave.visit_range_fragments(graph, clock, range, |fragment| {
             let (offset, span) = (fragment.offset, fragment.span);
             for deleter in fragment.deleters {
                 let line = advance_to(offset);

@@ -1,42 +1,130 @@
-//! Reads a range of another version from the differences to it, without reading its whole text.
+//! Reads ranges of one version, and what its ancestors have there. No ancestor is selected, so the
+//! cost follows the ranges and not the differences between the versions.
 
 use std::ops::Range;
 
-use cdg_graph::{Clock, Graph};
-use cdg_text::Weave;
+use cdg_delta::split_at_scalar;
+use cdg_graph::{ActorId, Clock, Graph};
+use cdg_text::{Fragment, Weave};
 
 use crate::Result;
 use crate::query::lines::Lines;
 
 /// A range of one version, and the text that another has instead.
-#[derive(PartialEq)]
 pub(super) struct Replacement {
     pub range: Range<u32>,
     pub text: String,
 }
 
-/// Lists the replacements that turn the version `from` into `to`, by offset.
-pub(super) fn list_replacements(
+pub(super) struct Excerpt {
+    pub range: Range<u32>,
+    pub text: String,
+    /// For each ancestor, the maximal replacements that turn `text` into its text, by offset.
+    pub replacements: Vec<Vec<Replacement>>,
+}
+
+/// Returns the indexes of the characters of `fragment` that an ancestor of its version shows.
+/// `get_included_count` gives that ancestor's number of deltas of an actor.
+#[inline]
+pub(super) fn compute_visible_range(
+    fragment: &Fragment<'_>,
+    mut get_included_count: impl FnMut(ActorId) -> u32,
+) -> Range<u32> {
+    let (mut start, mut end) = (0, fragment.span.length);
+    for deleter in fragment.deleters {
+        let (count, sequence) = (get_included_count(deleter.id.actor), deleter.id.sequence);
+        match deleter.step {
+            1 => start = start.max(count.saturating_sub(sequence)),
+            -1 => end = end.min((sequence + 1).saturating_sub(count)),
+            _ if sequence < count => end = 0,
+            _ => {}
+        }
+        if start >= end {
+            return 0..0;
+        }
+    }
+    if let Some(origin) = fragment.span.origin {
+        match get_included_count(origin.actor).saturating_sub(origin.sequence) {
+            0 => end = 0,
+            count if fragment.span.is_typed => end = end.min(count),
+            _ => {}
+        }
+    }
+    if start < end { start..end } else { 0..0 }
+}
+
+/// Reads `ranges` of the version `clock`. The first of `ancestors` must precede all others.
+pub(super) fn read_excerpts(
     weave: &mut Weave,
     graph: &Graph,
-    from: Clock,
-    to: Clock,
-) -> Result<Vec<Replacement>> {
-    let mut shift = 0u32;
-    let replacements = weave
-        .diff_versions(graph, from, to)?
-        .into_iter()
-        .map(|change| {
-            let start = change.offset.wrapping_add(shift);
-            shift = shift
-                .wrapping_add(change.delete_count)
-                .wrapping_sub(change.text.chars().count() as u32);
-            Replacement {
-                range: start..start + change.delete_count,
-                text: change.text,
+    clock: Clock,
+    ranges: &[Range<u32>],
+    ancestors: &[Clock],
+) -> Result<Vec<Excerpt>> {
+    // Each content range, its excerpt, and for deleted text the ancestor and the replacement.
+    let (mut excerpts, mut parts) = (Vec::new(), Vec::new());
+    for range in ranges {
+        let mut replacements = Vec::from_iter(ancestors.iter().map(|_| Vec::<Replacement>::new()));
+        weave.visit_range_fragments(graph, clock, range.clone(), |fragment| {
+            let (offset, content_start) = (fragment.offset, fragment.content_start);
+            let length = fragment.span.length * u32::from(fragment.deleters.is_empty());
+            if length > 0 {
+                parts.push((content_start..content_start + length, excerpts.len(), None));
             }
+            for (index, (&ancestor, list)) in ancestors.iter().zip(&mut replacements).enumerate() {
+                let get_count = |actor| graph.get_included_count(ancestor, actor);
+                let visible = compute_visible_range(&fragment, get_count);
+                if visible == (0..length) {
+                    let insertion = Fragment {
+                        deleters: &[],
+                        ..fragment
+                    };
+                    // What the first ancestor inserted, and shows as `clock` does, is so in all.
+                    if index == 0
+                        && (length > 0
+                            || compute_visible_range(&insertion, get_count).end
+                                == fragment.span.length)
+                    {
+                        break;
+                    }
+                    continue;
+                }
+                let start = offset + visible.end.min(length);
+                match list.last_mut() {
+                    Some(last) if last.range.end == start => last.range.end = offset + length,
+                    _ => list.push(Replacement {
+                        range: start..offset + length,
+                        text: String::new(),
+                    }),
+                }
+                if length == 0 {
+                    let content = content_start + visible.start..content_start + visible.end;
+                    parts.push((content, excerpts.len(), Some((index, list.len() - 1))));
+                }
+            }
+        })?;
+        excerpts.push(Excerpt {
+            range: range.clone(),
+            text: String::with_capacity(range.len()),
+            replacements,
         });
-    Ok(replacements.collect())
+    }
+    let content = weave.read_content(parts.iter().map(|(range, ..)| range.clone()))?;
+    let mut remaining_text = &content[..];
+    for group in parts.chunk_by(|left, right| (left.1, left.2) == (right.1, right.2)) {
+        let (text, length) = (
+            remaining_text,
+            group.iter().map(|(range, ..)| range.len()).sum(),
+        );
+        let (part, rest) = split_at_scalar(text, length).expect("the content has every part");
+        let excerpt = &mut excerpts[group[0].1];
+        match group[0].2 {
+            Some((ancestor, index)) => excerpt.replacements[ancestor][index].text.push_str(part),
+            None => excerpt.text.push_str(part),
+        }
+        remaining_text = rest;
+    }
+    Ok(excerpts)
 }
 
 /// Returns those of `replacements` that touch `range`.

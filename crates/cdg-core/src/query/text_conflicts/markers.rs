@@ -83,11 +83,12 @@ impl<S: Source> Document<S> {
             separator.push('=');
         }
         let (mut text, mut blocks, mut end) = (String::new(), Vec::new(), 0);
-        for conflict in self.list_conflicts(version, Some(path), None, Unit::Scalar)? {
+        let conflicts = self.list_conflicts(version, Some(path), None, Unit::Scalar)?;
+        let details = self.describe_conflicts(version, &conflicts, Unit::Scalar)?;
+        for (conflict, detail) in conflicts.iter().zip(details) {
             let Some((offset, length)) = conflict.offset.zip(conflict.length) else {
                 continue;
             };
-            let detail = self.describe_conflict(version, &conflict, Unit::Scalar)?;
             let format_marker = |symbol: &str, side: &ConflictSide| {
                 let (branch, author) = (side.branch.escape_debug(), side.author.escape_debug());
                 format!(

@@ -1,149 +1,276 @@
 //! The three-way check of the text files that both sides of a merge changed.
+//!
+//! Text that only one side changed merges as that side has it. So the check reads only *windows*: the
+//! lines around the changes of the side with fewer deltas.
 
 use std::ops::Range;
 
-use cdg_graph::{Clock, Frontier};
+use cdg_graph::{Clock, Frontier, Graph};
+use cdg_text::Weave;
 
 use super::duplicates::{Insertions, find_duplicates};
 use super::edit_map::EditMap;
-use super::overlaps::{Overlap, find_nearest_effects, list_merge_edits};
-use super::replacements::{
-    Replacement, apply_replacements, list_replacements, select_replacements,
+use super::excerpts::{
+    Excerpt, Replacement, apply_replacements, compute_visible_range, read_excerpts,
+    select_replacements,
 };
+use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
 use super::three_way::find_conflicting_lines;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
 use crate::tree::FileState;
-use crate::{Document, FileReader, Result, Source};
+use crate::{Document, Result, Source};
 
-/// The unchanged lines on each side of a change that a line diff may align it with.
+/// The lines of the base on each side of a change that a line diff may align it with.
 const CONTEXT_LINE_COUNT: usize = 128;
+/// The characters that are read first on each side of a change.
+const INITIAL_MARGIN: u32 = 64 * CONTEXT_LINE_COUNT as u32;
 
 pub(crate) struct FileCheck {
     pub state: FileState,
     /// The second copies of equal changes, sorted.
     pub duplicates: Vec<Range<u32>>,
-    /// The merged text without `duplicates`, or nothing if there are no `regions`.
-    pub text: String,
-    /// The conflicting lines of `text`.
+    /// The conflicting lines of the merged text without `duplicates`.
     pub regions: Vec<Range<u32>>,
+    /// The same conflicts in the text that still has `duplicates`.
+    pub(in crate::query) overlaps: Vec<Overlap>,
 }
 
-impl FileCheck {
-    /// Converts an offset in `text` to one in the text that still has the duplicates.
-    fn restore_offset(&self, mut offset: u32) -> u32 {
-        for duplicate in &self.duplicates {
-            if duplicate.start < offset {
-                offset += duplicate.len() as u32;
-            }
+struct FileChecker<'a> {
+    weave: &'a mut Weave,
+    graph: &'a Graph,
+    versions: &'a [Frontier; 2],
+    sides: MergeSides,
+    /// The intersection and the union of `sides`.
+    base: Clock,
+    clock: Clock,
+    length: u32,
+}
+
+/// Converts an offset in a text without `deletions` to one in the text that still has them.
+fn restore_offset(mut offset: u32, deletions: &[Replacement]) -> u32 {
+    for Replacement { range, .. } in deletions {
+        if range.start < offset {
+            offset += range.len() as u32;
         }
-        offset
     }
+    offset
 }
 
-impl FileReader<'_> {
-    /// Returns `None` if only one side changed the text.
-    fn check_merge(&mut self, sides: MergeSides, base: Clock) -> Result<Option<FileCheck>> {
-        let (graph, clock, state) = (&self.index.graph, self.clock, self.state);
-        let weave = self.get_weave();
-        let to_target = list_replacements(weave, graph, clock, sides.target)?;
-        let to_source = list_replacements(weave, graph, clock, sides.source)?;
-        let to_base = list_replacements(weave, graph, clock, base)?;
-        if (to_target.is_empty() && to_source == to_base)
-            || (to_source.is_empty() && to_target == to_base)
-        {
-            return Ok(None);
-        }
-        let merged_text = weave.read_text(graph, clock)?;
-        let merged = Lines::new(&merged_text);
-        let replacements = to_target.iter().chain(&to_source).chain(&to_base);
-        let mut windows = Vec::from_iter(replacements.map(|replacement| {
-            let lines = merged.find_lines(&replacement.range);
-            merged.get_range(
-                &(lines.start.saturating_sub(CONTEXT_LINE_COUNT)
-                    ..merged.get_count().min(lines.end + CONTEXT_LINE_COUNT)),
-            )
-        }));
-        join_ranges(&mut windows);
-        let (mut deletions, mut regions, mut deleted_count) = (Vec::new(), Vec::new(), 0);
-        for window in windows {
-            let [base, target, source] = [&to_base, &to_target, &to_source]
-                .map(|replacements| apply_replacements(&merged, &window, replacements));
-            let window_text = merged.get_text(window.clone());
-            if (source == base && target == window_text)
-                || (target == base && source == window_text)
-            {
-                continue;
-            }
-            let replacements = [&to_target, &to_source]
-                .map(|replacements| select_replacements(replacements, &window));
-            let duplicates = find_duplicates(
-                &merged,
-                window.start,
-                [&target, &source],
-                replacements,
-                graph,
-                |range| {
-                    let (mut insertions, mut end) = (Insertions::new(), range.start);
-                    if !range.is_empty() {
-                        weave.visit_spans(graph, clock, range, |span| {
-                            end += span.length;
-                            if let Some(delta) = span.origin {
-                                insertions
-                                    .entry(delta)
-                                    .or_default()
-                                    .push(end - span.length..end);
-                            }
-                        })?;
-                    }
-                    insertions.values_mut().for_each(join_ranges);
-                    Ok(insertions)
-                },
-            )?;
-            let start = window.start - deleted_count;
-            deleted_count += duplicates
-                .iter()
-                .map(|range| range.len() as u32)
-                .sum::<u32>();
-            deletions.extend(duplicates.into_iter().map(|range| Replacement {
-                range,
-                text: String::new(),
-            }));
-            let text = apply_replacements(&merged, &window, &deletions);
-            let lines = Lines::new(&text);
-            for region in find_conflicting_lines(&base, [&target, &source], &text) {
-                regions.push(
-                    start + lines.get_start(region.start)..start + lines.get_start(region.end),
-                );
-            }
-        }
-        let text = match regions.is_empty() {
-            true => String::new(),
-            false => apply_replacements(
-                &merged,
-                &merged.get_range(&(0..merged.get_count())),
-                &deletions,
-            ),
-        };
-        let duplicates = deletions
-            .into_iter()
-            .map(|deletion| deletion.range)
-            .collect();
-        Ok(Some(FileCheck {
+impl FileChecker<'_> {
+    /// Returns `None` if only one side changed the text. `smaller` and `larger` are the two sides.
+    fn check_file(
+        &mut self,
+        state: &FileState,
+        [smaller, larger]: [Clock; 2],
+    ) -> Result<Option<FileCheck>> {
+        let changes = self.list_changes(smaller, larger, usize::MAX)?;
+        let mut check = FileCheck {
             state: state.clone(),
-            duplicates,
-            text,
-            regions,
-        }))
+            duplicates: Vec::new(),
+            regions: Vec::new(),
+            overlaps: Vec::new(),
+        };
+        let (mut has_both_sides, mut deleted_count) = (false, 0);
+        for (excerpt, windows) in self.read_windows(&changes)? {
+            let excerpt_lines = Lines::with_start(&excerpt.text, excerpt.range.start);
+            for window in windows {
+                let lines = Lines::with_start(excerpt_lines.get_text(window.clone()), window.start);
+                has_both_sides |=
+                    self.check_window(&excerpt, &lines, &mut deleted_count, &mut check)?;
+            }
+        }
+        let is_needed = has_both_sides
+            || !(changes.is_empty() || self.list_changes(larger, smaller, 1)?.is_empty());
+        Ok(is_needed.then_some(check))
     }
+
+    /// Lists the sorted ranges of the merged text at which `side` differs from the base. It may stop
+    /// after `limit` of them.
+    fn list_changes(
+        &mut self,
+        side: Clock,
+        other_side: Clock,
+        limit: usize,
+    ) -> Result<Vec<Range<u32>>> {
+        let (graph, mut changes) = (self.graph, Vec::new());
+        let mut ranges = self
+            .weave
+            .list_edited_ranges(graph, self.clock, other_side)?;
+        join_ranges(&mut ranges);
+        for range in ranges {
+            self.weave
+                .visit_range_fragments(graph, self.clock, range, |fragment| {
+                    let [old, new] = [self.base, side].map(|clock| {
+                        compute_visible_range(&fragment, |actor| {
+                            graph.get_included_count(clock, actor)
+                        })
+                    });
+                    if old != new {
+                        changes.push(match fragment.deleters {
+                            [] => fragment.offset + old.end..fragment.offset + new.end,
+                            _ => fragment.offset..fragment.offset,
+                        });
+                    }
+                })?;
+            if changes.len() >= limit {
+                break;
+            }
+        }
+        join_ranges(&mut changes);
+        Ok(changes)
+    }
+
+    /// Returns excerpts, each with the windows of `changes` in it.
+    fn read_windows(&mut self, changes: &[Range<u32>]) -> Result<Vec<(Excerpt, Vec<Range<u32>>)>> {
+        let ancestors = [self.base, self.sides.target, self.sides.source];
+        let mut margins = vec![INITIAL_MARGIN; changes.len()];
+        loop {
+            let mut ranges =
+                Vec::from_iter(changes.iter().zip(&margins).map(|(change, &margin)| {
+                    change.start.saturating_sub(margin)
+                        ..self.length.min(change.end.saturating_add(margin))
+                }));
+            join_ranges(&mut ranges);
+            let (mut results, mut is_complete) = (Vec::new(), true);
+            let mut remaining = changes.iter().zip(&mut margins).peekable();
+            for excerpt in read_excerpts(self.weave, self.graph, self.clock, &ranges, &ancestors)? {
+                let (starts, mut windows) = (list_common_line_starts(&excerpt), Vec::new());
+                while let Some((change, margin)) =
+                    remaining.next_if(|(change, _)| change.end <= excerpt.range.end)
+                {
+                    let first = starts.partition_point(|&start| start <= change.start);
+                    let start = (first
+                        .checked_sub(CONTEXT_LINE_COUNT + 1)
+                        .map(|index| starts[index]))
+                    .or((excerpt.range.start == 0).then_some(0));
+                    let last = starts.partition_point(|&start| start < change.end);
+                    let end =
+                        (starts.get(last + CONTEXT_LINE_COUNT).copied())
+                            .or((excerpt.range.end == self.length).then_some(self.length));
+                    match start.zip(end) {
+                        Some((start, end)) => windows.push(start..end),
+                        None => (*margin, is_complete) = (margin.saturating_mul(4), false),
+                    }
+                }
+                join_ranges(&mut windows);
+                results.push((excerpt, windows));
+            }
+            if is_complete {
+                return Ok(results);
+            }
+        }
+    }
+
+    /// Adds the duplicates and the conflicts of `window` to `check`, and the length of the duplicates to
+    /// `deleted_count`. Returns whether both sides changed the window.
+    fn check_window(
+        &mut self,
+        excerpt: &Excerpt,
+        lines: &Lines<'_>,
+        deleted_count: &mut u32,
+        check: &mut FileCheck,
+    ) -> Result<bool> {
+        let (graph, window) = (self.graph, lines.get_range(&(0..lines.get_count())));
+        let replacements = [0, 1, 2].map(|index| {
+            let mut selected = select_replacements(&excerpt.replacements[index], &window);
+            // A replacement at the end belongs to the next line.
+            if window.end < self.length
+                && selected
+                    .last()
+                    .is_some_and(|last| last.range.start == window.end)
+            {
+                selected.split_off_last();
+            }
+            selected
+        });
+        let [base, target, source] =
+            replacements.map(|list| apply_replacements(lines, &window, list));
+        if (source == base && target == lines.text) || (target == base && source == lines.text) {
+            return Ok(false);
+        }
+        let [_, side_replacements @ ..] = replacements;
+        let list_insertions = |range| self.list_insertions(range);
+        let duplicates = find_duplicates(
+            lines,
+            [&target, &source],
+            side_replacements,
+            graph,
+            list_insertions,
+        )?;
+        let deletions = Vec::from_iter(duplicates.iter().map(|range| Replacement {
+            range: range.clone(),
+            text: String::new(),
+        }));
+        let text = apply_replacements(lines, &window, &deletions);
+        let regions = find_conflicting_lines(&base, [&target, &source], &text);
+        if !regions.is_empty() {
+            let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
+            let result_lines = Lines::with_start(&text, window.start);
+            for region in regions {
+                let Range { start, end } = result_lines.get_range(&region);
+                let range = restore_offset(start, &deletions)..restore_offset(end, &deletions);
+                let (effects, _) = find_nearest_effects(
+                    graph,
+                    &edits,
+                    lines,
+                    &lines.find_lines(&range),
+                    self.sides,
+                );
+                let sides = list_merge_edits(graph, effects, self.versions);
+                check
+                    .regions
+                    .push(start - *deleted_count..end - *deleted_count);
+                check.overlaps.push(Overlap { range, sides });
+            }
+        }
+        *deleted_count += duplicates
+            .iter()
+            .map(|range| range.len() as u32)
+            .sum::<u32>();
+        check.duplicates.extend(duplicates);
+        Ok(true)
+    }
+
+    fn list_insertions(&mut self, range: Range<u32>) -> Result<Insertions> {
+        let (mut insertions, mut end) = (Insertions::new(), range.start);
+        self.weave
+            .visit_spans(self.graph, self.clock, range, |span| {
+                end += span.length;
+                if let Some(delta) = span.origin {
+                    insertions
+                        .entry(delta)
+                        .or_default()
+                        .push(end - span.length..end);
+                }
+            })?;
+        insertions.values_mut().for_each(join_ranges);
+        Ok(insertions)
+    }
+}
+
+/// Lists the offsets after the line breaks of `excerpt` that the base has too.
+fn list_common_line_starts(excerpt: &Excerpt) -> Vec<u32> {
+    let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
+    let mut insertions = excerpt.replacements[0].iter().peekable();
+    let starts = (1..lines.get_count()).map(|line| lines.get_start(line));
+    let starts = starts.filter(|&start| {
+        while insertions.next_if(|next| next.range.end < start).is_some() {}
+        insertions
+            .peek()
+            .is_none_or(|next| start <= next.range.start)
+    });
+    starts.collect()
 }
 
 impl<S: Source> Document<S> {
-    /// Checks those of `states` whose text both `sides` changed. `clock` is the union of `sides`.
+    /// Checks those of `states` whose text both `sides` changed. `sides` are the clocks of `versions`,
+    /// and `clock` is their union.
     pub(in crate::query) fn check_text_files(
         &mut self,
         mut states: Vec<FileState>,
+        versions: &[Frontier; 2],
         sides: MergeSides,
         clock: Clock,
     ) -> Result<Vec<FileCheck>> {
@@ -151,39 +278,30 @@ impl<S: Source> Document<S> {
         if states.is_empty() {
             return Ok(Vec::new());
         }
-        let base = intersect_clocks(&mut self.index.graph, &[sides.source, sides.target])?;
-        let checks =
-            self.map_text_files(states, clock, |reader| reader.check_merge(sides, base))?;
-        Ok(checks.into_iter().flatten().collect())
-    }
-
-    /// Returns the regions of `check` in the version `clock`, which still has the duplicates.
-    pub(in crate::query) fn list_checked_overlaps(
-        &mut self,
-        check: &FileCheck,
-        versions: &[Frontier; 2],
-        sides: MergeSides,
-        clock: Clock,
-    ) -> Result<Vec<Overlap>> {
-        self.map_weave(&check.state, &[clock], |index, weave, _| {
-            let text = weave.read_text(&index.graph, clock)?;
-            let lines = Lines::new(&text);
-            let edits = EditMap::build(weave, &index.graph, clock, &lines)?;
-            let convert_region = |region: &Range<u32>| {
-                let range = check.restore_offset(region.start)..check.restore_offset(region.end);
-                let effects = find_nearest_effects(
-                    &index.graph,
-                    &edits,
-                    &lines,
-                    &lines.find_lines(&range),
-                    sides,
-                );
-                Overlap {
-                    range,
-                    sides: list_merge_edits(&index.graph, effects, versions),
-                }
+        let mut source_surplus = 0;
+        (self.index.graph).diff_clocks(
+            sides.target,
+            sides.source,
+            |_, target_count, source_count| {
+                source_surplus += i64::from(source_count) - i64::from(target_count)
+            },
+        );
+        let mut sorted_sides = [sides.source, sides.target];
+        sorted_sides.rotate_left(usize::from(source_surplus > 0));
+        let base = intersect_clocks(&mut self.index.graph, &sorted_sides)?;
+        let checks = self.map_text_files(states, clock, |reader| {
+            let state = reader.state;
+            let mut checker = FileChecker {
+                length: reader.get_length()?,
+                graph: &reader.index.graph,
+                weave: reader.get_weave(),
+                versions,
+                sides,
+                base,
+                clock,
             };
-            Ok(check.regions.iter().map(convert_region).collect())
-        })
+            checker.check_file(state, sorted_sides)
+        })?;
+        Ok(checks.into_iter().flatten().collect())
     }
 }

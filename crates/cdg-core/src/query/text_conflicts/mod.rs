@@ -3,13 +3,16 @@
 mod details;
 mod duplicates;
 mod edit_map;
+mod excerpts;
+mod line_breaks;
 mod markers;
 mod merge_check;
+mod overlap_finder;
 mod overlaps;
-mod replacements;
 mod three_way;
 
 pub use details::{ConflictDetail, ConflictSide};
 pub use markers::MarkedText;
 pub(crate) use merge_check::FileCheck;
-pub(super) use overlaps::Overlap;
+pub(super) use overlap_finder::Overlap;
+pub(super) use overlaps::FileOverlaps;

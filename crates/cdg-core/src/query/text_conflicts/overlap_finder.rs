@@ -7,18 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_delta::ConflictRecord;
-use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
-use cdg_text::Weave;
+use cdg_graph::{ActorId, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashMap;
 
 use super::edit_map::{EditMap, EditSpan, Effect};
-use crate::cache::ChunkPart;
-use crate::index::FileRecord;
-use crate::query::anchors::AnchoredRange;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, has_common_descendant};
-use crate::tree::FileState;
-use crate::{Document, Result, Source};
 
 /// The most time between concurrent keystrokes of people who see each other's edits.
 const MAX_LIVE_INTERVAL_MS: u64 = 5000;
@@ -37,33 +31,29 @@ struct Region {
     sides: Vec<DeltaId>,
 }
 
-/// What has been loaded of the deltas that may be live typing.
-#[derive(Default)]
-struct Keystrokes {
-    /// `None` for a delta that is not a splice of a single character.
-    branches: FxHashMap<DeltaId, Option<Arc<str>>>,
-    /// Times are in the transcript, which may be pending. So they are loaded only if they decide.
-    times_ms: FxHashMap<DeltaId, u64>,
+/// The branch and the time in milliseconds of deltas that may be live typing, or `None` for a delta
+/// that is not a splice of a single character.
+pub(super) type Keystrokes = FxHashMap<DeltaId, Option<(Arc<str>, u64)>>;
+
+pub(super) struct CheckedMerge {
+    pub id: DeltaId,
+    pub record: Arc<ConflictRecord>,
+    pub sides: MergeSides,
 }
 
-struct CheckedMerge {
-    id: DeltaId,
-    record: Arc<ConflictRecord>,
-    sides: MergeSides,
-}
-
-struct OverlapFinder<'a> {
-    graph: &'a Graph,
-    lines: &'a Lines<'a>,
-    edits: &'a EditMap,
-    resolutions: &'a [DeltaId],
-    merges: &'a [CheckedMerge],
+pub(super) struct OverlapFinder<'a> {
+    pub graph: &'a Graph,
+    pub lines: &'a Lines<'a>,
+    /// Otherwise `lines` is only the start of the file, and its empty last line stands for the rest.
+    pub is_complete: bool,
+    pub edits: &'a EditMap,
+    pub resolutions: &'a [DeltaId],
+    pub merges: &'a [CheckedMerge],
     /// For an actor, each merge in which only the source has some of its deltas.
-    merges_by_actor: FxHashMap<ActorId, Vec<MergeSides>>,
-    keystrokes: &'a Keystrokes,
+    pub merges_by_actor: FxHashMap<ActorId, Vec<MergeSides>>,
+    pub keystrokes: &'a Keystrokes,
     /// The deltas that `keystrokes` lacks. Unless there are none, the result is invalid.
-    missing_branches: Vec<DeltaId>,
-    missing_times: Vec<DeltaId>,
+    pub missing_keystrokes: &'a mut Vec<DeltaId>,
 }
 
 fn reduce_edits(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
@@ -121,42 +111,54 @@ pub(super) fn list_merge_edits(
 }
 
 /// Returns the effects of both `sides` on a region of a three-way check. A line diff may align a change
-/// elsewhere than its splices, so `region` is widened until it has edits of both.
+/// elsewhere than its splices, so `region` is widened until it has edits of both. Also returns its end.
 pub(super) fn find_nearest_effects(
     graph: &Graph,
     edits: &EditMap,
     lines: &Lines<'_>,
     region: &Range<usize>,
     sides: MergeSides,
-) -> [Effect; 2] {
+) -> ([Effect; 2], usize) {
     let mut margin = 0;
     loop {
         let spans = edits.list_edits(&(region.start.saturating_sub(margin)..region.end + margin));
         let effects = compute_effects(graph, spans, sides);
         if margin > lines.get_count() || effects.iter().all(|effect| !effect.ids.is_empty()) {
-            return effects;
+            return (effects, region.end + margin);
         }
         margin = 2 * margin + 1;
     }
 }
 
 impl OverlapFinder<'_> {
-    fn find_overlaps(&mut self, weave: &mut Weave, clock: Clock) -> Result<Vec<Overlap>> {
-        let mut regions = self.find_unchecked_regions();
-        regions.append(&mut self.find_recorded_regions(weave, clock)?);
+    /// Lists the overlaps that the rest of the file cannot change. `recorded_regions` are those of the
+    /// unresolved `merges`.
+    pub fn find_overlaps(
+        &mut self,
+        recorded_regions: &[(&CheckedMerge, Range<u32>)],
+    ) -> Vec<Overlap> {
+        let (mut regions, mut undecided_line) = self.find_unchecked_regions();
+        regions.append(&mut self.find_recorded_regions(recorded_regions, &mut undecided_line));
         let convert_region = |region: Region| Overlap {
             range: self.lines.get_range(&region.lines),
             sides: region.sides.into_iter().collect(),
         };
-        Ok(join_regions(self.graph, regions)
+        join_regions(self.graph, regions)
             .into_iter()
+            .take_while(|region| region.lines.end < undecided_line)
             .map(convert_region)
-            .collect())
+            .collect()
     }
 
-    fn find_unchecked_regions(&mut self) -> Vec<Region> {
-        let mut regions = Vec::new();
-        for line in 0..=self.lines.get_count() {
+    /// Also returns the first line that a region of the rest of the file may reach.
+    fn find_unchecked_regions(&mut self) -> (Vec<Region>, usize) {
+        let (mut regions, line_count) = (Vec::new(), self.lines.get_count());
+        let gap_count = if self.is_complete {
+            line_count + 1
+        } else {
+            line_count - 1
+        };
+        for line in 0..gap_count {
             let spans = self.edits.list_edits(&(line..line));
             if spans.len() > 1 {
                 let tips = reduce_edits(self.graph, list_latest_ids(spans));
@@ -183,6 +185,10 @@ impl OverlapFinder<'_> {
             min_line = lines.end;
         }
         let mut regions = join_regions(self.graph, regions);
+        let undecided_line = match self.is_complete {
+            true => usize::MAX,
+            false => regions.pop().map_or(0, |region| region.lines.start),
+        };
         regions.retain_mut(|region| {
             let edits = reduce_edits(
                 self.graph,
@@ -192,7 +198,7 @@ impl OverlapFinder<'_> {
             region.sides.extend(edits.iter());
             !is_cleared
         });
-        regions
+        (regions, undecided_line)
     }
 
     /// Returns whether `line` has an edit that some of `sides` descend from, but not all.
@@ -312,62 +318,51 @@ impl OverlapFinder<'_> {
                 .iter()
                 .any(|other| other.start < range.end && range.start < other.end)
         };
-        if !has_small_lag(first, sides.source)
+        if first.has_long_edit
+            || second.has_long_edit
+            || !has_small_lag(first, sides.source)
             || !has_small_lag(second, sides.target)
             || first.deletions.iter().any(is_shared)
         {
             return false;
         }
-        let mut branch = None;
+        let (mut branch, mut min_time_ms, mut max_time_ms) = (None, u64::MAX, 0);
         let ids = first.ids.iter().chain(&second.ids);
         for id in ids.clone() {
-            let Some(keystroke) = self.keystrokes.branches.get(id) else {
-                self.missing_branches.extend(ids);
-                return false;
-            };
-            if keystroke
-                .as_ref()
-                .is_none_or(|name| *branch.get_or_insert(name) != name)
-            {
-                return false;
+            match self.keystrokes.get(id) {
+                Some(&Some((ref name, time_ms))) if *branch.get_or_insert(name) == name => {
+                    (min_time_ms, max_time_ms) =
+                        (min_time_ms.min(time_ms), max_time_ms.max(time_ms))
+                }
+                Some(_) => return false,
+                None => {
+                    self.missing_keystrokes.extend(ids);
+                    return false;
+                }
             }
-        }
-        let (mut min_time_ms, mut max_time_ms) = (u64::MAX, 0);
-        for id in ids.clone() {
-            let Some(&time_ms) = self.keystrokes.times_ms.get(id) else {
-                self.missing_times.extend(ids);
-                return false;
-            };
-            (min_time_ms, max_time_ms) = (min_time_ms.min(time_ms), max_time_ms.max(time_ms));
         }
         branch.is_some() && max_time_ms - min_time_ms <= MAX_LIVE_INTERVAL_MS
     }
 
-    fn find_recorded_regions(&mut self, weave: &mut Weave, clock: Clock) -> Result<Vec<Region>> {
-        let graph = self.graph;
-        let (mut merges, mut ranges) = (Vec::new(), Vec::new());
-        for merge in self
-            .merges
-            .iter()
-            .filter(|merge| !has_common_descendant(graph, &[merge.id], self.resolutions))
-        {
-            for &(offset, length) in &merge.record.regions {
-                merges.push(merge);
-                ranges.push(AnchoredRange {
-                    delta: merge.id,
-                    offset,
-                    length,
-                });
+    /// Lowers `undecided_line` to the start of each region that depends on the rest of the file.
+    fn find_recorded_regions(
+        &mut self,
+        recorded_regions: &[(&CheckedMerge, Range<u32>)],
+        undecided_line: &mut usize,
+    ) -> Vec<Region> {
+        let (graph, mut regions) = (self.graph, Vec::new());
+        for (merge, range) in recorded_regions {
+            let lines = self.lines.find_lines(range);
+            if lines.start >= *undecided_line {
+                continue;
             }
-        }
-        let mut regions = Vec::new();
-        for (merge, range) in merges
-            .into_iter()
-            .zip(AnchoredRange::map_ranges(&ranges, weave, graph, clock)?)
-        {
-            let lines = self.lines.find_lines(&range);
             let spans = self.edits.list_edits(&lines);
-            let effects = find_nearest_effects(graph, self.edits, self.lines, &lines, merge.sides);
+            let (effects, end_line) =
+                find_nearest_effects(graph, self.edits, self.lines, &lines, merge.sides);
+            if !self.is_complete && end_line + 1 >= self.lines.get_count() {
+                *undecided_line = lines.start;
+                continue;
+            }
             if self.is_live_typing(&effects, merge.sides) {
                 continue;
             }
@@ -380,128 +375,6 @@ impl OverlapFinder<'_> {
                 regions.push(Region { lines, sides });
             }
         }
-        Ok(regions)
-    }
-}
-
-/// Lists the valid records of `file` in the version `clock`.
-fn list_checked_merges(
-    graph: &mut Graph,
-    file: &FileRecord,
-    clock: Clock,
-) -> Result<Vec<CheckedMerge>> {
-    let mut merges = Vec::new();
-    for (id, record) in file.conflict_records.iter().cloned() {
-        let [target, source] = &record.sides;
-        if graph.includes(clock, id)
-            && target
-                .iter()
-                .chain(source.iter())
-                .all(|&tip| graph.is_ancestor(tip, id))
-        {
-            let sides = MergeSides {
-                target: graph.get_clock(target)?,
-                source: graph.get_clock(source)?,
-            };
-            merges.push(CheckedMerge { id, record, sides });
-        }
-    }
-    Ok(merges)
-}
-
-impl<S: Source> Document<S> {
-    /// Lists, by offset, the overlaps of each of `states`, which are text files with splices.
-    pub(in crate::query) fn find_overlaps(
-        &mut self,
-        states: &[FileState],
-        clock: Clock,
-    ) -> Result<Vec<Vec<Overlap>>> {
-        let mut inputs = FxHashMap::default();
-        for state in states {
-            let (graph, files) = (&mut self.index.graph, &self.index.files);
-            let record = files
-                .find_record(state.entry.file)
-                .expect("the file has splices");
-            let resolutions = Vec::from_iter(
-                record
-                    .resolutions
-                    .list_writes(graph, clock)
-                    .iter()
-                    .map(|(id, ())| *id),
-            );
-            inputs.insert(
-                record.id,
-                (resolutions, list_checked_merges(graph, record, clock)?),
-            );
-        }
-        let mut results = vec![Vec::new(); states.len()];
-        let (mut pending_indexes, mut keystrokes) =
-            (Vec::from_iter(0..states.len()), Keystrokes::default());
-        // Files are scanned in parallel, where no run can be loaded. A scan that needs one is repeated.
-        while !pending_indexes.is_empty() {
-            let pending_states = pending_indexes
-                .iter()
-                .map(|&index| states[index].clone())
-                .collect();
-            let outputs = self.map_text_files(pending_states, clock, |reader| {
-                let (resolutions, merges) = &inputs[&reader.state.entry.file];
-                let (graph, text) = (&reader.index.graph, reader.read_text()?);
-                let (weave, lines) = (reader.get_weave(), &Lines::new(&text));
-                let mut finder = OverlapFinder {
-                    graph,
-                    lines,
-                    edits: &EditMap::build(weave, graph, clock, lines)?,
-                    resolutions,
-                    merges,
-                    merges_by_actor: FxHashMap::default(),
-                    keystrokes: &keystrokes,
-                    missing_branches: Vec::new(),
-                    missing_times: Vec::new(),
-                };
-                Ok((
-                    finder.find_overlaps(weave, clock)?,
-                    [finder.missing_branches, finder.missing_times],
-                ))
-            })?;
-            let (mut missing_branches, mut missing_times) = (Vec::new(), Vec::new());
-            for (index, (overlaps, [branch_ids, time_ids])) in std::mem::take(&mut pending_indexes)
-                .into_iter()
-                .zip(outputs)
-            {
-                results[index] = overlaps;
-                pending_indexes.extend(branch_ids.first().or(time_ids.first()).map(|_| index));
-                missing_branches.extend(branch_ids);
-                missing_times.extend(time_ids);
-            }
-            self.load_keystrokes(missing_branches, ChunkPart::Files, &mut keystrokes)?;
-            self.load_keystrokes(missing_times, ChunkPart::Transcript, &mut keystrokes)?;
-        }
-        Ok(results)
-    }
-
-    fn load_keystrokes(
-        &mut self,
-        mut ids: Vec<DeltaId>,
-        part: ChunkPart,
-        keystrokes: &mut Keystrokes,
-    ) -> Result<()> {
-        ids.sort_unstable();
-        ids.dedup();
-        let mut ids = ids.into_iter().peekable();
-        while let Some(&first_id) = ids.peek() {
-            let run = self.loader.load_run(&self.index, first_id, part)?;
-            for (delta, index) in run.list_deltas().zip(0..) {
-                if let Some(id) = ids.next_if_eq(&run.header.id.advance_by(index)) {
-                    let size = delta.splice.delete_count as usize
-                        + delta.splice.text.chars().take(2).count();
-                    let branch = (size == 1).then(|| run.header.branch.clone());
-                    keystrokes.branches.insert(id, branch);
-                    if part == ChunkPart::Transcript {
-                        keystrokes.times_ms.insert(id, delta.time_ms);
-                    }
-                }
-            }
-        }
-        Ok(())
+        regions
     }
 }

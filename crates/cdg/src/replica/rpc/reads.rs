@@ -30,6 +30,17 @@ pub fn open_version<'a>(
     Ok((document, version))
 }
 
+/// Returns those of the sorted `names` that the `after` and `limit` parameters select.
+fn select_page<'a>(
+    names: impl Iterator<Item = &'a str>,
+    parameters: &Parameters,
+) -> Result<Vec<&'a str>> {
+    let after: Option<String> = parameters.get_optional("after")?;
+    let limit = parameters.get_optional("limit")?.unwrap_or(usize::MAX);
+    let names = names.skip_while(|&name| Some(name) <= after.as_deref());
+    Ok(names.take(limit).collect())
+}
+
 #[derive(serde::Serialize)]
 struct MessageResult {
     #[serde(flatten)]
@@ -96,7 +107,10 @@ pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
 pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let (document, version) = open_version(replica, parameters)?;
     let spool = Spool::new(document.get_source().get_directory());
-    let files = document.map_files(&version, |reader| {
+    let entries = document.list_files(&version)?;
+    let text_entries = entries.iter().filter(|entry| entry.blob.is_none());
+    let paths = select_page(text_entries.map(|entry| &*entry.path), parameters)?;
+    let files = document.map_paths(&version, &paths, |reader| {
         let text = reader.read_text()?;
         Ok(spool.add_member(&reader.get_entry().path, text))
     })?;
@@ -107,11 +121,8 @@ pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<Json
 
 pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let (document, version) = open_version(replica, parameters)?;
-    let paths: Vec<_> = document
-        .list_files(&version)?
-        .into_iter()
-        .map(|entry| entry.path)
-        .collect();
+    let entries = document.list_files(&version)?;
+    let paths = select_page(entries.iter().map(|entry| &*entry.path), parameters)?;
     Ok(JsonObject::default()
         .with("paths", paths)
         .with("version", version))
@@ -134,10 +145,11 @@ pub fn blame_file(replica: &mut Replica, parameters: &Parameters) -> Result<Json
 pub fn list_changes(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let message = parameters.get_id("message")?;
     let (document, version) = open_version(replica, parameters)?;
-    Ok(JsonObject::default().with(
-        "spans",
-        document.list_changes(&version, message, parameters.get_unit()?)?,
-    ))
+    let spans = document.list_changes(&version, message, parameters.get_unit()?)?;
+    let spans = (spans.iter())
+        .skip(parameters.get_optional("skip")?.unwrap_or(0))
+        .take(parameters.get_optional("limit")?.unwrap_or(usize::MAX));
+    Ok(JsonObject::default().with("spans", Vec::from_iter(spans)))
 }
 
 pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -146,8 +158,18 @@ pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<J
     let since = parameters
         .get_optional_version("since")?
         .unwrap_or_default();
-    let comments =
-        document.list_comments_since(&version, &since, path.as_deref(), parameters.get_unit()?)?;
+    let (after, limit) = (
+        parameters.get_optional_id("after")?,
+        parameters.get_optional("limit")?,
+    );
+    let comments = document.list_comment_page(
+        &version,
+        &since,
+        path.as_deref(),
+        after,
+        limit,
+        parameters.get_unit()?,
+    )?;
     Ok(JsonObject::default()
         .with("comments", comments)
         .with("version", version))
@@ -170,20 +192,24 @@ pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<
         parameters.get_unit()?,
     );
     let has_details = parameters.get_optional("details")?.unwrap_or(false);
-    let mut conflicts = Vec::new();
-    for conflict in
-        document.list_conflict_page(&version, path.as_deref(), skip_count, limit, unit)?
-    {
-        let details = has_details
-            .then(|| document.describe_conflict(&version, &conflict, unit))
-            .transpose()?;
-        conflicts.push(ConflictResult { conflict, details });
-    }
+    let conflicts =
+        document.list_conflict_page(&version, path.as_deref(), skip_count, limit, unit)?;
+    let details = has_details.then(|| document.describe_conflicts(&version, &conflicts, unit));
+    let mut details = details.transpose()?.into_iter().flatten();
+    let conflicts = conflicts.into_iter().map(|conflict| ConflictResult {
+        conflict,
+        details: details.next(),
+    });
+    let conflicts = Vec::from_iter(conflicts);
     Ok(JsonObject::default().with("conflicts", conflicts))
 }
 
-pub fn list_branches(replica: &mut Replica, _: &Parameters) -> Result<JsonObject> {
-    Ok(JsonObject::default().with("branches", replica.read()?.list_branches()))
+pub fn list_branches(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
+    let names = replica.read()?.list_branches();
+    Ok(JsonObject::default().with(
+        "branches",
+        select_page(names.iter().map(|name| &**name), parameters)?,
+    ))
 }
 
 pub fn rotate_actor(replica: &mut Replica, _: &Parameters) -> Result<JsonObject> {

@@ -12,12 +12,12 @@ use super::output::JsonObject;
 use super::request::Parameters;
 use super::session::Session;
 
-const DEFAULT_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
 /// The time after its start beyond which a `sync` never waits for snapshots.
 const MAX_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replaying fewer deltas takes a new process less than 100 ms.
 const LARGE_DOWNLOAD_DELTA_COUNT: u64 = 1_000_000;
-/// A fetch, or the upload at the end of input, may make no progress for this long.
+/// The upload at the end of input may make no progress for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Less traffic than this may be only pings and handshakes.
@@ -52,10 +52,11 @@ impl Session {
     }
 
     pub fn start_sync(&mut self, id: Option<&RawValue>, parameters: &Parameters) -> Result<()> {
-        let timeout = get_timeout(parameters)?.unwrap_or(DEFAULT_SYNC_TIMEOUT);
+        let timeout = get_timeout(parameters)?;
         let until = parameters.get_optional("until")?.unwrap_or_default();
         let wait_for_snapshots: Option<bool> = parameters.get_optional("wait_for_snapshots")?;
-        let deadline = Instant::now() + timeout.min(MAX_SNAPSHOT_TIMEOUT);
+        let deadline = Instant::now() + timeout.unwrap_or(Duration::MAX).min(MAX_SNAPSHOT_TIMEOUT);
+        let timeout = timeout.map_or(DEFAULT_SYNC_TIMEOUT, SyncTimeout::Deadline);
         let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
         let store = self.replica.get_store().clone();
         let large_delta_count = store.get_delta_count()? + LARGE_DOWNLOAD_DELTA_COUNT;
@@ -120,10 +121,9 @@ impl Session {
         parameters: &Parameters,
         read: impl Fn(&mut Self) -> Result<JsonObject>,
     ) -> Result<JsonObject> {
-        let mut fetcher = TranscriptFetcher::new(get_timeout(parameters)?.map_or(
-            SyncTimeout::Silence(PROGRESS_TIMEOUT),
-            SyncTimeout::Deadline,
-        ));
+        let mut fetcher = get_timeout(parameters)?
+            .map(TranscriptFetcher::new)
+            .unwrap_or_default();
         loop {
             let result = read(self);
             let Err(RpcError {

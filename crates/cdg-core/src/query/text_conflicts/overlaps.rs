@@ -1,0 +1,213 @@
+//! Lists the overlaps of files. A page reads only as much of a file's start as it needs.
+
+use cdg_graph::{Clock, DeltaId, Graph};
+use rustc_hash::FxHashMap;
+
+use super::edit_map::EditMap;
+use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder};
+use crate::cache::ChunkPart;
+use crate::index::FileRecord;
+use crate::query::anchors::AnchoredRange;
+use crate::query::lines::Lines;
+use crate::query::merge_sides::{MergeSides, has_common_descendant};
+use crate::tree::FileState;
+use crate::{Document, Error, FileReader, Result, Source};
+
+/// The characters that are scanned first for each overlap, and
+/// the factor by which each further scan is longer.
+const INITIAL_PREFIX_LENGTH: u32 = 16;
+const PREFIX_GROWTH_FACTOR: u32 = 8;
+
+/// The first overlaps of a file, by offset.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub(in crate::query) struct FileOverlaps {
+    pub overlaps: Vec<Overlap>,
+    /// Whether the file has no others.
+    pub is_complete: bool,
+}
+
+/// What a version has recorded about the conflicts of one file.
+struct ConflictRecords {
+    resolutions: Vec<DeltaId>,
+    merges: Vec<CheckedMerge>,
+}
+
+impl ConflictRecords {
+    /// Collects the valid records of `file` in the version `clock`.
+    fn collect(graph: &mut Graph, file: &FileRecord, clock: Clock) -> Result<Self> {
+        let mut merges = Vec::new();
+        for (id, record) in file.conflict_records.iter().cloned() {
+            let [target, source] = &record.sides;
+            let mut tips = target.iter().chain(source.iter());
+            if graph.includes(clock, id) && tips.all(|&tip| graph.is_ancestor(tip, id)) {
+                let sides = MergeSides {
+                    target: graph.get_clock(target)?,
+                    source: graph.get_clock(source)?,
+                };
+                merges.push(CheckedMerge { id, record, sides });
+            }
+        }
+        let resolutions = file.resolutions.list_writes(graph, clock);
+        Ok(Self {
+            resolutions: resolutions.iter().map(|(id, ())| *id).collect(),
+            merges,
+        })
+    }
+}
+
+impl FileReader<'_> {
+    /// Finds at least `limit` overlaps, or all. They are invalid if it adds to `missing_keystrokes`.
+    fn find_overlaps(
+        &mut self,
+        ConflictRecords {
+            resolutions,
+            merges,
+        }: &ConflictRecords,
+        keystrokes: &Keystrokes,
+        missing_keystrokes: &mut Vec<DeltaId>,
+        limit: usize,
+    ) -> Result<FileOverlaps> {
+        let (graph, clock, length) = (&self.index.graph, self.clock, self.get_length()?);
+        let (weave, mut region_merges, mut anchors) = (self.get_weave(), Vec::new(), Vec::new());
+        for merge in merges
+            .iter()
+            .filter(|merge| !has_common_descendant(graph, &[merge.id], resolutions))
+        {
+            for &(offset, length) in &merge.record.regions {
+                region_merges.push(merge);
+                anchors.push(AnchoredRange {
+                    delta: merge.id,
+                    offset,
+                    length,
+                });
+            }
+        }
+        let ranges = AnchoredRange::map_ranges(&anchors, weave, graph, clock)?;
+        let recorded_regions = Vec::from_iter(region_merges.into_iter().zip(ranges));
+        let mut end = INITIAL_PREFIX_LENGTH
+            .saturating_mul(limit.try_into().unwrap_or(u32::MAX))
+            .max(1);
+        loop {
+            let (is_complete, mut text) = (end >= length, weave.read_range(graph, clock, 0..end)?);
+            if !is_complete {
+                text.truncate(text.rfind('\n').map_or(0, |index| index + 1));
+            }
+            let lines = &Lines::new(&text);
+            let mut finder = OverlapFinder {
+                graph,
+                lines,
+                is_complete,
+                edits: &EditMap::build(weave, graph, clock, lines)?,
+                resolutions,
+                merges,
+                merges_by_actor: FxHashMap::default(),
+                keystrokes,
+                missing_keystrokes,
+            };
+            let overlaps = finder.find_overlaps(&recorded_regions);
+            if is_complete || overlaps.len() >= limit {
+                return Ok(FileOverlaps {
+                    overlaps,
+                    is_complete,
+                });
+            }
+            end = end.saturating_mul(PREFIX_GROWTH_FACTOR);
+            if end > length / 2 {
+                end = length;
+            }
+        }
+    }
+}
+
+impl<S: Source> Document<S> {
+    pub(in crate::query) fn may_have_overlaps(&self, state: &FileState) -> bool {
+        let record = self.index.files.find_record(state.entry.file);
+        state.entry.blob.is_none() && record.is_some_and(|record| record.has_concurrent_splices)
+    }
+
+    /// Finds at least `limit` overlaps, or all, of each of `states`, which are text files with splices.
+    pub(in crate::query) fn find_overlaps(
+        &mut self,
+        states: &[FileState],
+        clock: Clock,
+        limit: usize,
+    ) -> Result<Vec<FileOverlaps>> {
+        let mut records = FxHashMap::default();
+        for state in states {
+            let (graph, files) = (&mut self.index.graph, &self.index.files);
+            let file = files
+                .find_record(state.entry.file)
+                .expect("the file has splices");
+            records.insert(file.id, ConflictRecords::collect(graph, file, clock)?);
+        }
+        let mut results = vec![FileOverlaps::default(); states.len()];
+        let (mut pending_indexes, mut keystrokes) =
+            (Vec::from_iter(0..states.len()), Keystrokes::default());
+        // Files are scanned in parallel, where no run can be loaded. A scan that needs one is repeated.
+        while !pending_indexes.is_empty() {
+            let pending_states = pending_indexes.iter().map(|&index| states[index].clone());
+            let outputs = self.map_text_files(pending_states.collect(), clock, |reader| {
+                let (records, mut missing_ids) = (&records[&reader.state.entry.file], Vec::new());
+                Ok((
+                    reader.find_overlaps(records, &keystrokes, &mut missing_ids, limit)?,
+                    missing_ids,
+                ))
+            })?;
+            let mut missing_ids = Vec::new();
+            for (index, (overlaps, ids)) in std::mem::take(&mut pending_indexes)
+                .into_iter()
+                .zip(outputs)
+            {
+                results[index] = overlaps;
+                pending_indexes.extend(ids.first().map(|_| index));
+                missing_ids.extend(ids);
+            }
+            self.load_keystrokes(missing_ids, &mut keystrokes)?;
+        }
+        Ok(results)
+    }
+
+    fn load_keystrokes(
+        &mut self,
+        mut ids: Vec<DeltaId>,
+        keystrokes: &mut Keystrokes,
+    ) -> Result<()> {
+        self.sort_for_reading(&mut ids);
+        let (mut ids, mut times) = (
+            ids.into_iter().peekable(),
+            cdg_delta::KeystrokeTimes::default(),
+        );
+        while let Some(&first_id) = ids.peek() {
+            let run = self
+                .loader
+                .load_run(&self.index, first_id, ChunkPart::Files)?;
+            for (splice, index) in run.body.list_splices().zip(0..) {
+                let Some(id) = ids.next_if_eq(&run.header.id.advance_by(index)) else {
+                    continue;
+                };
+                let mut keystroke = None;
+                if splice.delete_count as usize + splice.text.chars().take(2).count() == 1 {
+                    if times.find_time_ms(id).is_none() {
+                        times = self.read_keystroke_times(id)?;
+                    }
+                    let time_ms = times.find_time_ms(id).ok_or(Error::MissingTranscript(id))?;
+                    keystroke = Some((run.header.branch.clone(), time_ms));
+                }
+                keystrokes.insert(id, keystroke);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the times of the chunk that holds `delta`, or none if they are not stored.
+    fn read_keystroke_times(&mut self, delta: DeltaId) -> Result<cdg_delta::KeystrokeTimes> {
+        for needs_transcript in [false, true] {
+            match (self.loader.source.read_chunk(delta, needs_transcript)?).decode_keystroke_times()
+            {
+                Err(cdg_delta::DecodeError::MissingTranscript) => {}
+                result => return result.map_err(|cause| Error::CorruptChunk { delta, cause }),
+            }
+        }
+        Ok(Default::default())
+    }
+}
