@@ -41,6 +41,7 @@ pub enum Action {
         source: StoreId,
         destination: StoreId,
     },
+    DestroyStore(StoreId),
     /// A bit of the store's history was flipped. Its calls may fail, but must not be wrong.
     DamageStore(StoreId),
     /// A binary file was written to a working directory. Its content has `hash`.

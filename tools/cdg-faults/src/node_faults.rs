@@ -62,12 +62,18 @@ impl<'a> FaultInjector<'a> {
 
     /// Injects `fault_count` faults. About half of them target the host of `thread`.
     pub fn inject_faults(&mut self, fault_count: usize, thread: &str) -> Result<()> {
+        let mut faults = NodeFault::value_variants().to_vec();
+        // Some states need several restores, or a restore and a forced recovery.
+        if self.random.random_bool(0.3) {
+            faults.extend([NodeFault::RestoreBackup; 8]);
+            faults.extend([NodeFault::ForceRecovery; 2]);
+        }
         for _ in 0..fault_count {
             if self.random.random_bool(0.15) {
                 // A backup may fail while other faults are active.
                 let _ = self.create_backup();
             }
-            let fault = self.choose_item(NodeFault::value_variants());
+            let fault = self.choose_item(&faults);
             let mut slot = self.choose_item(&self.deployment.list_slots());
             if self.random.random() {
                 slot = self.deployment.find_host(thread).unwrap_or(slot);

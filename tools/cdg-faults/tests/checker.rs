@@ -479,6 +479,56 @@ fn accepts_pending_text_only_after_a_sync_of_files() {
 }
 
 #[test]
+fn rejects_pending_text_after_a_later_complete_sync() {
+    let mut history = create_edit_history()
+        .set_field("download", "/call/params", json!({"until": "files"}))
+        .truncate_after("download");
+    history
+        .add_sync("", READER)
+        .add_read("read", READER, "list_messages", SECOND_EDIT, json!({}));
+    history
+        .set_error("read", "unavailable")
+        .assert_violates(Promise::Availability);
+}
+
+#[test]
+fn accepts_lost_text_only_if_neither_the_backup_nor_a_synced_store_had_it() {
+    let create_restored = || {
+        let mut history = create_edit_history()
+            .set_field("download", "/call/params", json!({"until": "files"}))
+            .truncate_after("download");
+        history
+            .add_action("restore", json!("restore"))
+            .add_sync("", READER)
+            .add_sync("fill", RESTARTED_WRITER)
+            .start_process("", 4, 4)
+            .add_sync("", 4)
+            .add_read("read", 4, "list_messages", SECOND_EDIT, json!({}));
+        history.set_error("read", "unavailable")
+    };
+    create_restored().assert_violates(Promise::Availability);
+    let create_unfilled = || create_restored().set_error("fill", "unavailable");
+    create_unfilled().assert_accepted();
+    create_unfilled()
+        .insert_before("restore", json!("back_up"))
+        .assert_violates(Promise::Availability);
+}
+
+#[test]
+fn rejects_synced_stores_that_name_different_restorers() {
+    let message = json!({"message": MESSAGE, "text": "key", "restored_by": "ann"});
+    let mut history = create_edit_history();
+    history.add_sync("", RESTARTED_WRITER).add_read(
+        "",
+        RESTARTED_WRITER,
+        "list_messages",
+        SECOND_EDIT,
+        json!({"messages": [message]}),
+    );
+    history.assert_violates(Promise::Convergence);
+}
+
+#[test]
 fn rejects_a_retry_that_writes_again() {
     let create_retried = |id| {
         let mut history = create_edit_history().truncate_after(SECOND_EDIT);

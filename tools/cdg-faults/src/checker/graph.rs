@@ -183,6 +183,11 @@ impl<'a> Graph<'a> {
         Ok(ancestors)
     }
 
+    /// Returns the index of the write that ends with the delta `id`.
+    pub fn find_write(&self, id: &Value) -> Option<usize> {
+        self.indexes.get(get_string(id)).copied()
+    }
+
     pub fn count_deltas(&self, writes: &WriteSet) -> usize {
         writes
             .ones()

@@ -8,6 +8,7 @@ mod blobs;
 mod graph;
 mod state;
 mod stores;
+mod texts;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -255,7 +255,7 @@ impl<'a> StateChecker<'a> {
 pub(super) fn check_listed_texts<'a>(
     graph: &Graph,
     ancestors: &WriteSet,
-    items: &'a Value,
+    items: &'a [Value],
     id_field: &str,
 ) -> CheckResult<ErasedMessages<'a>> {
     let mut expected_texts = HashMap::new();
@@ -270,7 +270,7 @@ pub(super) fn check_listed_texts<'a>(
         }
     }
     let mut erased = ErasedMessages::new();
-    for item in list_elements(items) {
+    for item in items {
         let (id, text) = (get_string(&item[id_field]), get_string(&item["text"]));
         let expected = expected_texts.remove(id);
         require!(
@@ -296,7 +296,7 @@ pub(super) fn check_listed_texts<'a>(
     Ok(erased)
 }
 
-/// Removes `relayed_by`, which a message lacks until its upload. `compare_uploader` checks it.
+/// Removes the users that a store learns only by a sync. They are compared separately.
 fn remove_uploaders(result: &Value) -> Value {
     let mut result = result.clone();
     let messages = result.get_mut("messages").and_then(Value::as_array_mut);
@@ -306,6 +306,7 @@ fn remove_uploaders(result: &Value) -> Value {
         .filter_map(Value::as_object_mut)
     {
         message.remove("relayed_by");
+        message.remove("restored_by");
     }
     result
 }

@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use super::graph::{Graph, WriteSet};
 use super::state::{ErasedMessages, StateChecker, check_listed_texts};
+use super::texts::TextChecker;
 use super::{CheckResult, Promise, Summary, require};
 use crate::history::{
     Access, Action, Call, Event, Outcome, ProcessId, StoreId, get_string, list_elements,
@@ -21,8 +22,6 @@ struct Store {
     synced: WriteSet,
     /// Saved in this store before a successful sync of it.
     uploaded: WriteSet,
-    /// Whether it has requested files first since its last complete sync.
-    may_lack_text: bool,
     /// When the store was created, or when its last successful sync began. Its acknowledgements and
     /// downloads say nothing about a cluster that was restored later.
     contact_time_us: u64,
@@ -58,7 +57,6 @@ struct Process<'a> {
     store: StoreId,
     access: Access,
     branch: &'a str,
-    has_requested_files_first: bool,
     inventory: Inventory<'a>,
     /// The version and the erasures of the last `list_messages`.
     last_listing: Option<(&'a Value, ErasedMessages<'a>)>,
@@ -70,6 +68,7 @@ struct Process<'a> {
 pub(super) struct StoreChecker<'a> {
     graph: Graph<'a>,
     state: StateChecker<'a>,
+    texts: TextChecker<'a>,
     stores: HashMap<StoreId, Store>,
     processes: HashMap<ProcessId, Process<'a>>,
     /// Acknowledged to the writer, or sent to another replica.
@@ -82,8 +81,6 @@ pub(super) struct StoreChecker<'a> {
     /// Maps a message ID to the write that redacts it.
     redactions: HashMap<&'a str, usize>,
     restore_time_us: u64,
-    /// Whether a store lacked text at a restore, and so can upload messages without it.
-    may_cluster_lack_text: bool,
     inventory_count: usize,
 }
 
@@ -100,10 +97,11 @@ impl<'a> StoreChecker<'a> {
         match &event.action {
             // Another replica can receive a write before its call returns.
             Action::Call(call) if call.method != "sync" => self.add_write(call)?,
-            Action::Call(_) | Action::BackUp => drop(
+            Action::Call(_) | Action::BackUp => {
                 self.required
-                    .insert(event.start_us, self.acknowledged.clone()),
-            ),
+                    .insert(event.start_us, self.acknowledged.clone());
+                self.texts.start_interval(event.start_us);
+            }
             _ => {}
         }
         Ok(())
@@ -122,6 +120,7 @@ impl<'a> StoreChecker<'a> {
                     contact_time_us: event.start_us,
                     ..Store::default()
                 });
+                self.texts.open_store(store);
                 let inventory = Inventory::default();
                 self.processes.insert(
                     process,
@@ -129,7 +128,6 @@ impl<'a> StoreChecker<'a> {
                         store,
                         access,
                         branch: "main",
-                        has_requested_files_first: false,
                         inventory,
                         last_listing: None,
                         last_hash: None,
@@ -139,15 +137,20 @@ impl<'a> StoreChecker<'a> {
             Action::CopyStore {
                 source,
                 destination,
-            } => drop(
+            } => {
                 self.stores
-                    .insert(*destination, self.stores[source].clone()),
-            ),
+                    .insert(*destination, self.stores[source].clone());
+                self.texts.copy_store(*source, *destination);
+            }
+            Action::DestroyStore(store) => self.texts.destroy_store(*store),
             Action::DamageStore(store) => self.record_damage(*store),
-            Action::BackUp => self.backed_up = required,
+            Action::BackUp => {
+                self.backed_up = required;
+                self.texts.complete_backup(event.start_us);
+            }
             Action::Restore => {
                 self.restore_time_us = event.end_us;
-                self.may_cluster_lack_text |= self.stores.values().any(|store| store.may_lack_text);
+                self.texts.restore_backup(self.graph.writes.len());
                 self.acknowledged = self.backed_up.clone();
                 self.required
                     .values_mut()
@@ -182,18 +185,16 @@ impl<'a> StoreChecker<'a> {
         self.state.check_character_order()
     }
 
-    /// A process that has once requested files first may store them without text at any time.
     fn record_delivery(&mut self, event: &Event) {
         if let Action::Call(call) = &event.action {
-            let process = self.get_process(call);
-            process.has_requested_files_first |= call.params["until"] == "files";
-            let may_lack_text = process.has_requested_files_first;
-            self.get_store(call).may_lack_text |= may_lack_text;
+            self.texts
+                .record_delivery(self.processes[&call.process].store, call);
         }
     }
 
-    fn may_lack_text(&mut self, call: &Call) -> bool {
-        self.may_cluster_lack_text || self.get_store(call).may_lack_text
+    fn may_lack_text(&self, call: &Call, writes: impl IntoIterator<Item = usize>) -> bool {
+        self.texts
+            .may_lack_text(self.processes[&call.process].store, writes.into_iter())
     }
 
     /// A store does not fsync a download until the next save or sync. Damage to that part of its log
@@ -226,6 +227,7 @@ impl<'a> StoreChecker<'a> {
         };
         self.get_process(call).branch = branch;
         self.get_store(call).local.grow_and_insert(index);
+        self.texts.add_write(store, index);
         if access != Access::Write {
             self.unauthorized.grow_and_insert(index);
         }
@@ -246,9 +248,11 @@ impl<'a> StoreChecker<'a> {
             self.get_process(call).access != Access::Revoked,
             "a sync with a revoked token succeeded"
         );
-        let may_lack_text = self.get_process(call).has_requested_files_first;
+        let Process { store, access, .. } = self.processes[&call.process];
+        let has_uploaded = access == Access::Write && !self.stores[&store].is_damaged;
+        self.texts
+            .complete_sync(store, call, start_us, has_uploaded);
         let store = self.get_store(call);
-        store.may_lack_text = may_lack_text;
         store.uploaded = store.saved.clone();
         store.synced.union_with(required);
         store.contact_time_us = start_us;
@@ -270,15 +274,24 @@ impl<'a> StoreChecker<'a> {
     }
 
     fn check_error(&mut self, call: &Call, kind: &str, message: &str) -> CheckResult {
+        let message_index = self.graph.find_write(&call.params["message"]);
         let is_expected = match kind {
             _ if self.get_store(call).is_damaged => true,
             "unavailable" => match call.method.as_str() {
                 // Conflicts between keystrokes depend on times, which travel with the text.
-                "list_conflicts" | "list_messages" | "get_state_hash" => self.may_lack_text(call),
+                "list_conflicts" | "list_messages" | "get_state_hash" => {
+                    let ancestors = self.graph.get_ancestors(&call.params["version"])?;
+                    self.may_lack_text(call, ancestors.ones())
+                }
+                "get_message" => self.may_lack_text(call, message_index),
                 method => method == "sync",
             },
             "unauthorized" => {
                 call.method == "sync" && self.get_process(call).access != Access::Write
+            }
+            "not_found" if call.method == "get_message" => {
+                let stored = self.get_store(call).get_required_writes();
+                message_index.is_none_or(|index| !stored.contains(index))
             }
             "not_found" if call.params["version"].is_array() => {
                 let ancestors = self.graph.get_ancestors(&call.params["version"])?;
@@ -319,6 +332,12 @@ impl<'a> StoreChecker<'a> {
             require!(Convergence, is_valid, "cdg verify reported {result}");
             return self.check_delta_count(call, result).map(drop);
         }
+        if call.method == "get_message" {
+            let write = WriteSet::from_iter(self.graph.find_write(&call.params["message"]));
+            let messages = std::slice::from_ref(result);
+            let erased = check_listed_texts(&self.graph, &write, messages, "message")?;
+            return self.check_erasures(call, messages, &erased);
+        }
         let Some(version) = result.get("version").or(call.params.get("version")) else {
             if call.method == "list_branches" {
                 let branches = list_elements(&result["branches"])
@@ -345,15 +364,19 @@ impl<'a> StoreChecker<'a> {
             "read_files" => self.state.check_files(&call.params, result, &ancestors)?,
             "blame_file" => self.state.check_blame(&call.params, result)?,
             "list_messages" => {
-                erased =
-                    check_listed_texts(&self.graph, &ancestors, &result["messages"], "message")?;
-                self.check_erasures(call, result, &erased)?;
+                let messages = list_elements(&result["messages"]);
+                erased = check_listed_texts(&self.graph, &ancestors, messages, "message")?;
+                self.check_erasures(call, messages, &erased)?;
                 self.compare_last_hash(call, &erased)?;
                 self.compare_uploaders(call, result)?;
             }
             "list_comments" => {
-                let erased =
-                    check_listed_texts(&self.graph, &ancestors, &result["comments"], "comment")?;
+                let erased = check_listed_texts(
+                    &self.graph,
+                    &ancestors,
+                    list_elements(&result["comments"]),
+                    "comment",
+                )?;
                 require!(
                     CompleteState,
                     erased.is_empty(),
@@ -430,7 +453,7 @@ impl<'a> StoreChecker<'a> {
         let pending_bytes = result["pending_transcript_bytes"].as_u64().unwrap_or(0);
         require!(
             AcknowledgedDeltasArrive,
-            pending_bytes == 0 || self.may_lack_text(call),
+            pending_bytes == 0 || self.may_lack_text(call, 0..self.graph.writes.len()),
             "{pending_bytes} bytes of text are pending after a complete sync"
         );
         let next_inventory = Inventory {
@@ -469,11 +492,11 @@ impl<'a> StoreChecker<'a> {
     fn check_erasures(
         &mut self,
         call: &Call,
-        result: &Value,
+        messages: &[Value],
         erased: &ErasedMessages,
     ) -> CheckResult {
         let stored = self.get_store(call).get_required_writes();
-        for id in list_elements(&result["messages"])
+        for id in messages
             .iter()
             .map(|message| get_string(&message["message"]))
         {
@@ -499,7 +522,13 @@ impl<'a> StoreChecker<'a> {
     }
 
     fn compare_uploaders(&mut self, call: &Call, result: &'a Value) -> CheckResult {
-        let store = &self.stores[&self.processes[&call.process].store];
+        let id = self.processes[&call.process].store;
+        for message in list_elements(&result["messages"]) {
+            if let Some(index) = self.graph.find_write(&message["message"]) {
+                self.texts.compare_restorer(id, index, message)?;
+            }
+        }
+        let store = &self.stores[&id];
         let unsynced = store.local.difference(&store.uploaded);
         let unsynced_ids = BTreeSet::from_iter(unsynced.map(|index| self.graph.writes[index].id));
         (list_elements(&result["messages"]).iter())

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::edits::generate_text;
 use super::replica::{Replica, allow_error};
 use super::{Thread, Workload};
-use crate::files::{copy_directory, flip_random_bit, remove_directory};
+use crate::files::{copy_directory, flip_random_bit};
 use crate::history::{Access, Action, StoreId, get_string};
 
 const SYNC_TIMEOUTS_MS: [u64; 4] = [5, 200, 1000, 3000];
@@ -113,8 +113,8 @@ pub(super) struct Client<'a> {
 }
 
 impl<'a> Client<'a> {
-    pub fn start(workload: &'a Workload, thread: &'a Thread, random: StdRng) -> Result<Self> {
-        let network = Network::start(&workload.writer_endpoint)?;
+    pub fn start(workload: &'a Workload, thread: &'a Thread, mut random: StdRng) -> Result<Self> {
+        let network = Network::start(&workload.shared_endpoints[random.random_range(0..2)])?;
         Ok(Self {
             workload,
             thread,
@@ -246,14 +246,14 @@ impl<'a> Client<'a> {
             Step::CopyStore => {
                 let copy = self.copy_store(store)?;
                 if let Some(old_copy) = self.store_copy.replace(copy) {
-                    remove_directory(&self.workload.get_store_directory(old_copy))?;
+                    self.workload.destroy_store(self.thread, old_copy)?;
                 }
             }
             Step::SwitchToStoreCopy => {
                 next_store = self.store_copy.replace(store).expect("a copy exists")
             }
             Step::RollBackStore | Step::WipeStore => {
-                remove_directory(&directory)?;
+                self.workload.destroy_store(self.thread, store)?;
                 let copy = self.store_copy.take_if(|_| step == Step::RollBackStore);
                 next_store = copy.unwrap_or_else(|| self.workload.create_id());
             }

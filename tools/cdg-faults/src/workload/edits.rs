@@ -33,6 +33,7 @@ impl Replica<'_> {
     pub fn append_message(&mut self, text: &str) -> Result<Value> {
         let params = self.prepare_message(text)?;
         let message = self.call("append_message", params)?["message"].take();
+        self.thread.messages.lock().push(message.clone());
         Ok(self.cause.insert(message).clone())
     }
 

@@ -22,8 +22,8 @@ use self::client::Client;
 pub use self::erasure::{Secret, SecretKind, check_presence};
 use self::replica::Replica;
 use crate::RunOptions;
-use crate::files::clear_directory;
-use crate::history::{Access, Recorder, StoreId};
+use crate::files::{clear_directory, remove_directory};
+use crate::history::{Access, Action, Recorder, StoreId};
 
 const CLIENTS_PER_SHARED_THREAD: usize = 4;
 const FINAL_OLD_VERSION_COUNT: usize = 10;
@@ -44,6 +44,7 @@ struct Thread {
     character_count: AtomicU32,
     /// Heads whose whole state some replica has read, for other replicas to read too.
     observed_versions: Mutex<Vec<Value>>,
+    messages: Mutex<Vec<Value>>,
     /// The version of each redaction, and the text that it erases.
     redactions: Mutex<Vec<(Value, String)>>,
 }
@@ -55,6 +56,7 @@ impl Thread {
             kind,
             character_count: AtomicU32::new(0),
             observed_versions: Mutex::default(),
+            messages: Mutex::default(),
             redactions: Mutex::default(),
         }
     }
@@ -65,6 +67,8 @@ pub struct Workload<'a> {
     recorder: &'a Recorder,
     threads: Vec<Thread>,
     writer_endpoint: Endpoint,
+    /// The users of the shared threads. As administrators, they can fill any text that they hold.
+    shared_endpoints: [Endpoint; 2],
     reader_endpoint: Endpoint,
     revoked_endpoint: Endpoint,
     id_count: AtomicU64,
@@ -109,6 +113,10 @@ impl<'a> Workload<'a> {
             recorder,
             threads: threads.collect(),
             writer_endpoint: create_endpoint("writer", "write")?,
+            shared_endpoints: [
+                create_endpoint("first", "admin")?,
+                create_endpoint("second", "admin")?,
+            ],
             reader_endpoint: create_endpoint("reader", "read")?,
             revoked_endpoint: create_endpoint("revoked", "write")?,
             id_count: AtomicU64::new(0),
@@ -183,6 +191,7 @@ impl<'a> Workload<'a> {
             for head in replica.list_heads()? {
                 replica.read_state(&head)?;
             }
+            replica.read_each_message()?;
             let versions = thread.observed_versions.lock().clone();
             for version in versions
                 .iter()
@@ -217,6 +226,12 @@ impl<'a> Workload<'a> {
             &self.writer_endpoint,
             Access::Write,
         )
+    }
+
+    fn destroy_store(&self, thread: &Thread, store: StoreId) -> Result<()> {
+        self.recorder
+            .record_instant(Some(&thread.name), Action::DestroyStore(store));
+        Ok(remove_directory(&self.get_store_directory(store))?)
     }
 
     fn destroy_stores(&self) -> Result<()> {

@@ -9,7 +9,6 @@ use cdg_testkit::{Endpoint, Error, RpcProcess, Signal, run_json_command, send_si
 use serde_json::{Value, json};
 
 use super::{Thread, Workload};
-use crate::files::remove_directory;
 use crate::history::{
     Access, Action, Call, Outcome, ProcessId, StoreId, get_string, list_elements,
 };
@@ -117,9 +116,7 @@ impl<'a> Replica<'a> {
 
     pub fn destroy_store(self) -> Result<()> {
         self.process.kill();
-        Ok(remove_directory(
-            &self.workload.get_store_directory(self.store),
-        )?)
+        self.workload.destroy_store(self.thread, self.store)
     }
 
     pub fn get_head(&mut self) -> Result<Value> {
@@ -164,6 +161,15 @@ impl<'a> Replica<'a> {
             if allow_error("unavailable", self.call(method, params))?.is_none() {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// Unlike a listing, this shows the other messages when a restore has lost the text of one.
+    pub fn read_each_message(&mut self) -> Result<()> {
+        for message in self.thread.messages.lock().iter() {
+            let result = self.call("get_message", json!({"message": message}));
+            allow_error("not_found", allow_error("unavailable", result))?;
         }
         Ok(())
     }
