@@ -289,6 +289,7 @@ impl Session {
         status: &mut SyncStatus,
     ) -> Result<(), SyncError> {
         let (state, timeline) = (self.inbox.get_state_mut(), info.cluster.timeline);
+        state.confirm_log(timeline);
         if std::mem::replace(&mut state.cluster, ExpectedCluster::Id(info.cluster.id))
             == ExpectedCluster::Any
         {

@@ -3,7 +3,7 @@
 //! ```text
 //! state = version varint(generation) expected_cluster varint(timeline) downloaded acknowledged
 //!         varint(transcript_offset) varint(redaction_offset) varint(blob_loss_count) varint(blob_recovery_count)
-//!         [varint(restoration_hash), unless it is 0]
+//!         [varint(restoration_hash) varint(log_timeline), unless those are 0 and timeline]
 //! ```
 
 use cdg_delta::DecodeError;
@@ -22,6 +22,10 @@ pub struct SyncState {
     pub(super) cluster: ExpectedCluster,
     /// The timeline on which the cluster is known to hold the store's blobs.
     pub(super) timeline: u64,
+    /// The timeline of the log that the cursors belong to.
+    log_timeline: u64,
+    /// The timeline and the cursors that the host of `log_timeline` has confirmed. It is not stored.
+    confirmed_log: Option<(u64, [Cursor; 2])>,
     /// The store holds this prefix of the log, possibly without some transcripts.
     pub(super) downloaded: Cursor,
     /// This prefix of the log holds every delta that the store counts as acknowledged.
@@ -74,8 +78,9 @@ impl SyncState {
         write_varint(&mut output, self.redaction_offset);
         write_varint(&mut output, self.blob_loss_count);
         write_varint(&mut output, self.blob_recovery_count);
-        if self.restoration_hash != 0 {
+        if (self.restoration_hash, self.log_timeline) != (0, self.timeline) {
             write_varint(&mut output, self.restoration_hash);
+            write_varint(&mut output, self.log_timeline);
         }
         output
     }
@@ -83,7 +88,7 @@ impl SyncState {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
         reader.expect_version(FORMAT_VERSION)?;
-        let state = Self {
+        let mut state = Self {
             generation: reader.read_varint()?,
             cluster: ExpectedCluster::decode(reader)?,
             timeline: reader.read_varint()?,
@@ -93,20 +98,23 @@ impl SyncState {
             redaction_offset: reader.read_varint()?,
             blob_loss_count: reader.read_varint()?,
             blob_recovery_count: reader.read_varint()?,
-            restoration_hash: match reader.is_empty() {
-                true => 0,
-                false => reader.read_varint()?,
-            },
+            ..Self::default()
+        };
+        (state.restoration_hash, state.log_timeline) = match reader.is_empty() {
+            true => (0, state.timeline),
+            false => (reader.read_varint()?, reader.read_varint()?),
         };
         reader.expect_end().map(|()| state)
     }
 
     /// Takes the cluster and the further cursors of `other`. Returns false, and changes nothing, if
-    /// a reset lies between the two states or they name different clusters.
+    /// a reset lies between the two states or they name different clusters or logs.
     #[must_use]
     pub fn merge(&mut self, other: &Self) -> bool {
         use ExpectedCluster::Id;
         if self.generation != other.generation
+            || (self.log_timeline != other.log_timeline
+                && other.confirmed_log != Some(self.get_log()))
             || matches!((self.cluster, other.cluster), (Id(id), Id(other_id)) if id != other_id)
         {
             return false;
@@ -114,6 +122,7 @@ impl SyncState {
         if self.cluster == ExpectedCluster::Any || matches!(other.cluster, Id(_)) {
             (self.cluster, self.timeline) = (other.cluster, other.timeline);
         }
+        (self.log_timeline, self.confirmed_log) = (other.log_timeline, other.confirmed_log);
         self.downloaded.advance_to(other.downloaded);
         self.acknowledged.advance_to(other.acknowledged);
         self.transcript_offset = self.transcript_offset.max(other.transcript_offset);
@@ -128,7 +137,23 @@ impl SyncState {
     }
 
     pub(super) fn has_restorers_from_before(&self, timeline: u64) -> bool {
-        self.restoration_hash != 0 && self.timeline != timeline
+        self.restoration_hash != 0 && self.log_timeline != timeline
+    }
+
+    pub fn get_log_timeline(&self) -> u64 {
+        self.log_timeline
+    }
+
+    /// Records that the log of `timeline` has both cursors. Once that is stored, another process cannot
+    /// add the acknowledgements that it got on the previous timeline.
+    pub(super) fn confirm_log(&mut self, timeline: u64) {
+        if self.log_timeline != timeline {
+            (self.confirmed_log, self.log_timeline) = (Some(self.get_log()), timeline);
+        }
+    }
+
+    fn get_log(&self) -> (u64, [Cursor; 2]) {
+        (self.log_timeline, [self.downloaded, self.acknowledged])
     }
 
     /// Forgets the log, and makes `cluster` the store's cluster.
