@@ -17,15 +17,13 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Violation;
-use crate::cluster::{Cluster, Notification, StopMode};
+use crate::cluster::{Cluster, Notification, ShardContent, StopMode};
 use crate::violation::ensure;
 
 const ROUND_COUNT: usize = 6;
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
-
-type Content = BTreeMap<Vec<u8>, Bytes>;
 
 #[derive(Default)]
 pub(crate) struct Disasters {
@@ -39,7 +37,7 @@ pub(crate) struct Disasters {
     has_lost_disk: bool,
     disk_copies: BTreeMap<NodeId, SimulatedDisk>,
     /// Indexed by shard.
-    backup: Vec<Content>,
+    backup: Vec<ShardContent>,
     forced_recovery_count: u64,
     timelines: Vec<u64>,
     allows_new_timeline: bool,
@@ -147,14 +145,11 @@ impl Disasters {
     fn restore_backup(&mut self, cluster: &mut Cluster) {
         tracing::info!("restoring the backup");
         self.promised_keys.clear();
-        let mut batches = vec![WriteBatch::default(); self.backup.len()];
-        for (shard, content) in self.backup.iter().enumerate() {
-            for (key, value) in content {
-                self.promised_keys.insert((shard as ShardId, key.clone()));
-                batches[shard].put(key.clone(), value.clone());
-            }
+        for (shard, content) in (0..).zip(&self.backup) {
+            self.promised_keys
+                .extend(content.keys().map(|key| (shard, key.clone())));
         }
-        cluster.restore_backup(&batches);
+        cluster.restore_backup(&self.backup);
         self.disk_copies.clear();
         self.restore_count += 1;
         (self.has_lost_disk, self.allows_new_timeline) = (false, true);
@@ -192,7 +187,7 @@ impl Disasters {
     }
 
     /// Starts all nodes, checks them once they are healthy, and returns the content of each shard.
-    fn run_audit(&mut self, cluster: &mut Cluster) -> Result<Vec<Content>, Violation> {
+    fn run_audit(&mut self, cluster: &mut Cluster) -> Result<Vec<ShardContent>, Violation> {
         tracing::info!("starting an audit");
         cluster
             .list_nodes()

@@ -15,8 +15,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use serde::Serialize;
 
 use crate::Violation;
-use crate::cluster::{Cluster, Conditions, LinkState, PacketFaults, StopMode, format_address};
-use crate::workload::{Replica, StoreCopy, Workload};
+use crate::cluster::{
+    Cluster, Conditions, LinkState, PacketFaults, ShardContent, StopMode, format_address,
+};
+use crate::workload::{Replica, StoreHandle, Workload};
 
 const MAX_NODE_ID: NodeId = 7;
 const FAILOVER_TIME: Duration = Duration::from_secs(3);
@@ -58,6 +60,8 @@ pub enum Fault {
     DrainNode,
     RemoveNode,
     ForceRecover,
+    BackUp,
+    Restore,
     ClientPartition,
     ClientConnectionReset,
     ClientKill,
@@ -65,6 +69,8 @@ pub enum Fault {
     ClientFullDisk,
     ClientStoreCopy,
     ClientStoreRollback,
+    /// A new process starts on the store of another one.
+    ClientStoreSharing,
 }
 
 impl Fault {
@@ -111,7 +117,9 @@ pub(crate) struct FaultInjector {
     end_time: Duration,
     lost_disk: Option<LostDisk>,
     disk_copies: BTreeMap<NodeId, SimulatedDisk>,
-    store_copies: BTreeMap<usize, StoreCopy>,
+    store_copies: BTreeMap<usize, StoreHandle>,
+    /// Indexed by shard.
+    backup: Vec<ShardContent>,
     last_node_id: NodeId,
 }
 
@@ -123,15 +131,22 @@ impl FaultInjector {
         // A forced recovery with a lost disk is documented to lose data, as is the loss of the
         // disk of a single-node cluster.
         let allows_disk_loss = node_count > 1 && random.random_ratio(5, 6);
+        // A restore has only the founders, each on one intact machine.
+        let allows_restore = random.random_ratio(1, 5);
         let mut enabled_faults = Fault::value_variants().to_vec();
         enabled_faults.retain(|&fault| {
-            let is_excluded = if allows_disk_loss {
-                fault == Fault::ForceRecover
-            } else {
-                fault.is_disk_loss()
+            let is_excluded = match fault {
+                Fault::BackUp | Fault::Restore => true,
+                Fault::AddNode | Fault::DrainNode | Fault::RemoveNode => allows_restore,
+                Fault::ForceRecover => allows_restore || allows_disk_loss,
+                _ => fault.is_disk_loss() && (allows_restore || !allows_disk_loss),
             };
             !is_excluded && random.random_bool(probability)
         });
+        if allows_restore {
+            enabled_faults
+                .extend([Fault::BackUp, Fault::Restore].repeat(1 + enabled_faults.len() / 8));
+        }
         Self {
             counts: BTreeMap::new(),
             enabled_faults,
@@ -140,6 +155,7 @@ impl FaultInjector {
             lost_disk: None,
             disk_copies: BTreeMap::new(),
             store_copies: BTreeMap::new(),
+            backup: vec![ShardContent::new(); cluster.get_options().shard_count as usize],
             last_node_id: node_count,
         }
     }
@@ -227,8 +243,10 @@ impl FaultInjector {
             self.disk_copies.insert(node, cluster.copy_disk(node));
         }
         if self.enabled_faults.contains(&Fault::ClientStoreRollback) {
-            self.store_copies
-                .insert(replica_index, workload.copy_store(replica_index));
+            self.store_copies.insert(
+                replica_index,
+                workload.get_store(replica_index).create_copy(),
+            );
         }
         Ok(())
     }
@@ -472,6 +490,11 @@ impl FaultInjector {
             Fault::DrainNode => MembershipChange::Drain { node },
             Fault::RemoveNode => MembershipChange::Remove { node },
             Fault::ForceRecover => return cluster.force_recovery(contact),
+            Fault::BackUp => {
+                return read_leaders(cluster)
+                    .map(|shards| self.backup = shards)
+                    .is_some();
+            }
             _ => return false,
         };
         cluster.change_membership(&change).is_ok()
@@ -491,17 +514,25 @@ impl FaultInjector {
                 |replica, cluster| replica.clock_offset += draw_clock_jump(cluster)
             }
             Fault::ClientFullDisk => |replica, _| replica.is_disk_full = true,
+            Fault::Restore => {
+                for node in cluster.list_nodes() {
+                    self.schedule_repair(Repair::Start(node));
+                }
+                return workload
+                    .restore_backup(cluster, &self.backup)
+                    .map(|()| true);
+            }
             _ => {
-                let copy = match fault {
-                    Fault::ClientKill => Some(workload.copy_store(index)),
-                    Fault::ClientStoreCopy => {
-                        Some(workload.copy_store((index + 1) % workload.get_replica_count()))
-                    }
+                let other = workload.get_store((index + 1) % workload.get_replica_count());
+                let store = match fault {
+                    Fault::ClientKill => Some(workload.get_store(index)),
+                    Fault::ClientStoreCopy => Some(other.create_copy()),
+                    Fault::ClientStoreSharing => Some(other),
                     Fault::ClientStoreRollback => self.store_copies.remove(&index),
                     _ => None,
                 };
-                return Ok(copy
-                    .map(|copy| workload.restart_replica(cluster, index, copy))
+                return Ok(store
+                    .map(|store| workload.restart_replica(cluster, index, store))
                     .is_some());
             }
         };
@@ -527,6 +558,14 @@ fn move_address(cluster: &mut Cluster, node: NodeId) -> bool {
     }
     cluster.start_node(node);
     true
+}
+
+/// Returns the content of each shard on its leader, if the cluster is healthy.
+fn read_leaders(cluster: &mut Cluster) -> Option<Vec<ShardContent>> {
+    let shards = cluster.get_healthy_status()?.shards.into_iter();
+    shards
+        .map(|shard| cluster.read_shard(shard.leader?, shard.shard))
+        .collect()
 }
 
 fn choose_node(cluster: &mut Cluster) -> NodeId {

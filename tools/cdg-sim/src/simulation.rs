@@ -131,6 +131,11 @@ fn simulate_seed(seed: u64) -> Result<SeedReport, Violation> {
             "duplicate_runs",
             sum_metric(|node| node.host.duplicate_run_count),
         ),
+        ("delegations", sum_metric(|node| node.host.delegation_count)),
+        (
+            "cursor_mismatches",
+            sum_metric(|node| node.host.cursor_mismatch_count),
+        ),
         ("refusals", sum_metric(|node| node.host.refusal_count)),
     ];
     Ok(SeedReport {

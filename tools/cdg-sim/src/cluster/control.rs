@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use cdg_node::{MembershipChange, Node, NodeBuilder, NodeError, NodeId};
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::WriteBatch;
 use cdg_replication::MembershipError;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 
 use super::process::Process;
 use super::scheduler::{Event, Input};
-use super::{Cluster, Conditions, Environment, LinkState, Machine, PacketFaults, SocketEvent};
+use super::{
+    Cluster, Conditions, Environment, LinkState, Machine, PacketFaults, ShardContent, SocketEvent,
+    create_batch,
+};
 
 /// About the number of disk operations of a checkpoint.
 const MAX_INTERRUPTED_OPERATION_COUNT: u64 = 10;
@@ -129,7 +131,8 @@ impl Cluster {
     }
 
     /// Stops all founders, and gives them the disks of a restore. `backup` is indexed by shard.
-    pub fn restore_backup(&mut self, backup: &[WriteBatch]) {
+    /// Returns the new timeline.
+    pub fn restore_backup(&mut self, backup: &[ShardContent]) -> u64 {
         let restore_id = self.get_random().random();
         for node in 1..=self.options.node_count {
             self.replace_disk(node, SimulatedDisk::default());
@@ -137,13 +140,14 @@ impl Cluster {
             config.replication.restore_id = restore_id;
             let result =
                 NodeBuilder::new(config, Arc::new(disk.clone()), node).and_then(|mut builder| {
-                    (0..)
-                        .zip(backup)
-                        .try_for_each(|(shard, batch)| builder.write_batch(shard, batch))?;
+                    (0..).zip(backup).try_for_each(|(shard, content)| {
+                        builder.write_batch(shard, &create_batch(content))
+                    })?;
                     builder.finish()
                 });
             result.expect("the disk is empty");
         }
+        restore_id
     }
 
     pub fn copy_disk(&self, node: NodeId) -> SimulatedDisk {

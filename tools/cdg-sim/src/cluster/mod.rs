@@ -20,6 +20,7 @@ use cdg_node::{
 };
 use cdg_protocol::Refusal;
 use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::WriteBatch;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -99,6 +100,17 @@ pub struct Cluster {
     /// The last metrics of each process that has ended.
     final_metrics: Vec<NodeMetrics>,
     trace_hasher: FxHasher,
+}
+
+/// The keys and values of one shard.
+pub type ShardContent = BTreeMap<Vec<u8>, Bytes>;
+
+pub(crate) fn create_batch(content: &ShardContent) -> WriteBatch {
+    let mut batch = WriteBatch::default();
+    for (key, value) in content {
+        batch.put(key.clone(), value.clone());
+    }
+    batch
 }
 
 pub fn format_address(node: NodeId) -> String {
@@ -228,7 +240,7 @@ impl Cluster {
     }
 
     /// Returns a node's local copy of `shard`, or `None` if it is incomplete or damaged.
-    pub fn read_shard(&mut self, node: NodeId, shard: ShardId) -> Option<BTreeMap<Vec<u8>, Bytes>> {
+    pub fn read_shard(&mut self, node: NodeId, shard: ShardId) -> Option<ShardContent> {
         let node = self.get_node(node).filter(|node| node.is_readable(shard))?;
         let mut entries = BTreeMap::new();
         let mut visit = |key: &[u8], value| entries.insert(key.to_vec(), value).is_none();

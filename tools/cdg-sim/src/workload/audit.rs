@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use cdg_node::ShardId;
-use cdg_protocol::client::{MemoryStore, Until};
-use cdg_protocol::get_thread_shard;
+use cdg_delta::Chunk;
+use cdg_protocol::client::Until;
 use cdg_protocol::host::read_stored_chunks;
-use cdg_protocol::store::{MemoryShards, WriteBatch};
+use cdg_protocol::store::MemoryShards;
+use cdg_protocol::{ThreadName, get_thread_shard};
 
-use super::{StoreCopy, Workload};
-use crate::cluster::Cluster;
+use super::{StoreHandle, Workload};
+use crate::cluster::{Cluster, ShardContent, create_batch};
 use crate::violation::ensure;
 use crate::{Check, Violation};
 
@@ -25,9 +24,9 @@ impl Workload {
         let new_replicas = (0..self.threads.len()).map(|thread_index| {
             self.open_replica(
                 cluster,
-                StoreCopy {
+                StoreHandle {
                     thread_index,
-                    store: MemoryStore::default(),
+                    store: Default::default(),
                 },
             )
         });
@@ -53,7 +52,7 @@ impl Workload {
         for mut replica in self.replicas.drain(..) {
             let model = &mut self.threads[replica.thread_index];
             replica.check_state(model)?;
-            model.check_erasure(replica.store.list_chunks())?;
+            model.check_erasure(replica.store.content.borrow().list_chunks())?;
             replica.reset_connections(cluster);
         }
         self.audit_nodes(cluster)
@@ -135,26 +134,20 @@ impl Workload {
                 is_equal,
                 "shard {shard} differs on node {node}"
             );
-            let reader = &mut create_reader(shard, entries);
             for thread in self
                 .threads
                 .iter()
                 .filter(|thread| get_thread_shard(&thread.name, shard_count) == shard)
             {
-                let chunks = read_stored_chunks(reader, shard, &thread.name);
-                thread.check_erasure(&chunks.expect("the thread log is valid"))?;
+                thread.check_erasure(&read_thread_log(entries, &thread.name))?;
             }
         }
         Ok(())
     }
 }
 
-fn create_reader(shard: ShardId, entries: &BTreeMap<Vec<u8>, Bytes>) -> MemoryShards {
-    let mut batch = WriteBatch::default();
-    for (key, value) in entries {
-        batch.put(key.clone(), value.clone());
-    }
+pub(super) fn read_thread_log(content: &ShardContent, thread: &ThreadName) -> Vec<Chunk> {
     let mut reader = MemoryShards::default();
-    reader.apply(shard, &batch);
-    reader
+    reader.apply(0, &create_batch(content));
+    read_stored_chunks(&mut reader, 0, thread).expect("the thread log is valid")
 }

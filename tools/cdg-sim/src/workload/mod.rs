@@ -7,22 +7,35 @@ mod probes;
 mod replica;
 mod store;
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use cdg_protocol::client::{MemoryStore, Until};
+use cdg_protocol::client::Until;
+use cdg_protocol::get_thread_shard;
 use rand::Rng;
 
+use self::audit::read_thread_log;
 use self::model::ThreadModel;
 use self::probes::Probes;
 pub(crate) use self::replica::Replica;
+use self::store::SharedStore;
 use crate::Violation;
-use crate::cluster::{Cluster, Notification};
+use crate::cluster::{Cluster, Notification, ShardContent};
 
-/// The content of a client's disk at some time.
+/// A client's store. Its clones refer to the same one.
 #[derive(Clone)]
-pub(crate) struct StoreCopy {
+pub(crate) struct StoreHandle {
     thread_index: usize,
-    store: MemoryStore,
+    store: Rc<SharedStore>,
+}
+
+impl StoreHandle {
+    pub fn create_copy(&self) -> Self {
+        Self {
+            thread_index: self.thread_index,
+            store: Rc::new((*self.store).clone()),
+        }
+    }
 }
 
 pub(crate) struct Workload {
@@ -34,7 +47,7 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn new(cluster: &mut Cluster) -> Self {
         let thread_count = cluster.get_random().random_range(1..=2);
-        let replica_count = cluster.get_random().random_range(3..=5);
+        let replica_count: usize = cluster.get_random().random_range(3..=5);
         let mut workload = Self {
             threads: Vec::new(),
             replicas: Vec::new(),
@@ -50,11 +63,16 @@ impl Workload {
             ));
         }
         for index in 0..replica_count {
-            let copy = StoreCopy {
-                thread_index: index % thread_count,
-                store: MemoryStore::default(),
+            let handle = match index.checked_sub(thread_count) {
+                Some(other) if cluster.get_random().random_ratio(1, 5) => workload.get_store(other),
+                _ => StoreHandle {
+                    thread_index: index % thread_count,
+                    store: Rc::default(),
+                },
             };
-            workload.replicas.push(workload.open_replica(cluster, copy));
+            workload
+                .replicas
+                .push(workload.open_replica(cluster, handle));
         }
         workload
     }
@@ -75,18 +93,39 @@ impl Workload {
         self.probes.get_confirmed_count()
     }
 
-    pub fn copy_store(&self, index: usize) -> StoreCopy {
+    pub fn get_store(&self, index: usize) -> StoreHandle {
         let replica = &self.replicas[index];
-        StoreCopy {
+        StoreHandle {
             thread_index: replica.thread_index,
             store: replica.store.clone(),
         }
     }
 
-    /// Kills the process of replica `index`, and starts a new one on `copy`.
-    pub fn restart_replica(&mut self, cluster: &mut Cluster, index: usize, copy: StoreCopy) {
+    /// Kills the process of replica `index`, and starts a new one on `handle`.
+    pub fn restart_replica(&mut self, cluster: &mut Cluster, index: usize, handle: StoreHandle) {
         self.replicas[index].reset_connections(cluster);
-        self.replicas[index] = self.open_replica(cluster, copy);
+        self.replicas[index] = self.open_replica(cluster, handle);
+    }
+
+    /// Stops all nodes, and replaces their data by `shards`.
+    pub fn restore_backup(
+        &mut self,
+        cluster: &mut Cluster,
+        shards: &[ShardContent],
+    ) -> Result<(), Violation> {
+        let timeline = cluster.restore_backup(shards);
+        self.probes.handle_restore(shards);
+        for thread in &mut self.threads {
+            let shard = get_thread_shard(&thread.name, cluster.get_options().shard_count);
+            thread.restore_log(
+                &read_thread_log(&shards[shard as usize], &thread.name),
+                timeline,
+            )?;
+        }
+        for replica in &mut self.replicas {
+            replica.handle_restore(&self.threads[replica.thread_index]);
+        }
+        Ok(())
     }
 
     /// Calls `update` on replica `index`, then lets its sync client react.
@@ -163,12 +202,12 @@ impl Workload {
         }
     }
 
-    fn open_replica(&self, cluster: &mut Cluster, copy: StoreCopy) -> Replica {
+    fn open_replica(&self, cluster: &mut Cluster, handle: StoreHandle) -> Replica {
         Replica::open(
             cluster,
-            copy.thread_index,
-            &self.threads[copy.thread_index],
-            copy.store,
+            handle.thread_index,
+            &self.threads[handle.thread_index],
+            handle.store,
         )
     }
 }

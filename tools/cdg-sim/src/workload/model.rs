@@ -30,6 +30,9 @@ pub(super) struct ThreadModel {
     pub name: ThreadName,
     /// Deltas that the host has acknowledged or sent to any replica.
     pub acknowledged: DeltaSet,
+    /// `Some` after a restore: the deltas whose transcripts the cluster must have.
+    pub texts: Option<BTreeSet<DeltaId>>,
+    pub restored_timeline: Option<u64>,
     pub insertions: BTreeMap<char, Origin>,
     pub deletions: Vec<(char, DeltaId)>,
     /// Pairs of a message and a delta that redacts it.
@@ -58,11 +61,24 @@ pub(super) fn split_run(run: &Run) -> impl Iterator<Item = Run> {
         .map(|sequence| run.slice(sequence..sequence + 1))
 }
 
+/// Lists the deltas of those `chunks` that have their transcripts.
+pub(super) fn list_text_ids(chunks: &[Chunk]) -> BTreeSet<DeltaId> {
+    let chunks = chunks.iter().filter(|chunk| chunk.has_transcript());
+    let headers = chunks.flat_map(|chunk| chunk.decode_structure().expect("the chunk is valid"));
+    headers
+        .flat_map(|header| {
+            (0..header.get_delta_count()).map(move |index| header.id.advance_by(index))
+        })
+        .collect()
+}
+
 impl ThreadModel {
     pub fn new(name: ThreadName) -> Self {
         Self {
             name,
             acknowledged: DeltaSet::new(),
+            texts: None,
+            restored_timeline: None,
             insertions: BTreeMap::new(),
             deletions: Vec::new(),
             redactions: Vec::new(),
@@ -95,6 +111,21 @@ impl ThreadModel {
         for (&actor, length) in &mut self.acknowledged {
             *length = store.get_acknowledged_length(actor).max(*length);
         }
+    }
+
+    /// Withdraws the acknowledgements of all deltas but those of the restored `log`.
+    pub fn restore_log(&mut self, log: &[Chunk], timeline: u64) -> Result<(), Violation> {
+        self.acknowledged
+            .values_mut()
+            .for_each(|length| *length = 0);
+        for chunk in log {
+            for header in chunk.decode_structure()? {
+                self.acknowledged
+                    .insert(header.id.actor, header.get_end_sequence());
+            }
+        }
+        (self.texts, self.restored_timeline) = (Some(list_text_ids(log)), Some(timeline));
+        Ok(())
     }
 
     pub fn list_deltas(&self, store: &MemoryStore) -> DeltaSet {

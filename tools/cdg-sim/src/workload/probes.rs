@@ -13,7 +13,7 @@ use cdg_protocol::store::WriteBatch;
 use rand::Rng;
 
 use crate::Violation;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ShardContent};
 use crate::violation::ensure;
 
 /// Prefixes that the host does not use.
@@ -31,6 +31,8 @@ pub(super) struct Probes {
     /// Indexed by shard.
     confirmed_keys: Vec<BTreeSet<Bytes>>,
     pending: BTreeMap<u64, (ShardId, Probe)>,
+    /// The requests that were pending at a restore.
+    abandoned_ids: BTreeSet<u64>,
     write_count: u32,
 }
 
@@ -39,6 +41,7 @@ impl Probes {
         Self {
             confirmed_keys: vec![BTreeSet::new(); shard_count as usize],
             pending: BTreeMap::new(),
+            abandoned_ids: BTreeSet::new(),
             write_count: 0,
         }
     }
@@ -48,6 +51,15 @@ impl Probes {
             .iter()
             .map(|keys| keys.len() as u64)
             .sum()
+    }
+
+    /// Withdraws the confirmations of the keys that the restored shards lack.
+    pub fn handle_restore(&mut self, shards: &[ShardContent]) {
+        self.abandoned_ids
+            .extend(std::mem::take(&mut self.pending).into_keys());
+        for (keys, content) in self.confirmed_keys.iter_mut().zip(shards) {
+            keys.retain(|key| content.contains_key(&key[..]));
+        }
     }
 
     /// Sends a probe to every node that considers itself the leader of a random shard.
@@ -75,10 +87,13 @@ impl Probes {
         request_id: u64,
         result: Result<ShardResponse, Refusal>,
     ) -> Result<(), Violation> {
-        let (shard, probe) = self
-            .pending
-            .remove(&request_id)
-            .expect("a request has one response");
+        let Some((shard, probe)) = self.pending.remove(&request_id) else {
+            assert!(
+                self.abandoned_ids.remove(&request_id),
+                "a request has one response"
+            );
+            return Ok(());
+        };
         let confirmed_keys = &mut self.confirmed_keys[shard as usize];
         match (probe, result) {
             (Probe::Write { key }, Ok(ShardResponse::Written)) => drop(confirmed_keys.insert(key)),

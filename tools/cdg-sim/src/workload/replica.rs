@@ -1,21 +1,23 @@
 //! One client process: a store, a document, a writer and a sync client.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Writer};
 use cdg_delta::Chunk;
 use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::DeltaRange;
 use cdg_protocol::client::{
-    ClientConfig, ClientOutput, MemoryStore, PendingTranscript, ReplicaStore, SocketId, SyncClient,
-    SyncError, Until,
+    ClientConfig, ClientOutput, PendingTranscript, ReplicaStore, SocketId, SyncClient, SyncError,
+    Until,
 };
 use cdg_protocol::host::ConnectionId;
 use rand::Rng;
 
 use super::edits::create_random_commit;
-use super::model::{DeltaSet, ThreadModel, split_run};
-use super::store::CheckedStore;
+use super::model::{DeltaSet, ThreadModel, list_text_ids, split_run};
+use super::store::{CheckedStore, SharedStore};
 use crate::cluster::{Cluster, SocketEvent, format_address};
 use crate::violation::ensure;
 use crate::{Check, Violation};
@@ -28,15 +30,42 @@ const PIECE_BYTES: usize = 1500;
 struct SyncPromise {
     saved: DeltaSet,
     acknowledged: DeltaSet,
+    /// As [`ThreadModel::texts`].
+    cluster_texts: Option<BTreeSet<DeltaId>>,
+    /// The deltas whose transcripts the store has, if a restore may have lost them.
+    store_texts: BTreeSet<DeltaId>,
     until: Until,
     fetched_delta: Option<DeltaId>,
+}
+
+impl SyncPromise {
+    /// Whether it covers the transcript of a chunk with `ranges`, which a store gets only as a whole.
+    fn covers_transcript(&self, ranges: &[DeltaRange]) -> bool {
+        let is_synced = |range: &DeltaRange| {
+            (self.acknowledged.get(&range.actor)).is_some_and(|&length| range.start < length)
+        };
+        let has_text = |range: &DeltaRange| {
+            self.cluster_texts.as_ref().is_none_or(|texts| {
+                (range.start..range.end)
+                    .all(|sequence| texts.contains(&DeltaId::new(range.actor, sequence)))
+            })
+        };
+        match self.fetched_delta {
+            Some(id) => ranges.iter().any(|range| range.contains(id)),
+            None => {
+                self.until == Until::Complete
+                    && ranges.iter().any(is_synced)
+                    && ranges.iter().all(has_text)
+            }
+        }
+    }
 }
 
 pub(crate) struct Replica {
     pub is_disk_full: bool,
     pub clock_offset: Duration,
     pub(super) thread_index: usize,
-    pub(super) store: MemoryStore,
+    pub(super) store: Rc<SharedStore>,
     pub(super) successful_sync_count: u64,
     is_offline: bool,
     /// A write to the store has been refused, so a sync may fail with a storage error.
@@ -47,6 +76,7 @@ pub(crate) struct Replica {
     ingested_chunk_count: usize,
     /// The indexes of those chunks that lacked their transcripts.
     pending_chunk_indexes: Vec<usize>,
+    actor: ActorId,
     writer: Writer,
     client: SyncClient,
     connections: BTreeMap<SocketId, ConnectionId>,
@@ -58,7 +88,7 @@ impl Replica {
         cluster: &mut Cluster,
         thread_index: usize,
         model: &ThreadModel,
-        store: MemoryStore,
+        store: Rc<SharedStore>,
     ) -> Self {
         let servers = cluster
             .list_nodes()
@@ -67,6 +97,7 @@ impl Replica {
             .collect();
         let random = cluster.get_random();
         let user = format!("user{}", random.random_range(0..2));
+        let actor = ActorId(random.random());
         Self {
             is_disk_full: false,
             clock_offset: Duration::ZERO,
@@ -85,7 +116,8 @@ impl Replica {
             ingested_deltas: DeltaSet::new(),
             ingested_chunk_count: 0,
             pending_chunk_indexes: Vec::new(),
-            writer: Writer::new(ActorId(random.random()), &user, MAIN_BRANCH),
+            actor,
+            writer: Writer::new(actor, &user, MAIN_BRANCH),
             client: SyncClient::new(ClientConfig {
                 piece_bytes: PIECE_BYTES,
                 ..ClientConfig::new(servers, user, model.name.clone(), random.random())
@@ -143,13 +175,29 @@ impl Replica {
         let request =
             self.client
                 .start_sync_until(self.get_clock_ms(cluster), timeout.into(), until);
+        let store = self.store.content.borrow();
         let promise = SyncPromise {
-            saved: model.list_deltas(&self.store),
+            saved: model.list_deltas(&store),
             acknowledged: model.acknowledged.clone(),
+            cluster_texts: model.texts.clone(),
+            store_texts: (model.texts.as_ref())
+                .map(|_| list_text_ids(store.list_chunks()))
+                .unwrap_or_default(),
             until,
             fetched_delta: None,
         };
         self.pending_syncs.insert(request, promise);
+    }
+
+    /// Limits what the running syncs promise to the restored `model`.
+    pub(super) fn handle_restore(&mut self, model: &ThreadModel) {
+        for promise in self.pending_syncs.values_mut() {
+            for (actor, length) in &mut promise.acknowledged {
+                *length = model.acknowledged[actor].min(*length);
+            }
+            promise.cluster_texts = Some(BTreeSet::new());
+            promise.store_texts.clear();
+        }
     }
 
     /// Fetches the last transcript that the store lacks, if there is one.
@@ -169,6 +217,8 @@ impl Replica {
 
     fn list_pending_transcripts(&mut self) -> Vec<PendingTranscript> {
         self.store
+            .content
+            .borrow_mut()
             .list_pending_transcripts()
             .expect("a store in memory is readable")
     }
@@ -204,7 +254,7 @@ impl Replica {
             &mut self.writer,
         )?;
         for (_, content) in commit.blobs {
-            self.store.insert_blob(content);
+            self.store.content.borrow_mut().insert_blob(content);
         }
         commit.runs.iter().for_each(|run| model.record_run(run));
         // Deltas that are saved one by one make the client and the host join them.
@@ -219,6 +269,8 @@ impl Replica {
         };
         for chunk in chunks {
             self.store
+                .content
+                .borrow_mut()
                 .save_chunk(chunk)
                 .expect("a local write follows its dependencies");
         }
@@ -233,14 +285,28 @@ impl Replica {
     ) -> Result<(), Violation> {
         let now_ms = self.get_clock_ms(cluster);
         self.may_fail |= self.is_disk_full;
+        let mut content = self.store.content.borrow_mut();
         let mut store = CheckedStore {
-            store: &mut self.store,
+            store: &mut content,
+            download_lease: &self.store.download_lease,
+            actor: self.actor,
+            time: cluster.get_time(),
+            is_cluster_restored: model.restored_timeline.is_some(),
             is_full: self.is_disk_full,
             violation: None,
         };
         self.client.advance(now_ms, &mut store);
         store.violation.map_or(Ok(()), Err)?;
-        model.record_acknowledgements(&self.store);
+        let state = content
+            .get_sync_state()
+            .expect("a store in memory is readable");
+        if model
+            .restored_timeline
+            .is_none_or(|timeline| timeline == state.get_log_timeline())
+        {
+            model.record_acknowledgements(&content);
+        }
+        drop(content);
         self.ingest_chunks(model)?;
         while let Some(output) = self.client.poll_output() {
             match output {
@@ -266,7 +332,7 @@ impl Replica {
                         .remove(&request)
                         .expect("a sync finishes once");
                     match result {
-                        Ok(_) => self.check_promise(&promise)?,
+                        Ok(_) => self.check_promise(promise, model)?,
                         Err(error) => self.check_error(error)?,
                     }
                 }
@@ -278,7 +344,7 @@ impl Replica {
 
     pub(super) fn check_state(&mut self, model: &mut ThreadModel) -> Result<(), Violation> {
         self.ingest_chunks(model)?;
-        model.check_state(&self.store, &mut self.document)
+        model.check_state(&self.store.content.borrow(), &mut self.document)
     }
 
     fn get_clock_ms(&self, cluster: &Cluster) -> u64 {
@@ -287,22 +353,18 @@ impl Replica {
 
     /// Checks the new chunks of the store and adds them to the document.
     fn ingest_chunks(&mut self, model: &ThreadModel) -> Result<(), Violation> {
-        while let Some(chunk) = self
-            .store
-            .list_chunks()
-            .get(self.ingested_chunk_count)
-            .cloned()
-        {
+        let mut store = self.store.content.borrow_mut();
+        while let Some(chunk) = store.list_chunks().get(self.ingested_chunk_count).cloned() {
             self.pending_chunk_indexes.push(self.ingested_chunk_count);
             self.ingested_chunk_count += 1;
             for header in chunk.decode_structure()? {
                 ThreadModel::check_delivery(&mut self.ingested_deltas, &header)?;
                 for blob in header.list_blobs() {
-                    let Ok(Some(content)) = self.store.read_blob(blob) else {
+                    let Ok(Some(content)) = store.read_blob(blob) else {
                         ensure!(
                             CausalOrder,
                             model.redacted_blobs.contains(blob)
-                                && self.store.contains_blob(blob) == Ok(true),
+                                && store.contains_blob(blob) == Ok(true),
                             "run {} was stored before its blob",
                             header.id
                         );
@@ -318,7 +380,7 @@ impl Replica {
             }
             self.document.add_chunk(chunk)?;
         }
-        let (chunks, mut has_redacted_run) = (self.store.list_chunks(), false);
+        let (chunks, mut has_redacted_run) = (store.list_chunks(), false);
         for index in self
             .pending_chunk_indexes
             .extract_if(.., |index| chunks[*index].has_transcript())
@@ -332,14 +394,19 @@ impl Replica {
                 .replace_chunk(index, chunks[index].clone());
         }
         if has_redacted_run {
-            model.check_erasure(self.store.list_chunks())?;
+            model.check_erasure(store.list_chunks())?;
         }
         Ok(())
     }
 
-    fn check_promise(&mut self, promise: &SyncPromise) -> Result<(), Violation> {
+    fn check_promise(
+        &mut self,
+        mut promise: SyncPromise,
+        model: &mut ThreadModel,
+    ) -> Result<(), Violation> {
         for (&actor, &length) in &promise.saved {
-            let is_acknowledged = self.store.get_acknowledged_length(actor) >= length;
+            let is_acknowledged =
+                self.store.content.borrow().get_acknowledged_length(actor) >= length;
             ensure!(
                 Delivery,
                 is_acknowledged,
@@ -347,29 +414,22 @@ impl Replica {
             );
         }
         for (&actor, &length) in &promise.acknowledged {
-            let is_stored = self.store.get_actor_length(actor) >= length;
+            let is_stored = self.store.content.borrow().get_actor_length(actor) >= length;
             ensure!(
                 Freshness,
                 is_stored,
                 "a sync missed acknowledged deltas of {actor:?}"
             );
         }
-        for range in self
-            .list_pending_transcripts()
-            .iter()
-            .flat_map(|chunk| &chunk.ranges)
-        {
-            let is_synced = promise
-                .acknowledged
-                .get(&range.actor)
-                .is_some_and(|&length| range.start < length);
-            let is_promised = (is_synced && promise.until == Until::Complete)
-                || promise.fetched_delta.is_some_and(|id| range.contains(id));
+        for PendingTranscript { ranges, .. } in self.list_pending_transcripts() {
             ensure!(
                 Freshness,
-                !is_promised,
-                "a request missed the transcript of {range:?}"
+                !promise.covers_transcript(&ranges),
+                "a request missed the transcript of {ranges:?}"
             );
+        }
+        if let Some(texts) = &mut model.texts {
+            texts.append(&mut promise.store_texts);
         }
         self.successful_sync_count += 1;
         Ok(())

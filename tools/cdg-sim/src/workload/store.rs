@@ -1,4 +1,7 @@
-//! A client store that can be full, and that checks what the sync client writes to it.
+//! A client store that can be full or shared, and that checks what the sync client writes to it.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
@@ -12,9 +15,24 @@ use crate::{Check, Violation};
 
 /// Splits a small backlog into many uploads, so that faults fall between them.
 const MAX_READ_BYTES: usize = 256;
+const LEASE_DURATION: Duration = Duration::from_secs(2);
+
+/// The actor of the process that holds a lease, and its expiry time.
+type Lease = Option<(ActorId, Duration)>;
+
+/// What the processes on one store share.
+#[derive(Clone, Default)]
+pub(super) struct SharedStore {
+    pub content: RefCell<MemoryStore>,
+    pub download_lease: Cell<Lease>,
+}
 
 pub(super) struct CheckedStore<'a> {
     pub store: &'a mut MemoryStore,
+    pub download_lease: &'a Cell<Lease>,
+    pub actor: ActorId,
+    pub time: Duration,
+    pub is_cluster_restored: bool,
     pub is_full: bool,
     /// The sync client would retry after an error, so a failed check is reported here.
     pub violation: Option<Violation>,
@@ -74,16 +92,36 @@ impl ReplicaStore for CheckedStore<'_> {
         self.store.list_blob_headers()
     }
 
+    fn acquire_download_lease(&mut self) -> bool {
+        let is_available = (self.download_lease.get())
+            .is_none_or(|(holder, expiry_time)| holder == self.actor || expiry_time <= self.time);
+        if is_available {
+            self.download_lease
+                .set(Some((self.actor, self.time + LEASE_DURATION)));
+        }
+        is_available
+    }
+
+    fn release_download_lease(&mut self) {
+        (self.download_lease).update(|lease| lease.filter(|&(holder, _)| holder != self.actor));
+    }
+
     fn commit_progress(&mut self, progress: &Progress) -> Result<u64, StoreError> {
         self.check_space()?;
         let result = self.store.commit_progress(progress);
-        result.inspect_err(|error| self.violation = Some(Violation::new(Check::CausalOrder, error)))
+        result.inspect_err(|error| {
+            if *error != StoreError::Stale {
+                self.violation = Some(Violation::new(Check::CausalOrder, error));
+            }
+        })
     }
 
-    /// The simulated cluster is never restored from a backup, so no cursor may become invalid.
+    /// Only a restore may invalidate a cursor.
     fn reset_progress(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
         let detail = "the host's log does not contain a cursor that the host has issued";
-        self.violation = Some(Violation::new(Check::Durability, detail));
+        if !self.is_cluster_restored {
+            self.violation = Some(Violation::new(Check::Durability, detail));
+        }
         self.store.reset_progress(cluster)
     }
 

@@ -1,7 +1,6 @@
 //! No process, history or restore is taken for another one.
 
 use cdg_node::NodeId;
-use cdg_protocol::store::WriteBatch;
 use cdg_replication::Condition;
 use cdg_sim::cluster::{Cluster, LinkState, StopMode};
 use cdg_storage::SimulatedDisk;
@@ -137,9 +136,7 @@ fn repeated_requests_of_one_command_force_each_replica_once() {
 fn restore_keeps_the_cluster_id_and_refuses_a_disk_from_before_it() {
     let (mut cluster, _) = start_group();
     let (before, old_disk) = (get_status(&mut cluster, 1), cluster.copy_disk(1));
-    let mut backup = WriteBatch::default();
-    backup.put(KEY, "value");
-    cluster.restore_backup(&[backup]);
+    cluster.restore_backup(&[[(KEY.into(), "value".into())].into()]);
     assert_recovers_with_keys(&mut cluster, &[KEY]);
     let after = get_status(&mut cluster, 1);
     assert_eq!(
