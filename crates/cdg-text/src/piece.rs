@@ -24,6 +24,12 @@ impl Stamp {
         step: 0,
     };
 
+    /// The deletion of a piece that has none.
+    pub const NONE: Self = Self {
+        stretch: NO_STRETCH,
+        ..Self::BASE
+    };
+
     /// Returns the stamp of the characters from `distance` on. Indexes wrap.
     #[inline]
     pub fn shift_by(self, distance: u16) -> Self {
@@ -194,18 +200,23 @@ impl Piece {
         is_continuation
     }
 
+    #[inline(always)]
+    pub fn get_part(&self, Range { start, end }: Range<u16>) -> Self {
+        Self {
+            content_start: self.content_start + u32::from(start),
+            right_depth: self.right_depth + u32::from(start),
+            left_depth: select_unpredictable(start == 0, self.left_depth, 0),
+            length: end - start,
+            insertion_index: self.get_insertion().shift_by(start).index,
+            deletion_index: self.get_first_deletion().shift_by(start).index,
+            ..*self
+        }
+    }
+
     /// Keeps the first `length` characters and returns the others.
     #[inline]
     pub fn split_off(&mut self, length: u16) -> Self {
-        let suffix = Self {
-            content_start: self.content_start + u32::from(length),
-            right_depth: self.right_depth + u32::from(length),
-            left_depth: 0,
-            length: self.length - length,
-            insertion_index: self.get_insertion().shift_by(length).index,
-            deletion_index: self.get_first_deletion().shift_by(length).index,
-            ..*self
-        };
+        let suffix = self.get_part(length..self.length);
         self.length = length;
         suffix
     }
@@ -305,6 +316,10 @@ pub struct DeletionLists {
 impl DeletionLists {
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.nodes[..])
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
     }
 
     /// Returns the head of a list of `deletion` followed by the list at `head`.

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_bytes, write_varint};
 use cdg_graph::{ActorId, DeltaId, Graph};
 
-use crate::block::{Block, MAX_BLOCK_PIECE_COUNT};
+use crate::block::{Block, MAX_BLOCK_LENGTH};
 use crate::bulk::Layer;
 use crate::content::{Content, MAX_CONTENT_LENGTH, PAGE_LENGTH};
 use crate::queue::RunQueue;
@@ -28,7 +28,7 @@ use crate::stretches::{RESERVED_STRETCH_COUNT, Stretch, Stretches};
 use crate::tree::{OrderKey, PieceTree};
 use crate::{BlockSource, DamagedSnapshot, Result, Snapshot, Weave};
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 const BLOCK_STRETCH_COUNT: usize = if cfg!(test) { 4 } else { 4096 };
 
 fn write_deltas(output: &mut Vec<u8>, id: DeltaId, count: u32) {
@@ -151,7 +151,7 @@ impl Weave {
         }
         for _ in 0..reader.read_count()? {
             let (data, piece_count) = (read_data(reader)?, reader.read_u32()?);
-            if !(1..=MAX_BLOCK_PIECE_COUNT).contains(&(piece_count as usize)) {
+            if !(1..=MAX_BLOCK_LENGTH).contains(&piece_count) {
                 return Err(DamagedSnapshot);
             }
             let min_key = OrderKey {

@@ -3,40 +3,46 @@
 //! ```text
 //! table = varint(row_count) column*
 //! column = group*                                   one for each 128 rows
-//! group = varint(minimum) width varint(length) packed
+//! group = varint(minimum) width packed
 //! ```
 //!
-//! `packed` holds the differences from `minimum` in the SIMD layout of `BitPacker4x`, without its
-//! trailing zero bytes.
+//! `packed` holds the differences from `minimum` in the SIMD layout of `BitPacker4x`, without the
+//! words that hold no row.
 
 use bitpacking::{BitPacker, BitPacker4x};
 use cdg_delta::DecodeError;
-use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_delta::binary::{Reader, write_varint};
+
+use super::MAX_ROW_COUNT;
 
 const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 const MAX_GROUP_BYTES: usize = GROUP_LENGTH * size_of::<u32>();
 
-/// Writes `columns`, which have equal lengths.
-pub fn write_table(output: &mut Vec<u8>, columns: &[Vec<u32>]) {
+/// Writes the first `row_count` values of each of `columns`.
+pub fn write_table(output: &mut Vec<u8>, columns: &[impl AsRef<[u32]>], row_count: usize) {
+    write_varint(output, row_count as u64);
+    let (mut differences, mut packed) = ([0; GROUP_LENGTH], [0; MAX_GROUP_BYTES]);
     let packer = BitPacker4x::new();
-    write_varint(output, columns[0].len() as u64);
-    for group in columns
-        .iter()
-        .flat_map(|column| column.chunks(GROUP_LENGTH))
-    {
-        let minimum = group.iter().copied().fold(u32::MAX, u32::min);
-        let mut differences = [0; GROUP_LENGTH];
-        for (difference, value) in differences.iter_mut().zip(group) {
-            *difference = value - minimum;
+    for column in columns {
+        for group in column.as_ref()[..row_count].chunks(GROUP_LENGTH) {
+            let (minimum, mut bits) = (group.iter().copied().fold(u32::MAX, u32::min), 0);
+            for (difference, value) in differences.iter_mut().zip(group) {
+                *difference = value - minimum;
+                bits |= *difference;
+            }
+            differences[group.len()..].fill(0);
+            let width = (u32::BITS - bits.leading_zeros()) as u8;
+            packer.compress(&differences, &mut packed, width);
+            write_varint(output, minimum.into());
+            output.push(width);
+            output.extend_from_slice(&packed[..get_packed_bytes(group.len(), width)]);
         }
-        let width = packer.num_bits(&differences);
-        let mut packed = [0; MAX_GROUP_BYTES];
-        let length = packer.compress(&differences, &mut packed, width);
-        let last_index = packed[..length].iter().rposition(|&byte| byte != 0);
-        write_varint(output, minimum.into());
-        output.push(width);
-        write_bytes(output, &packed[..last_index.map_or(0, |index| index + 1)]);
     }
+}
+
+/// Returns the size of `count` packed values, which fill four interleaved lanes of 32-bit words.
+fn get_packed_bytes(count: usize, width: u8) -> usize {
+    (count.div_ceil(4) * usize::from(width)).div_ceil(32) * 16
 }
 
 /// Reads a table into `columns`, and returns its row count.
@@ -48,12 +54,14 @@ pub fn read_table(reader: &mut Reader<'_>, columns: &mut [Vec<u32>]) -> Result<u
     }
     for column in columns {
         column.resize(row_count.next_multiple_of(GROUP_LENGTH), 0);
-        for group in column.as_chunks_mut::<GROUP_LENGTH>().0 {
+        let groups = column.as_chunks_mut::<GROUP_LENGTH>().0.iter_mut();
+        for (group, start) in groups.zip((0..).step_by(GROUP_LENGTH)) {
             let (minimum, width) = (reader.read_u32()?, reader.read_u8()?);
-            let packed = reader.read_bytes()?;
             if u32::from(width) > u32::BITS {
                 return Err(DecodeError::Invalid("column width exceeds 32 bits"));
             }
+            let count = GROUP_LENGTH.min(row_count - start);
+            let packed = reader.read_slice(get_packed_bytes(count, width))?;
             if packed.len() >= BitPacker4x::compressed_block_size(width) {
                 packer.decompress(packed, group, width);
             } else {
@@ -87,21 +95,13 @@ pub fn list_rows<const N: usize>(columns: &[Vec<u32>; N]) -> impl Iterator<Item 
     (0..row_count).map(move |row| std::array::from_fn(|index| columns[index][row]))
 }
 
-/// Visits the rows that satisfy `is_selected`, without a branch on its result.
+/// Visits the indexes at which `selection` is true, without a branch on its items.
 #[inline(always)]
-pub fn visit_selected(
-    row_count: usize,
-    is_selected: impl Fn(usize) -> bool,
-    mut visit: impl FnMut(usize),
-) {
-    for start in (0..row_count).step_by(u64::BITS as usize) {
-        let rows = start..row_count.min(start + u64::BITS as usize);
-        let mut mask = rows
-            .rev()
-            .fold(0, |mask, row| mask << 1 | u64::from(is_selected(row)));
-        while mask != 0 {
-            visit(start + mask.trailing_zeros() as usize);
-            mask &= mask - 1;
-        }
+pub fn visit_selected(selection: impl Iterator<Item = bool>, mut visit: impl FnMut(usize)) {
+    let (mut rows, mut count) = ([0u16; MAX_ROW_COUNT.next_power_of_two()], 0);
+    for (row, is_selected) in selection.enumerate() {
+        rows[count % rows.len()] = row as u16;
+        count += usize::from(is_selected);
     }
+    rows[..count].iter().for_each(|&row| visit(row.into()));
 }

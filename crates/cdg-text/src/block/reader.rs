@@ -6,11 +6,12 @@ use std::ops::{Deref, DerefMut, Range};
 
 use cdg_delta::binary::Reader;
 
-use super::Block;
 use super::column::{list_rows, read_table, visit_selected};
-use super::summary::SummaryReader;
+use super::later_deletions::DeletionSweep;
+use super::summary::Summary;
+use super::{Block, HAS_LATER_DELETIONS, LaterDeletion, MAX_BLOCK_LENGTH, MAX_ROW_COUNT};
 use crate::content::MAX_CONTENT_LENGTH;
-use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece, Slice, Stamp};
+use crate::piece::{DeletionLists, MAX_PIECE_LENGTH, Piece, Slice, Stamp};
 use crate::storage::Storage;
 use crate::stretches::{NO_STRETCH, Stretches};
 use crate::{DamagedSnapshot, Result};
@@ -26,12 +27,17 @@ thread_local! {
 #[derive(Default)]
 pub struct BlockReader {
     bytes: Vec<u8>,
-    pub summary: SummaryReader,
+    /// Whether the last version that a summary answered has each entry.
+    inclusions: Vec<bool>,
     /// The stretch of each entry.
     stretches: Vec<u32>,
     columns: [Vec<u32>; 8],
-    lists: [Vec<u32>; 2],
-    later_deletions: [Vec<u32>; 3],
+    later_deletions: [Vec<u32>; 4],
+    sweep: DeletionSweep,
+    /// The rows with later deletions, each with the range of its pieces in `parts`.
+    divided_rows: Vec<(u32, Range<u32>)>,
+    parts: Vec<Piece>,
+    rows: Vec<Piece>,
     pieces: Vec<Piece>,
 }
 
@@ -80,8 +86,9 @@ impl BlockReader {
 
     /// Returns the length of `block` at the version `counts`, if its summary answers that version.
     pub fn evaluate_summary(&mut self, block: &Block, counts: &[u16]) -> Result<Option<u32>> {
-        let length = self.summary.compute_length(&block.summary, counts)?;
-        (length <= Some(block.piece_count * MAX_PIECE_LENGTH))
+        let length =
+            Summary::parse(&block.summary)?.compute_length(counts, &mut self.inclusions)?;
+        (length <= Some(MAX_BLOCK_LENGTH))
             .then_some(length)
             .ok_or(DamagedSnapshot)
     }
@@ -95,32 +102,33 @@ impl BlockReader {
         column_count: usize,
     ) -> Result<()> {
         let mut reader = Reader::new(storage.read_block(&block.data, &mut self.bytes)?);
-        let piece_count = read_table(&mut reader, &mut self.columns[..column_count])?;
+        let row_count = read_table(&mut reader, &mut self.columns[..column_count])?;
         if column_count == self.columns.len() {
-            read_table(&mut reader, &mut self.lists)?;
             read_table(&mut reader, &mut self.later_deletions)?;
         }
         self.stretches.clear();
         self.stretches.push(NO_STRETCH);
         self.stretches
-            .extend(self.summary.read_stretches(&block.summary)?);
+            .extend(Summary::parse(&block.summary)?.list_stretches());
         let entry_count = self.stretches.len() as u32;
-        let is_valid = piece_count == block.piece_count as usize
+        let is_valid = (1..=MAX_ROW_COUNT.min(block.piece_count as usize)).contains(&row_count)
             && is_within(&self.stretches[1..], stretches.get_valid_range())
             && is_within(&self.columns[0], 1..MAX_PIECE_LENGTH + 1)
             && is_within(&self.columns[1], 2..entry_count << 1)
-            && is_within(&self.columns[2], 0..entry_count << 2)
+            && is_within(&self.columns[2], 0..entry_count << 3)
             && is_within(&self.columns[3], 0..MAX_CONTENT_LENGTH);
         is_valid.then_some(()).ok_or(DamagedSnapshot)
     }
 
-    /// Returns the pieces of `block`, whose later deletions go to `deletions`.
+    /// Returns the pieces of `block`. Those of its later deletions whose stretch `is_needed` go to
+    /// `deletions`.
     pub fn decode_pieces(
         &mut self,
         block: &Block,
         storage: &Storage,
         stretches: &Stretches,
         deletions: &mut DeletionLists,
+        is_needed: impl Fn(u32) -> bool,
     ) -> Result<&[Piece]> {
         self.read_columns(block, storage, stretches, self.columns.len())?;
         if !is_within(&self.columns[6], 1..MAX_CONTENT_LENGTH + 1) {
@@ -146,46 +154,70 @@ impl BlockReader {
             let mut piece = Piece::new(insertion, content_start, length as u16);
             (piece.right_depth, piece.left_depth) = (right_depth, left_depth);
             piece.set_first_deletion(Stamp {
-                stretch: stretches[deletion as usize >> 2],
+                stretch: stretches[deletion as usize >> 3],
                 index: deletion_index as u16,
                 step: decode_step(deletion),
             });
             piece
         };
-        self.pieces.clear();
-        self.pieces
+        self.rows.clear();
+        self.rows
             .extend(list_rows(&self.columns).map(assemble_piece));
-        self.link_later_deletions(deletions)
-            .ok_or(DamagedSnapshot)?;
-        Ok(&self.pieces)
+        let [entries, _, content_starts, lengths] = &self.later_deletions;
+        if !(is_within(entries, 4..(stretches.len() as u32) << 2)
+            && is_within(content_starts, 0..MAX_CONTENT_LENGTH)
+            && is_within(lengths, 1..MAX_PIECE_LENGTH + 1))
+        {
+            return Err(DamagedSnapshot);
+        }
+        let assemble_deletion = |[entry, index, content_start, length]: [u32; 4]| LaterDeletion {
+            content_start,
+            length: length as u16,
+            stamp: Stamp {
+                stretch: stretches[entry as usize >> 2],
+                index: index as u16,
+                step: decode_step(entry),
+            },
+        };
+        let later_deletions = list_rows(&self.later_deletions).map(assemble_deletion);
+        if !(self.sweep).reset(later_deletions.filter(|deletion| is_needed(deletion.stamp.stretch)))
+        {
+            return Ok(&self.rows);
+        }
+        self.divide_rows(deletions);
+        (self.pieces.len() <= block.piece_count as usize)
+            .then_some(&self.pieces[..])
+            .ok_or(DamagedSnapshot)
     }
 
-    fn link_later_deletions(&mut self, deletions: &mut DeletionLists) -> Option<()> {
-        let mut rows = list_rows(&self.later_deletions);
-        let (mut list_head, mut child_depth) = (0, 0);
-        for [piece_index, prefix] in list_rows(&self.lists) {
-            let piece = self.pieces.get_mut(piece_index as usize)?;
-            let continues_list = prefix & 1 != 0;
-            if !piece.has_deletion() | (continues_list & (piece.right_depth != child_depth)) {
-                return None;
+    /// Sets `pieces` to `rows` with the deletions of `sweep`.
+    fn divide_rows(&mut self, deletions: &mut DeletionLists) {
+        let (rows, codes, divided) = (&self.rows[..], &self.columns[2][..], &mut self.divided_rows);
+        divided.clear();
+        visit_selected(
+            codes
+                .iter()
+                .map(|code| (code & HAS_LATER_DELETIONS != 0) & (code >> 3 != 0)),
+            |row| divided.push((row as u32, rows[row].content_start..0)),
+        );
+        divided.sort_unstable_by_key(|(_, range)| range.start);
+        self.parts.clear();
+        for (row, range) in divided.iter_mut() {
+            let (mut row, start) = (rows[*row as usize], self.parts.len() as u32);
+            while row.length > 0 {
+                self.parts.push(self.sweep.take_piece(&mut row, deletions));
             }
-            list_head *= u32::from(continues_list);
-            for _ in 0..prefix >> 1 {
-                let [deletion, index, extension] = rows.next()?;
-                let stamp = Stamp {
-                    stretch: *self.stretches.get(deletion as usize >> 2)?,
-                    index: index as u16,
-                    step: decode_step(deletion),
-                };
-                let length = u32::from(piece.length) + extension.min(MAX_PIECE_LENGTH);
-                list_head = deletions.push_node(
-                    list_head,
-                    DeletionRange::new(piece.right_depth, length, stamp),
-                );
-            }
-            (piece.later_deletions, child_depth) = (list_head, piece.get_child_depth());
+            *range = start..self.parts.len() as u32;
         }
-        Some(())
+        divided.sort_unstable_by_key(|(row, _)| *row);
+        self.pieces.clear();
+        let mut next_row = 0;
+        for (row, range) in divided.drain(..) {
+            self.pieces.extend_from_slice(&rows[next_row..row as usize]);
+            (self.pieces).extend_from_slice(&self.parts[range.start as usize..range.end as usize]);
+            next_row = row as usize + 1;
+        }
+        self.pieces.extend_from_slice(&rows[next_row..]);
     }
 
     /// Fills the empty `slices` with the characters of `block` that are visible at the selected version.
@@ -198,7 +230,8 @@ impl BlockReader {
     ) -> Result<()> {
         if self.evaluate_summary(block, &stretches.counts)?.is_none() {
             let mut deletions = DeletionLists::default();
-            for piece in self.decode_pieces(block, storage, stretches, &mut deletions)? {
+            let is_needed = |stretch| stretches.counts[stretch as usize] > 0;
+            for piece in self.decode_pieces(block, storage, stretches, &mut deletions, is_needed)? {
                 let range = deletions.get_visible_range(piece, &stretches.counts);
                 slices.extend((!range.is_empty()).then(|| Slice::from_piece(piece, range)));
             }
@@ -206,17 +239,11 @@ impl BlockReader {
         }
         // At this version, the entries of its insertion and first deletion decide about a whole piece.
         self.read_columns(block, storage, stretches, SLICE_COLUMN_COUNT)?;
-        let (inclusions, stretches, row_count) = (
-            &self.summary.inclusions[..],
-            &self.stretches[..],
-            block.piece_count as usize,
-        );
-        let [lengths, insertions, deletions, content_starts, indexes] =
-            std::array::from_fn(|column| &self.columns[column][..row_count]);
-        let is_visible = |row: usize| {
-            inclusions[insertions[row] as usize >> 1] & !inclusions[deletions[row] as usize >> 2]
-        };
-        visit_selected(row_count, is_visible, |row| {
+        let (inclusions, stretches) = (&self.inclusions[..], &self.stretches[..]);
+        let [lengths, insertions, deletions, content_starts, indexes, ..] = &self.columns;
+        let (insertions, content_starts) = (&insertions[..], &content_starts[..insertions.len()]);
+        let (lengths, indexes) = (&lengths[..insertions.len()], &indexes[..insertions.len()]);
+        let push_slice = |row: usize| {
             let stamp = Stamp {
                 stretch: stretches[insertions[row] as usize >> 1],
                 index: indexes[row] as u16,
@@ -227,7 +254,15 @@ impl BlockReader {
                 content_starts[row],
                 0..lengths[row] as u16,
             ));
-        });
+        };
+        if inclusions[1..].contains(&false) {
+            let is_visible = |(&insertion, &deletion): (&u32, &u32)| {
+                inclusions[insertion as usize >> 1] & !inclusions[deletion as usize >> 3]
+            };
+            visit_selected(insertions.iter().zip(deletions).map(is_visible), push_slice);
+        } else {
+            visit_selected(deletions.iter().map(|code| code >> 3 == 0), push_slice);
+        }
         Ok(())
     }
 }

@@ -1,209 +1,245 @@
-//! Cuts a sequence of pieces into blocks, and encodes them.
+//! Cuts a sequence of rows into blocks, and encodes them.
 
 use bytes::Bytes;
 
-use super::Block;
-use super::column::{push_row, visit_selected, write_table};
-use super::summary::SummaryWriter;
-use crate::piece::{DeletionLists, DeletionRange, MAX_PIECE_LENGTH, Piece};
+use super::column::{push_row, write_table};
+use super::summary::{StampTotals, SummaryWriter};
+use super::{Block, HAS_LATER_DELETIONS, LaterDeletion, MAX_ROW_COUNT, TARGET_ROW_COUNT};
+use crate::patch::{PatchOrigin, PatchPiece};
+use crate::piece::{DeletionLists, Depths, MAX_PIECE_LENGTH, Piece};
 use crate::storage::BlockData;
 use crate::stretches::Stretches;
 use crate::tree::OrderKey;
 
-const BLOCK_PIECE_COUNT: usize = if cfg!(test) { 10 } else { 1024 };
-/// The last block before a packed leaf also takes a remainder of less than half a block.
-pub const MAX_BLOCK_PIECE_COUNT: usize = BLOCK_PIECE_COUNT * 3 / 2;
+/// Without the padding, the columns would compete for the same sets of the CPU cache.
+const COLUMN_CAPACITY: usize = MAX_ROW_COUNT + 16;
 
 pub struct BlockWriter<'a> {
-    /// The later deletions of the pieces.
-    pub deletions: DeletionLists,
     stretches: &'a Stretches,
-    pending: Vec<Piece>,
     summary: SummaryWriter,
-    columns: [Vec<u32>; 8],
-    lists: ListTables,
+    columns: [[u32; COLUMN_CAPACITY]; 8],
+    row_count: usize,
+    max_row_count: usize,
+    /// Their stamps name entries, not stretches.
+    later_deletions: Vec<LaterDeletion>,
+    /// The same for those from `lists`, which may repeat.
+    listed_deletions: Vec<LaterDeletion>,
+    deletion_columns: [Vec<u32>; 4],
+    lists: &'a DeletionLists,
+    /// For each node of `lists`: the number of the last block that has it, and the entry of the first
+    /// deletion of the last row that reached it.
+    written_nodes: Vec<(u32, u32)>,
     output: Vec<u8>,
     blocks: Vec<Block>,
 }
 
-#[derive(Default)]
-struct ListTables {
-    lists: [Vec<u32>; 2],
-    later_deletions: [Vec<u32>; 3],
-    /// The list head and the child depth of the previous piece with later deletions.
-    previous_list: (u32, u32),
-    deletion_buffer: Vec<DeletionRange>,
-}
-
 impl<'a> BlockWriter<'a> {
-    pub fn new(deletions: DeletionLists, stretches: &'a Stretches) -> Self {
+    /// `lists` has the later deletions of the pieces that are passed to [`Self::push_piece`].
+    pub fn new(lists: &'a DeletionLists, stretches: &'a Stretches) -> Self {
         Self {
-            deletions,
             stretches,
-            pending: Vec::new(),
             summary: SummaryWriter::new(stretches.counts.len()),
-            // Columns of exactly one page each would compete for the same sets of the CPU cache.
-            columns: std::array::from_fn(|_| Vec::with_capacity(MAX_BLOCK_PIECE_COUNT + 1)),
-            lists: ListTables::default(),
+            columns: [[0; COLUMN_CAPACITY]; 8],
+            row_count: 0,
+            max_row_count: TARGET_ROW_COUNT,
+            later_deletions: Vec::new(),
+            listed_deletions: Vec::new(),
+            deletion_columns: Default::default(),
+            lists,
+            written_nodes: vec![(0, 0); lists.get_node_count() + 1],
             output: Vec::new(),
             blocks: Vec::new(),
         }
     }
 
-    #[inline(always)]
-    pub fn push_pieces(&mut self, pieces: impl IntoIterator<Item = Piece>) {
-        if self.pending.len() > MAX_BLOCK_PIECE_COUNT {
-            self.encode_pending(false);
-        }
-        self.pending.extend(pieces);
+    /// Announces the number of the tree's pieces up to its next packed leaf, so that no short block
+    /// remains before that leaf.
+    pub fn expect_pieces(&mut self, piece_count: usize) {
+        self.max_row_count = match piece_count <= MAX_ROW_COUNT {
+            true => MAX_ROW_COUNT,
+            false => piece_count.div_ceil(piece_count.div_ceil(TARGET_ROW_COUNT)),
+        };
     }
 
-    /// Takes back the last piece of the last [`Self::push_pieces`].
+    /// Makes room for one row, and returns the number of its block, from 1 on.
     #[inline(always)]
-    pub fn pop_piece(&mut self) -> Piece {
-        self.pending.pop().expect("a piece was pushed")
+    pub fn reserve_row(&mut self) -> u32 {
+        if self.row_count >= self.max_row_count {
+            self.encode_block();
+        }
+        self.blocks.len() as u32 + 1
+    }
+
+    #[inline(always)]
+    fn set_row(&mut self, row: usize, piece: &Piece, entries: [u32; 2], flags: u32) {
+        let (insertion, deletion) = (piece.get_insertion(), piece.get_first_deletion());
+        let columns = &mut self.columns;
+        columns[0][row] = piece.length.into();
+        columns[1][row] = entries[0] << 1 | insertion.step as u32;
+        columns[2][row] = entries[1] << 3 | flags | (deletion.step + 1) as u32;
+        columns[3][row] = piece.content_start;
+        columns[4][row] = insertion.index.into();
+        columns[5][row] = deletion.index.into();
+        columns[6][row] = piece.right_depth;
+        columns[7][row] = piece.left_depth;
+    }
+
+    /// Adds `piece` with the later deletions in its list. With `has_other_deletions`, it also has some
+    /// of those that were passed to [`Self::add_later_deletion`].
+    #[inline(always)]
+    pub fn push_piece(&mut self, piece: &Piece, has_other_deletions: bool) {
+        self.reserve_row();
+        let entries = [
+            self.summary
+                .add_stamp(piece.get_insertion(), piece.length, 1),
+            self.summary
+                .add_stamp(piece.get_first_deletion(), piece.length, -1),
+        ];
+        let has_list = piece.later_deletions != 0;
+        let flags = u32::from(has_other_deletions | has_list) * HAS_LATER_DELETIONS;
+        self.set_row(self.row_count, piece, entries, flags);
+        self.row_count += 1;
+        if has_list {
+            self.add_listed_deletions(piece, entries[1]);
+        }
+    }
+
+    /// Adds `pieces` of the patch that is all of `stretch`, whose subtree's root has the depths `root`.
+    #[inline(always)]
+    pub fn push_patch_pieces(&mut self, mut pieces: &[PatchPiece], stretch: u32, root: Depths) {
+        while !pieces.is_empty() {
+            self.reserve_row();
+            let count = pieces.len().min(self.max_row_count - self.row_count);
+            let (entry, mut totals) = (self.summary.ensure_entry(stretch), StampTotals::EMPTY);
+            let origin = PatchOrigin {
+                stretch: entry,
+                first_index: 0,
+            };
+            for (piece, row) in pieces[..count].iter().zip(self.row_count..) {
+                let piece = piece.unpack(origin, root);
+                let deletion = piece.get_first_deletion();
+                // A piece's deletion follows its insertion.
+                let last_index = piece.get_insertion().shift_by(piece.length - 1).index;
+                totals.add_totals(StampTotals {
+                    first_index: piece.get_insertion().index.into(),
+                    last_index: (StampTotals::from_stamp(deletion, piece.length, 0).last_index)
+                        .max(last_index.into()),
+                    length_change: i32::from(!piece.has_deletion()) * i32::from(piece.length),
+                });
+                self.set_row(row, &piece, [entry, deletion.stretch], 0);
+            }
+            self.summary.add_totals(entry, totals);
+            self.row_count += count;
+            pieces = &pieces[count..];
+        }
+    }
+
+    /// Adds `deletion` to the block of the reserved row. `covering_stretch` also deletes all of its
+    /// characters that follow in that block.
+    #[inline(always)]
+    pub fn add_later_deletion(&mut self, mut deletion: LaterDeletion, covering_stretch: u32) {
+        deletion.stamp.stretch = self.summary.add_stamp(deletion.stamp, deletion.length, 0);
+        let covering_entry = self.summary.ensure_entry(covering_stretch);
+        self.summary
+            .add_pair(deletion.stamp.stretch, covering_entry);
+        self.later_deletions.push(deletion);
+    }
+
+    #[inline(never)]
+    fn add_listed_deletions(&mut self, piece: &Piece, first_entry: u32) {
+        let number = self.blocks.len() as u32 + 1;
+        for (node, deletion) in self.lists.list_nodes(piece.later_deletions) {
+            let (previous_number, previous_entry) = std::mem::replace(
+                &mut self.written_nodes[node as usize],
+                (number, first_entry),
+            );
+            if previous_number == number {
+                // The rest of the list requires `previous_entry`, and so also `first_entry`.
+                if previous_entry != first_entry {
+                    self.summary.add_pair(previous_entry, first_entry);
+                }
+                return;
+            }
+            if deletion.end_depth > piece.right_depth {
+                let length = (deletion.end_depth - piece.right_depth).min(MAX_PIECE_LENGTH) as u16;
+                let mut stamp = deletion.get_stamp(piece.right_depth);
+                stamp.stretch = self.summary.add_stamp(stamp, length, 0);
+                self.summary.add_pair(stamp.stretch, first_entry);
+                self.listed_deletions.push(LaterDeletion {
+                    content_start: piece.content_start,
+                    length,
+                    stamp,
+                });
+            }
+        }
     }
 
     pub fn push_block(&mut self, block: &Block) {
-        self.encode_pending(true);
+        self.encode_block();
         self.blocks.push(block.clone());
     }
 
-    pub fn finish(mut self) -> Vec<Block> {
-        self.encode_pending(true);
-        self.blocks
+    pub fn take_blocks(&mut self) -> Vec<Block> {
+        self.encode_block();
+        std::mem::take(&mut self.blocks)
     }
 
-    /// Encodes the pending pieces, except the last block's unless `is_end`.
-    #[inline(never)]
-    fn encode_pending(&mut self, is_end: bool) {
-        let (mut pending, mut start) = (std::mem::take(&mut self.pending), 0);
-        while pending.len() - start > if is_end { 0 } else { MAX_BLOCK_PIECE_COUNT } {
-            let remaining = &pending[start..];
-            let count = if remaining.len() > MAX_BLOCK_PIECE_COUNT {
-                BLOCK_PIECE_COUNT
-            } else {
-                remaining.len()
-            };
-            self.encode_block(&remaining[..count]);
-            start += count;
-        }
-        pending.drain(..start);
-        self.pending = pending;
-    }
-
-    fn encode_block(&mut self, pieces: &[Piece]) {
-        let Self {
-            summary,
-            lists,
-            output,
-            ..
-        } = self;
-        let mut columns = self.columns.each_mut().map(|column| {
-            column.resize(pieces.len(), 0);
-            &mut column[..pieces.len()]
-        });
-        // In one pass, each load would wait for the addresses of the stores to the summary's entries.
-        for (index, piece) in pieces.iter().enumerate() {
-            let (insertion, deletion) = (piece.get_insertion(), piece.get_first_deletion());
-            let insertion_entry = summary.ensure_entry(insertion.stretch);
-            let deletion_entry = summary.ensure_entry(deletion.stretch);
+    /// Writes the table of later deletions, and returns their number.
+    fn write_later_deletions(&mut self) -> usize {
+        // A stretch deletes a character once, so ranges with equal ends are parts of one deletion.
+        let get_key = |deletion: &LaterDeletion| {
+            u64::from(deletion.get_content_end()) << 32 | u64::from(deletion.stamp.stretch)
+        };
+        let listed = &mut self.listed_deletions;
+        listed.sort_unstable_by_key(|deletion| (get_key(deletion), deletion.content_start));
+        listed.dedup_by_key(|deletion| get_key(deletion));
+        self.later_deletions.append(listed);
+        self.deletion_columns.iter_mut().for_each(Vec::clear);
+        for deletion in self.later_deletions.drain(..) {
+            let stamp = deletion.stamp;
             let row = [
-                piece.length.into(),
-                insertion_entry << 1 | insertion.step as u32,
-                deletion_entry << 2 | (deletion.step + 1) as u32,
-                piece.content_start,
-                insertion.index.into(),
-                deletion.index.into(),
-                piece.right_depth,
-                piece.left_depth,
+                stamp.stretch << 2 | (stamp.step + 1) as u32,
+                stamp.index.into(),
+                deletion.content_start,
+                deletion.length.into(),
             ];
-            columns
-                .iter_mut()
-                .zip(row)
-                .for_each(|(column, value)| column[index] = value);
+            push_row(&mut self.deletion_columns, row);
         }
-        let [_, insertions, deletions, .., right_depths, _] = columns.map(|column| &*column);
-        for ((piece, insertion), deletion) in pieces.iter().zip(insertions).zip(deletions) {
-            summary.add_stamp(insertion >> 1, piece.get_insertion(), piece.length, 1);
-            summary.add_stamp(deletion >> 2, piece.get_first_deletion(), piece.length, -1);
-        }
-        visit_selected(
-            pieces.len(),
-            |index| pieces[index].later_deletions != 0,
-            |index| {
-                lists.add_later_deletions(
-                    index,
-                    &pieces[index],
-                    deletions[index] >> 2,
-                    &self.deletions,
-                    summary,
-                )
-            },
-        );
-        let min_depth = right_depths.iter().copied().fold(u32::MAX, u32::min);
-        let shallowest = pieces
-            .iter()
-            .zip(right_depths)
-            .filter(|&(_, &depth)| depth == min_depth);
-        let min_key = shallowest
-            .map(|(piece, _)| OrderKey::from_piece(piece, self.stretches))
-            .min();
-        output.clear();
-        write_table(output, &self.columns);
-        for table in [&mut lists.lists[..], &mut lists.later_deletions] {
-            write_table(output, table);
-            table.iter_mut().for_each(Vec::clear);
-        }
-        lists.previous_list = (0, 0);
-        self.blocks.push(Block {
-            piece_count: pieces.len() as u32,
-            min_key: min_key.expect("a block has pieces"),
-            summary: summary.take_summary().into(),
-            data: BlockData::Memory(Bytes::copy_from_slice(output)),
-        });
+        let count = self.deletion_columns[0].len();
+        write_table(&mut self.output, &self.deletion_columns, count);
+        count
     }
-}
 
-impl ListTables {
-    fn add_later_deletions(
-        &mut self,
-        piece_index: usize,
-        piece: &Piece,
-        first_entry: u32,
-        deletions: &DeletionLists,
-        summary: &mut SummaryWriter,
-    ) {
-        let previous_list = std::mem::replace(
-            &mut self.previous_list,
-            (piece.later_deletions, piece.get_child_depth()),
-        );
-        let mut continues_list = false;
-        for (node, deletion) in deletions.list_nodes(piece.later_deletions) {
-            continues_list = (node, piece.right_depth) == previous_list;
-            if continues_list {
-                break;
-            }
-            self.deletion_buffer
-                .extend((deletion.end_depth > piece.right_depth).then_some(deletion));
+    #[inline(never)]
+    fn encode_block(&mut self) {
+        let row_count = std::mem::take(&mut self.row_count);
+        if row_count == 0 {
+            return;
         }
-        let prefix = (self.deletion_buffer.len() as u32) << 1 | u32::from(continues_list);
-        push_row(&mut self.lists, [piece_index as u32, prefix]);
-        while let Some(deletion) = self.deletion_buffer.pop() {
-            let stamp = deletion.get_stamp(piece.right_depth);
-            let extension = deletion.end_depth.saturating_sub(piece.get_child_depth());
-            let extension = extension.min(MAX_PIECE_LENGTH);
-            let entry = summary.add_later_deletion(stamp, piece.length + extension as u16);
-            push_row(
-                &mut self.later_deletions,
-                [
-                    entry << 2 | (stamp.step + 1) as u32,
-                    stamp.index.into(),
-                    extension,
-                ],
-            );
-        }
-        let later_deletions = deletions.list_deletions(piece).skip(1);
-        summary.add_pairs(first_entry, later_deletions.map(|stamp| stamp.stretch));
+        let [lengths, insertions, .., right_depths, left_depths] = &self.columns;
+        let right_depths = &right_depths[..row_count];
+        let right_depth = right_depths.iter().copied().fold(u32::MAX, u32::min);
+        let get_key = |row: usize| OrderKey {
+            right_depth,
+            left_depth: left_depths[row],
+            actor: (self.stretches)
+                .get_delta(self.summary.get_stretch(insertions[row] >> 1), 0)
+                .actor,
+        };
+        let shallowest = (0..row_count).filter(|&row| right_depths[row] == right_depth);
+        let min_key = shallowest.map(get_key).min().expect("a block has rows");
+        let length: u32 = lengths[..row_count].iter().sum();
+        self.output.clear();
+        write_table(&mut self.output, &self.columns, row_count);
+        let deletion_count = self.write_later_deletions();
+        let data_bytes = self.output.len();
+        self.summary.write_summary(&mut self.output);
+        let mut data = Bytes::copy_from_slice(&self.output);
+        self.blocks.push(Block {
+            piece_count: (row_count + 2 * deletion_count).min(length as usize) as u32,
+            min_key,
+            summary: data.split_off(data_bytes),
+            data: BlockData::Memory(data),
+        });
     }
 }

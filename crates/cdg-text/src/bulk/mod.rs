@@ -11,7 +11,6 @@
 //! | [`resolve`] | converts a patch's offsets to points |
 //! | [`write`] | writes the merged pieces in order, as packed blocks |
 
-mod deletion_sweep;
 mod plan;
 mod resolve;
 mod sort;
@@ -101,13 +100,16 @@ struct ResolvedPatch {
 }
 
 impl ResolvedPatch {
+    #[inline(always)]
+    fn get_pieces(&self, Range { start, end }: Range<u32>) -> &[PatchPiece] {
+        &self.pieces[(start - self.first_ordinal) as usize..(end - self.first_ordinal) as usize]
+    }
+
     /// Lists the pieces `ordinals` of `subtree`.
     #[inline(always)]
     fn list_pieces(&self, subtree: &Subtree, ordinals: Range<u32>) -> impl Iterator<Item = Piece> {
-        let [start, end] =
-            [ordinals.start, ordinals.end].map(|ordinal| (ordinal - self.first_ordinal) as usize);
         let (origin, root) = (self.origin, subtree.root);
-        self.pieces[start..end]
+        self.get_pieces(ordinals)
             .iter()
             .map(move |piece| piece.unpack(origin, root))
     }
@@ -159,11 +161,10 @@ impl Layer {
 
 /// Sorts `subtrees` by point, and those of one point in Fugue order.
 fn sort_subtrees(subtrees: &mut Vec<Subtree>, patches: &[ResolvedPatch]) {
-    sort_by_point(
-        subtrees,
-        |subtree| subtree.point,
-        |subtree| subtree.get_sibling_key(patches),
-    );
+    sort_by_point(subtrees, |subtree| subtree.point);
+    for siblings in subtrees.chunk_by_mut(|left, right| left.point == right.point) {
+        siblings.sort_unstable_by_key(|subtree| subtree.get_sibling_key(patches));
+    }
 }
 
 /// Visits the tree and the sorted `subtrees` in document order, as ranges of points, each with the

@@ -18,7 +18,9 @@ use smallvec::SmallVec;
 use crate::queue::Segment;
 
 /// The least mean number of other branches beside a segment for which a bulk merge is faster.
-pub const MIN_LAYER_WIDTH: u32 = if cfg!(test) { 0 } else { 3 };
+pub const MIN_LAYER_WIDTH: u32 = if cfg!(test) { 0 } else { 8 };
+/// Each descendant in a layer builds a view of its ancestors, which costs as much as this many branches.
+const WIDTH_PER_DESCENDANT: u64 = if cfg!(test) { 0 } else { 3 };
 const MIN_LAYER_SEGMENT_COUNT: usize = 4;
 /// A layer is divided while its mean edit has more descendant segments in it than this.
 const MAX_MEAN_DESCENDANT_COUNT: u64 = if cfg!(test) { 4 } else { 8 };
@@ -201,9 +203,8 @@ pub fn plan_layers(
     let mut plan = Vec::<(Vec<u32>, bool)>::new();
     for members in layers {
         let (descendant_count, width) = measure_layer(&nodes, &members);
-        let is_wide = is_large(&members)
-            && width >= MIN_LAYER_WIDTH.into()
-            && descendant_count <= MAX_MEAN_DESCENDANT_COUNT.max(width as u64);
+        let min_width = (descendant_count * WIDTH_PER_DESCENDANT).max(MIN_LAYER_WIDTH.into());
+        let is_wide = is_large(&members) && width >= min_width as f64;
         match plan.last_mut() {
             Some((previous, false)) if !is_wide => previous.extend(members),
             _ => plan.push((members, is_wide)),

@@ -1,36 +1,43 @@
 //! Sorts the resolved edits of many forks into document order.
 
-/// Distributes `items` over about as many ranges of points, then sorts each range. `get_key`
-/// orders the items of one point.
-pub fn sort_by_point<T: Clone, K: Ord>(
-    items: &mut Vec<T>,
-    get_point: impl Fn(&T) -> u64,
-    get_key: impl Fn(&T) -> K,
-) {
-    let Some(max_point) = items.iter().map(&get_point).max() else {
-        return;
+use super::Point;
+use crate::piece::MAX_PIECE_LENGTH;
+
+/// Fewer items are a few ascending runs, which the standard sort merges quickly.
+const MIN_RADIX_SORT_COUNT: usize = if cfg!(test) { 16 } else { 512 };
+const MAX_DIGIT_BITS: u32 = if cfg!(test) { 4 } else { 11 };
+const OFFSET_BITS: u32 = MAX_PIECE_LENGTH.ilog2() + 1;
+
+/// Sorts `items` by `get_point`, stably.
+pub fn sort_by_point<T: Clone>(items: &mut Vec<T>, get_point: impl Fn(&T) -> Point) {
+    if items.len() < MIN_RADIX_SORT_COUNT {
+        return items.sort_by_key(get_point);
+    }
+    // A character's offset is below `MAX_PIECE_LENGTH`, and that of an end point has all bits set.
+    let get_key = |item: &T| {
+        let point = get_point(item);
+        point >> 16 << OFFSET_BITS | point & ((1 << OFFSET_BITS) - 1)
     };
-    let shift = (max_point / items.len() as u64 + 1).ilog2();
-    let get_bucket = |item: &T| (get_point(item) >> shift) as usize;
-    let mut bucket_ends = vec![0u32; (max_point >> shift) as usize + 2];
-    items
+    let key_bits = items
         .iter()
-        .for_each(|item| bucket_ends[get_bucket(item) + 1] += 1);
-    (1..bucket_ends.len()).for_each(|bucket| bucket_ends[bucket] += bucket_ends[bucket - 1]);
-    let mut sorted = vec![items[0].clone(); items.len()];
-    for item in std::mem::take(items) {
-        let end = &mut bucket_ends[get_bucket(&item)];
-        sorted[*end as usize] = item;
-        *end += 1;
+        .fold(1, |bits, item| bits | get_key(item))
+        .ilog2()
+        + 1;
+    let digit_bits = key_bits.div_ceil(key_bits.div_ceil(MAX_DIGIT_BITS));
+    let mut buffer = items.clone();
+    for shift in (0..key_bits).step_by(digit_bits as usize) {
+        let get_digit = |item: &T| (get_key(item) >> shift) as usize % (1 << digit_bits);
+        let mut ends = vec![0u32; 1 << digit_bits];
+        items.iter().for_each(|item| ends[get_digit(item)] += 1);
+        let mut start = 0;
+        for end in &mut ends {
+            start += std::mem::replace(end, start);
+        }
+        for item in items.iter() {
+            let end = &mut ends[get_digit(item)];
+            buffer[*end as usize] = item.clone();
+            *end += 1;
+        }
+        std::mem::swap(items, &mut buffer);
     }
-    let compare_items = |left: &T, right: &T| {
-        let order = get_point(left).cmp(&get_point(right));
-        order.then_with(|| get_key(left).cmp(&get_key(right)))
-    };
-    let mut start = 0;
-    for end in bucket_ends {
-        sorted[start..end as usize].sort_unstable_by(compare_items);
-        start = end as usize;
-    }
-    *items = sorted;
 }

@@ -241,7 +241,7 @@ impl Layer {
             );
         }
         sort_subtrees(&mut view.subtrees, &self.patches);
-        sort_by_point(&mut view.deleted, |range| range.start, |_| ());
+        sort_by_point(&mut view.deleted, |range| range.start);
         view.subtree_cursors.resize(self.patches.len(), 0);
         view.deletion_cursors.resize(self.patches.len(), 0);
         for patch in view.patches.iter().map(|&patch| patch as usize) {

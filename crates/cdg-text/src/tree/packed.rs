@@ -5,7 +5,7 @@
 
 use super::{Branch, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree, Position};
 use crate::block::{Block, BlockReader};
-use crate::piece::{DeletionLists, Piece, Stamp, list_base_pieces};
+use crate::piece::{DeletionLists, Piece, Slice, Stamp, list_base_pieces};
 use crate::storage::Storage;
 use crate::stretches::Stretches;
 use crate::{DamagedSnapshot, Result};
@@ -126,7 +126,13 @@ impl PieceTree {
             return Ok(read(leaf.get_pieces(), &self.deletions));
         };
         let (mut reader, mut deletions) = (BlockReader::take(), DeletionLists::default());
-        let pieces = reader.decode_pieces(block, &self.storage, &self.stretches, &mut deletions)?;
+        let pieces = reader.decode_pieces(
+            block,
+            &self.storage,
+            &self.stretches,
+            &mut deletions,
+            |_| true,
+        )?;
         Ok(read(pieces, &deletions))
     }
 
@@ -138,12 +144,16 @@ impl PieceTree {
         let summary_length = BlockReader::take().evaluate_summary(block, counts)?;
         let length = match summary_length {
             Some(length) => length,
-            None => self.map_pieces(leaf, |pieces, deletions| {
-                pieces
-                    .iter()
-                    .map(|piece| deletions.get_visible_range(piece, counts).len() as u32)
-                    .sum()
-            })?,
+            None => {
+                let mut slices = Vec::new();
+                BlockReader::take().list_slices(
+                    block,
+                    &self.storage,
+                    &self.stretches,
+                    &mut slices,
+                )?;
+                slices.iter().map(Slice::get_length).sum()
+            }
         };
         self.visible_length = (self.visible_length - self.get_leaf_length(leaf))
             .checked_add(length)
@@ -170,8 +180,13 @@ impl PieceTree {
         self.packed_piece_count -= block.piece_count as usize;
         self.add_to_ancestors(link, 0);
         let mut reader = BlockReader::take();
-        let pieces =
-            reader.decode_pieces(&block, &self.storage, &self.stretches, &mut self.deletions)?;
+        let pieces = reader.decode_pieces(
+            &block,
+            &self.storage,
+            &self.stretches,
+            &mut self.deletions,
+            |_| true,
+        )?;
         let mut remaining_lengths = self.branches[link.branch as usize]
             .visible_lengths
             .each_ref()

@@ -4,7 +4,7 @@ use cdg_graph::ActorId;
 
 use super::{BRANCH_CAPACITY, PieceTree, Position};
 use crate::Result;
-use crate::block::BlockReader;
+use crate::block::summary::Summary as BlockSummary;
 use crate::piece::Piece;
 use crate::stretches::Stretches;
 
@@ -77,9 +77,8 @@ impl PieceTree {
         let summary = if branch.has_leaf_children
             && let Some(block) = &self.leaves[child as usize].block
         {
-            let has_inserted = BlockReader::take()
-                .summary
-                .has_inserted(&block.summary, &self.stretches.counts);
+            let has_inserted = BlockSummary::parse(&block.summary)
+                .map_or(true, |summary| summary.has_inserted(&self.stretches.counts));
             Some(Summary {
                 min_key: block.min_key,
                 has_inserted,

@@ -3,7 +3,7 @@
 use cdg_graph::{Clock, Graph};
 
 use super::{LEAF_CAPACITY, LeafPieces, PieceTree, list_set_bits};
-use crate::block::BlockReader;
+use crate::block::summary::Summary;
 use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 use crate::{DamagedSnapshot, Result};
 
@@ -113,13 +113,12 @@ impl PieceTree {
     fn record_all_touches(&mut self) -> Result<()> {
         self.release_cursor();
         self.stretches.clear_touches();
-        let mut reader = BlockReader::take();
         for leaf in 0..self.leaves.len() as u32 {
             self.record_touches(leaf);
             let Some(block) = &self.leaves[leaf as usize].block else {
                 continue;
             };
-            for &stretch in reader.summary.read_stretches(&block.summary)? {
+            for stretch in Summary::parse(&block.summary)?.list_stretches() {
                 self.stretches
                     .counts
                     .get(stretch as usize)
