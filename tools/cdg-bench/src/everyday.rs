@@ -21,6 +21,8 @@ use crate::target::{
 use crate::workload::deep_thread::{DeepThread, create_length_reader};
 use crate::workload::{ActorLog, Generator, SizeArguments, Totals};
 
+/// A relayed live session moves to its host within this time. That handshake is not a keystroke.
+const RELOCATION_TIME: std::time::Duration = std::time::Duration::from_millis(500);
 const MERGE_BACK_DELTA_COUNT: u32 = 2_000;
 const LIVE_FILE_PATH: &str = "notes.md";
 
@@ -280,6 +282,7 @@ impl<'a> SeededThread<'a> {
         let driver = start_driver(self.target.config.clone(), &store)?;
         driver.set_live(true);
         driver.sync(STEP_TIMEOUT)?;
+        std::thread::sleep(RELOCATION_TIME);
         let measure_keystroke = |offset| {
             let sent_before = driver.get_status().bytes_sent;
             replica.write(|transaction| {

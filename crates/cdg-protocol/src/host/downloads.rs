@@ -164,7 +164,7 @@ impl Host {
             }
             _ => None,
         };
-        let mut lagging_sessions = Vec::new();
+        let (mut lagging_sessions, mut current_count) = (Vec::new(), 0);
         for &connection in &thread.subscribers {
             let Some(state) = self.connections.get_mut(&connection) else {
                 continue;
@@ -191,12 +191,14 @@ impl Host {
             } else if download.position.entry_offset < entry.end.offset && !download.is_scheduled {
                 lagging_sessions.push(connection);
             }
+            current_count += usize::from(download.position.entry_offset >= entry.end.offset);
         }
         for connection in lagging_sessions {
             self.schedule_download(connection);
         }
         let thread = &self.threads[id];
-        if is_final && thread.sessions.len() > 1 && !is_live {
+        // An entry that every session has would only evict others.
+        if is_final && thread.sessions.len() > current_count.max(1) && !is_live {
             self.cache
                 .insert_value(id, CacheValue::Entry(Arc::new(entry)));
         }

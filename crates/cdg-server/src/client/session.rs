@@ -24,6 +24,9 @@ use crate::inbox::{Event, create_retry_refusal};
 /// A session beyond `max_connections` ends after this long, so that live clients cannot keep its
 /// slot. A longer sync reconnects and resumes.
 const EXCESS_SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A host that refuses a connection has probably just crashed. The session waits this long for its
+/// successor, because the client's backoff after a refusal is longer than the election.
+const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An authenticated connection. The node thread knows it until it is dropped.
 pub(super) struct Client {
@@ -237,8 +240,18 @@ impl Client {
                 Some(_) => return Ok(None),
                 None => return Err(create_retry_refusal("the shard has no leader")),
             };
+            let open_stream = async {
+                let result = context
+                    .links
+                    .open_connection(&address, Lane::Sessions, token)
+                    .await;
+                if result.is_err() {
+                    tokio::time::sleep(FAILOVER_TIMEOUT).await;
+                }
+                result
+            };
             let stream = tokio::select! {
-                stream = context.links.open_connection(&address, Lane::Sessions, token) => stream?,
+                stream = open_stream => stream?,
                 refusal = context.routes.wait_for_new_host(thread, &address) => return Err(refusal),
             };
             (address.clone(), stream, Some(address.to_string()))
