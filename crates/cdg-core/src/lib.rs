@@ -34,7 +34,8 @@ pub use memory::MemorySource;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
     Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
-    MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, StateHash,
+    MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs,
+    StateHash, TextBounds,
 };
 pub use source::{Source, SourceError};
 pub use tree::FileEntry;

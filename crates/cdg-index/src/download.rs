@@ -23,23 +23,30 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Result;
 use crate::extraction::list_runs;
 
-const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(10));
+pub const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(10));
 /// A manifest part with at most this many files costs less than a second download.
 const MAX_EAGER_FILE_COUNT: usize = 16;
 
-#[derive(Default)]
 struct BlobSelection {
+    is_optional: Box<dyn Fn(&BlobId) -> bool + Send>,
     imported_files: FxHashMap<FileId, BlobId>,
     skipped_blobs: FxHashSet<BlobId>,
     required_blobs: FxHashSet<BlobId>,
 }
 
-pub(crate) fn download_thread(
+/// An imported file that the thread has not edited may be skipped if its blob `is_optional`.
+pub fn download_thread(
     config: &ServerConfig,
     thread: &str,
     directory: &Path,
+    is_optional: impl Fn(&BlobId) -> bool + Send + 'static,
 ) -> Result<Replica> {
-    let selection = Arc::<Mutex<BlobSelection>>::default();
+    let selection = Arc::new(Mutex::new(BlobSelection {
+        is_optional: Box::new(is_optional),
+        imported_files: FxHashMap::default(),
+        skipped_blobs: FxHashSet::default(),
+        required_blobs: FxHashSet::default(),
+    }));
     let run_download = |name: &str| -> Result<Replica> {
         let store = Store::open(&directory.join(name), thread)?;
         let sparse_store = SparseStore {
@@ -106,6 +113,9 @@ impl ReplicaStore for SparseStore {
             .filter(|entries| entries.len() > MAX_EAGER_FILE_COUNT)
             .flatten()
         {
+            if !(selection.is_optional)(&entry.blob) {
+                continue;
+            }
             selection
                 .imported_files
                 .insert(FileId::derive(&entry.path, entry.blob), entry.blob);

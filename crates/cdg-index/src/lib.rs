@@ -15,6 +15,7 @@ mod storage;
 mod worker;
 
 pub use alignment::{Alignment, CharacterLink, CommitFile};
+pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
 pub use record::{Cause, FileRecord, MessageRecord, ThreadRecord};

@@ -289,7 +289,7 @@ impl Worker {
         File::create(&path)?.set_len(crash_count + 1)?;
         let directory = self.directory.join(REPLICA_DIRECTORY);
         fs::create_dir(&directory)?;
-        let content = download_thread(&self.config, thread.as_str(), &directory)
+        let content = download_thread(&self.config, thread.as_str(), &directory, |_| true)
             .and_then(|mut replica| extract_thread(replica.get_document()));
         fs::remove_dir_all(directory)?;
         fs::remove_file(path)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cdg_protocol::host::ThreadRevision;
+use cdg_protocol::host::{FingerprintSet, ThreadRevision};
 use cdg_protocol::store::{ReadError, ShardReader};
 use cdg_replication::ShardId;
 use cdg_storage::ShardSnapshot;
@@ -16,11 +16,13 @@ pub struct ThreadChanges {
     /// The shards that may have changed in any way.
     pub replaced_shards: BTreeSet<ShardId>,
     pub written_bytes: usize,
+    pub has_fingerprint_changes: bool,
 }
 
 impl ThreadChanges {
     pub(crate) fn record_put(&mut self, key: &[u8], value: &[u8]) {
         self.written_bytes += value.len();
+        self.has_fingerprint_changes |= FingerprintSet::is_storage_key(key);
         if let Some((thread, revision)) = ThreadRevision::parse_put(key, value) {
             match self.threads.get_mut(thread) {
                 Some(known) => known.merge(revision),

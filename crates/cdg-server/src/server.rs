@@ -24,9 +24,11 @@ use crate::inbox::{Event, Inbox};
 use crate::index::IndexService;
 use crate::node_thread::{spawn_node_thread, spawn_thread};
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
+use crate::redaction::RedactionService;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
-use crate::viewer::{ClusterThreads, WorkerCommandFactory};
+use crate::viewer::ClusterThreads;
+use crate::worker::WorkerCommandFactory;
 use crate::{ServerError, Service};
 
 /// More workers than this only contend for the one node thread.
@@ -42,6 +44,7 @@ pub fn run_server(
     config: &Config,
     create_viewer_command: WorkerCommandFactory,
     create_index_command: WorkerCommandFactory,
+    create_scan_command: WorkerCommandFactory,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let address = config.get_address()?;
@@ -100,6 +103,12 @@ pub fn run_server(
         );
         RequestForwarder::new(links.clone(), routes.clone(), &token)
     });
+    let redaction = RedactionService::start(
+        config,
+        inbox.clone(),
+        create_scan_command,
+        client_runtime.handle(),
+    );
     let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
@@ -107,10 +116,12 @@ pub fn run_server(
             index: IndexService::start(
                 config,
                 inbox.clone(),
+                redaction.clone(),
                 index_forwarder,
                 create_index_command,
             )
             .into(),
+            redaction,
             certificate_pin,
         },
         inbox: inbox.clone(),

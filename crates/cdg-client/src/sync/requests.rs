@@ -124,7 +124,7 @@ impl RequestClient {
         Ok(summaries.collect())
     }
 
-    fn get_shard_count(&mut self) -> Result<u32, SyncError> {
+    pub fn get_shard_count(&mut self) -> Result<u32, SyncError> {
         let request = Request::ListThreads {
             shard: 0,
             prefix: String::new(),
@@ -167,7 +167,7 @@ impl RequestClient {
     }
 
     /// Pipelines independent requests, and returns their responses in the same order.
-    fn send_requests(&mut self, requests: &[Request]) -> Result<Vec<Response>, SyncError> {
+    pub fn send_requests(&mut self, requests: &[Request]) -> Result<Vec<Response>, SyncError> {
         self.channel
             .start_batch(self.epoch.elapsed().as_millis() as u64, requests);
         // The connection may have closed since the last request.

@@ -26,7 +26,7 @@ pub use diff::FileDiff;
 pub use files::{FileReader, OriginSpan};
 pub use history::HistoryFilter;
 pub use message_edits::MessageEdit;
-pub use redaction::{Occurrences, Redaction, SearchGap};
+pub use redaction::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 pub use state_hash::StateHash;
 pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
 pub use transcript::Message;

@@ -41,6 +41,8 @@ pub fn write_erasure_version(batch: &mut WriteBatch) {
 pub enum ThreadKey {
     /// The checkpoint of the index, with the number 0.
     Checkpoint = b'i',
+    /// The progress of the scan for fingerprints, with the number 0.
+    ScanCheckpoint = b'j',
     /// A log entry, by its end offset.
     Entry = b'l',
     /// The prefix of the pieces of an item.

@@ -8,7 +8,6 @@ use cdg_delta::binary::Reader;
 use super::Host;
 use super::catalog::{self, ThreadStatus};
 use super::entry::ItemNumber;
-use super::fingerprints::{Fingerprint, read_fingerprints};
 use super::index::LogIndex;
 use super::jobs::JobClass;
 use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
@@ -33,7 +32,6 @@ pub(super) struct Records {
     restorations: BTreeMap<u64, Restoration>,
     state_hashes: BTreeMap<u8, StateHashReport>,
     summary: Option<ThreadSummary>,
-    fingerprints: Vec<Fingerprint>,
 }
 
 impl Records {
@@ -102,12 +100,10 @@ fn read_thread(
         Some(_) if is_leader => Some(LogIndex::load(log)?),
         _ => Some(LogIndex::default()),
     };
-    let fingerprints = read_fingerprints(log.reader, log.shard, log.name.get_project())?;
     Ok((
         index,
         Records {
             summary,
-            fingerprints,
             ..read_records(log)?
         },
     ))
@@ -167,7 +163,6 @@ impl Host {
         let continuations = thread.load_continuations.take();
         if is_leader {
             thread.catalog = records.summary.map(Into::into);
-            thread.fingerprints.add_stored(records.fingerprints);
             thread.rewrite.has_redaction_work = true;
             self.install_items(id, records.items, &mut cleanup);
             if !cleanup.operations.is_empty() {

@@ -31,6 +31,7 @@ mod redaction;
 mod requests;
 mod revision;
 mod rewrite;
+mod scan_state;
 mod scheduler;
 mod sessions;
 mod shards;
@@ -56,7 +57,9 @@ pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
 use self::outbox::{Credit, Outbox};
 
+pub use self::fingerprints::FingerprintSet;
 pub use self::revision::ThreadRevision;
+pub use self::scan_state::ScanState;
 use self::scheduler::Scheduler;
 use self::sessions::{Session, SessionKind};
 use self::shards::Shard;

@@ -95,7 +95,7 @@ impl ThreadRevision {
 }
 
 /// An exponential search, because storage scans only forward.
-fn find_last_number(
+pub(super) fn find_last_number(
     reader: &mut dyn ShardReader,
     shard: ShardId,
     thread: &ThreadName,

@@ -305,7 +305,6 @@ impl Host {
                     if state.pending_erasure_count == 0 {
                         state.deleted_threads.clear();
                     }
-                    self.apply_fingerprints(shard, batch);
                     self.answer_request(connection, id, Ok(Response::Done));
                 }
             }

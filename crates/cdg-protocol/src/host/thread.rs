@@ -8,7 +8,6 @@ use super::catalog::CatalogRecord;
 use super::commit::PendingWrite;
 use super::delegation::TranscriptHold;
 use super::fills::Restorations;
-use super::fingerprints::FingerprintSet;
 use super::index::LogIndex;
 use super::jobs::Continuation;
 use super::offers::Negotiation;
@@ -27,7 +26,6 @@ pub struct Thread {
     /// `None` before the first upload.
     pub catalog: Option<CatalogRecord>,
     pub index: LogIndex,
-    pub fingerprints: FingerprintSet,
     /// The committed redactions.
     pub redactions: Redactions,
     pub items: ItemTable,
@@ -62,7 +60,6 @@ impl Thread {
             load_continuations: Some(Vec::new()),
             catalog: None,
             index: LogIndex::default(),
-            fingerprints: FingerprintSet::default(),
             redactions: Redactions::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
@@ -92,7 +89,6 @@ impl Thread {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes()
-            + self.fingerprints.get_memory_bytes()
             + self.redactions.get_memory_bytes()
             + self.missing_transcripts.len() * size_of::<(u64, DeltaRanges)>()
             + self.restorations.get_memory_bytes()

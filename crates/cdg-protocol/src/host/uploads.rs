@@ -399,7 +399,6 @@ impl Host {
         item: Option<StagedItem>,
         proofs: UploadProofs,
     ) -> Result<(), Refusal> {
-        let unix_ms = self.get_unix_ms();
         let context = self.get_session(connection, SessionKind::Host)?;
         let mut former_uploaders = proofs.former_uploaders.list_records(&upload.summary.ranges);
         for (_, record) in &mut former_uploaders {
@@ -420,16 +419,7 @@ impl Host {
             former_uploaders,
             ..Candidate::new(upload)
         };
-        if !context.thread.fingerprints.is_active(unix_ms) {
-            return self.submit_candidate(connection, candidate);
-        }
-        let (source, runs) = (
-            ChunkSource::Inline(candidate.upload.chunk.clone()),
-            candidate.upload.live_runs.clone(),
-        );
-        self.redact_secrets(connection, source, runs, item, move |host| {
-            host.submit_candidate(connection, candidate)
-        })
+        self.submit_candidate(connection, candidate)
     }
 
     /// Appends `candidate`, after a job has removed its known deltas and redacted text, if it has any.

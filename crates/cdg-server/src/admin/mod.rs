@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use service::AdminService;
 
 use crate::TokenHash;
+use crate::redaction::SearchPoll;
 use crate::tokens::TokenRecord;
 
 /// Every request is idempotent, because the client repeats it after a failure.
@@ -27,6 +28,8 @@ pub(crate) enum AdminRequest {
     QueryIndex(Query),
     /// The part of a query that one node answers for another.
     QueryLocalIndex(Scope, Query),
+    /// Needs only a role in the project.
+    PollSearch(SearchPoll),
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     Scan(ScanRequest),

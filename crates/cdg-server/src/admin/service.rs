@@ -13,6 +13,7 @@ use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::inbox::{Inbox, create_retry_refusal};
 use crate::index::IndexService;
+use crate::redaction::RedactionService;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
@@ -20,6 +21,7 @@ const MAX_REQUEST_BYTES: usize = 256 * 1024;
 pub(crate) struct AdminService {
     pub inbox: Arc<Inbox>,
     pub index: Box<IndexService>,
+    pub redaction: Arc<RedactionService>,
     pub certificate_pin: Option<String>,
 }
 
@@ -33,7 +35,7 @@ impl AdminService {
         let user = &*identity.user;
         if !matches!(
             request,
-            AdminRequest::GetStatus | AdminRequest::QueryIndex(_)
+            AdminRequest::GetStatus | AdminRequest::QueryIndex(_) | AdminRequest::PollSearch(_)
         ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
             return Err(Refusal::Unauthorized(format!(
@@ -55,6 +57,9 @@ impl AdminService {
                     Some(answer) => Ok(answer.encode().into()),
                     None => Err(create_retry_refusal("the index process is restarting")),
                 }
+            }
+            AdminRequest::PollSearch(poll) => {
+                encode_json(self.redaction.poll_search(identity, poll).await?)
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
             AdminRequest::PutToken(record) => {

@@ -23,6 +23,7 @@ use crate::admin::AdminRequest;
 use crate::config::Config;
 use crate::forwarding::RequestForwarder;
 use crate::inbox::Inbox;
+use crate::redaction::RedactionService;
 
 /// The shards of a node that takes longer are reported as missing.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +42,7 @@ impl IndexService {
     pub fn start(
         config: &Config,
         inbox: Arc<Inbox>,
+        redaction: Arc<RedactionService>,
         forwarder: RequestForwarder,
         create_command: WorkerCommandFactory,
     ) -> Self {
@@ -48,6 +50,7 @@ impl IndexService {
         forwarder.runtime.spawn(supervise_worker(
             config.clone(),
             inbox.clone(),
+            redaction,
             create_command,
             receiver,
         ));

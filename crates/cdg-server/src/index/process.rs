@@ -1,4 +1,4 @@
-//! Runs the index worker, and reports the changes of local storage to it.
+//! Runs the index worker, and reports the changes of local storage to it and to the redaction scan.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -17,7 +17,8 @@ use tokio::time::timeout;
 use crate::WorkerCommandFactory;
 use crate::config::{Config, MIB};
 use crate::inbox::Inbox;
-use crate::viewer::worker::limit_resources;
+use crate::redaction::RedactionService;
+use crate::worker::limit_resources;
 
 const INDEX_DIRECTORY: &str = "index";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,12 +54,20 @@ pub fn run_index_worker() -> io::Result<()> {
 pub(super) async fn supervise_worker(
     config: Config,
     inbox: Arc<Inbox>,
+    redaction: Arc<RedactionService>,
     create_command: WorkerCommandFactory,
     mut queries: mpsc::Receiver<QueuedQuery>,
 ) {
     cdg_index::clear_attempts(&config.data_directory.join(INDEX_DIRECTORY));
     loop {
-        let Err(error) = serve_worker(create_command().into(), &config, &inbox, &mut queries).await;
+        let Err(error) = serve_worker(
+            create_command().into(),
+            &config,
+            &inbox,
+            &redaction,
+            &mut queries,
+        )
+        .await;
         let drop_queries = async { while queries.recv().await.is_some() {} };
         if timeout(RESTART_DELAY, drop_queries).await.is_ok() {
             return;
@@ -71,6 +80,7 @@ async fn serve_worker(
     mut command: Command,
     config: &Config,
     inbox: &Inbox,
+    redaction: &RedactionService,
     queries: &mut mpsc::Receiver<QueuedQuery>,
 ) -> io::Result<Infallible> {
     // A panic message can quote a thread's text, which must not reach the node's log.
@@ -97,7 +107,7 @@ async fn serve_worker(
         loop {
             let query = timeout(delay, queries.recv()).await.ok().flatten();
             let step = async {
-                let has_listed = worker.report_changes(inbox).await?;
+                let has_listed = worker.report_changes(inbox, redaction).await?;
                 delay = if has_listed {
                     Duration::ZERO
                 } else {
@@ -135,7 +145,11 @@ impl WorkerProcess {
     }
 
     /// Also lists one shard that the worker does not know, and returns whether there was one.
-    async fn report_changes(&mut self, inbox: &Inbox) -> io::Result<bool> {
+    async fn report_changes(
+        &mut self,
+        inbox: &Inbox,
+        redaction: &RedactionService,
+    ) -> io::Result<bool> {
         let (shard_count, mut listed_shards) =
             (self.shard_count, std::mem::take(&mut self.listed_shards));
         let poll = inbox.call_node(move |node| {
@@ -160,14 +174,15 @@ impl WorkerProcess {
         });
         let (changes, listed_shards, absent_shards, listing) =
             poll.await.map_err(io::Error::other)?;
+        if changes.threads.len() >= BUSY_THREAD_COUNT || changes.written_bytes >= BUSY_BYTES {
+            self.idle_time = Instant::now() + BUSY_TIME;
+        }
+        redaction.handle_changes(&changes, self.idle_time);
         for shard in &absent_shards - &self.absent_shards {
             self.send_request(WorkerRequest::Listing(shard, Vec::new()))
                 .await?;
         }
         self.absent_shards = absent_shards;
-        if changes.threads.len() >= BUSY_THREAD_COUNT || changes.written_bytes >= BUSY_BYTES {
-            self.idle_time = Instant::now() + BUSY_TIME;
-        }
         let is_listed = |name: &str| {
             name.parse()
                 .is_ok_and(|name| listed_shards.contains(&get_thread_shard(&name, shard_count)))

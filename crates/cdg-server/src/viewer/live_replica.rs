@@ -10,9 +10,10 @@ use cdg_web::{
 };
 use parking_lot::Mutex;
 
-use super::wire::{THREAD_DELETED_EXIT_CODE, WorkerSettings};
+use super::wire::THREAD_DELETED_EXIT_CODE;
 use super::{REQUEST_TIMEOUT, convert_sync_error, parse_thread_name};
 use crate::admin::AdminClient;
+use crate::worker::WorkerSettings;
 
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than a failover after a crash.
@@ -54,21 +55,20 @@ pub(super) struct LiveReplica {
 }
 
 impl LiveReplica {
-    pub fn start(settings: &WorkerSettings) -> Result<Self, WebError> {
+    pub fn start(settings: &WorkerSettings<String>) -> Result<Self, WebError> {
+        let thread = &settings.argument;
         let config = settings.config.create_client_config();
         let config = config.map_err(|error| WebError::new(ErrorKind::Unavailable, error))?;
-        let store = Store::open(&settings.store_directory, &settings.thread)?;
+        let store = Store::open(&settings.store_directory, thread)?;
         let sources = OriginSources {
             index: Some(Box::new(ClusterIndex {
                 config: config.clone(),
-                project: parse_thread_name(&settings.thread)?
-                    .get_project()
-                    .to_owned(),
+                project: parse_thread_name(thread)?.get_project().to_owned(),
             })),
             ..OriginSources::default()
         };
         let view = ThreadView::open(store.clone(), sources)?;
-        let driver = SyncDriver::start(config, parse_thread_name(&settings.thread)?, store.clone())
+        let driver = SyncDriver::start(config, parse_thread_name(thread)?, store.clone())
             .map(Arc::new)
             .map_err(convert_sync_error)?;
         driver.set_live_until(Some(Until::Files));

@@ -8,11 +8,10 @@
 mod live_replica;
 mod process;
 mod wire;
-pub(crate) mod worker;
+mod worker;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -31,14 +30,12 @@ use crate::admin::AdminClient;
 use crate::authenticator::Authenticator;
 use crate::budget::ByteBudget;
 use crate::config::Config;
+use crate::worker::{WorkerCommandFactory, remove_old_stores};
 
 const MAX_WORKER_COUNT: usize = 32;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Returns a command whose process calls [`run_viewer_worker`].
-pub type WorkerCommandFactory = Box<dyn Fn() -> Command + Send + Sync>;
 
 struct CacheEntry {
     worker: Arc<Mutex<WorkerProcess>>,
@@ -71,12 +68,7 @@ impl ClusterThreads {
         create_command: WorkerCommandFactory,
     ) -> Result<Self, ServerError> {
         let directory = config.data_directory.join("viewer");
-        // An earlier worker may still be writing there, which must not keep the node from starting.
-        if directory.exists()
-            && let Err(error) = std::fs::remove_dir_all(&directory)
-        {
-            tracing::warn!(%error, ?directory, "failed to delete the viewer's old replicas");
-        }
+        remove_old_stores(&directory);
         Ok(Self {
             authenticator,
             config: config.clone(),

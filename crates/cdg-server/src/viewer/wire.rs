@@ -6,31 +6,19 @@
 //! ```
 
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
 use cdg_client::ErrorKind;
 use cdg_web::{JsonResponse, WebError};
-use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::budget::ByteBudget;
-use crate::config::{Config, MIB};
-use crate::secret::MemberSecrets;
+use crate::config::MIB;
 
 pub(super) const MAX_RESPONSE_BYTES: usize = 256 * MIB;
 /// The exit code of a worker whose thread was deleted.
 pub(super) const THREAD_DELETED_EXIT_CODE: i32 = 3;
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct WorkerSettings {
-    pub config: Config,
-    /// That field of `config`, which its serialized form omits.
-    pub rotated_secrets: Option<MemberSecrets>,
-    pub thread: String,
-    pub store_directory: PathBuf,
-}
 
 /// Counts against the budget until the HTTP connection has sent it.
 struct ReservedBody {
@@ -42,10 +30,6 @@ impl AsRef<[u8]> for ReservedBody {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
-}
-
-pub(super) fn write_json_line(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
-    output.write_all((serde_json::to_string(value)? + "\n").as_bytes())
 }
 
 pub(super) fn write_response(

@@ -37,6 +37,9 @@ pub enum Command {
     /// Maintain the project index for the node that started this process
     #[command(hide = true)]
     ServeIndex,
+    /// Search threads for secrets for the node that started this process
+    #[command(hide = true)]
+    ServeScan,
     /// Create, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -76,6 +79,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
+        Command::ServeScan => cdg_server::redaction::run_scan_worker().map_err(Into::into),
         Command::Search(arguments) => search::run_search(arguments),
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),

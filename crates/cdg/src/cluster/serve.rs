@@ -41,6 +41,7 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
             &config,
             create_worker_factory("serve-viewer")?,
             create_worker_factory("serve-index")?,
+            create_worker_factory("serve-scan")?,
             stop_signal.receive_signal(),
         )
     };

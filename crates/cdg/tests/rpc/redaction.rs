@@ -1,7 +1,9 @@
 //! `cdg redact` erases its target from the files of every node and replica.
 
 use cdg_client::Replica;
+use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_delta::{BlobId, FileMode, ManifestEntry};
+use cdg_server::redaction::{Search, search_project};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_json_command, wait_until};
 
 use super::*;
@@ -209,28 +211,149 @@ fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
     assert!(!is_secret_stored(directory.path()));
 }
 
-#[test]
-fn text_is_redacted_in_the_other_threads_of_the_project() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    let endpoint = Some(&cluster.get_endpoint());
-    let (_directory, mut holder) = create_replica(endpoint);
-    holder.create_file(&format!("key={SECRET}"));
-    holder.sync();
-    let other_directory = TempDir::new().unwrap();
-    Replica::open(other_directory.path(), &format!("{THREAD}/other"), "joelle").unwrap();
+/// Returns an empty store of another thread of the project.
+fn create_other_store() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    Replica::open(directory.path(), &format!("{THREAD}/other"), "joelle").unwrap();
+    directory
+}
 
-    let report = run_redact(
-        other_directory.path(),
-        endpoint,
-        &["--text", SECRET, "--resume-from", THREAD],
+fn sync_until_erased(replica: &mut RpcProcess, store: &Path, text: &str) {
+    let probe = || {
+        replica.sync();
+        let mut library = Replica::open(store, THREAD, "joelle").unwrap();
+        let redaction = library.get_document().locate_text(text).unwrap();
+        redaction.is_empty().then_some(())
+    };
+    wait_until("the scan erases the text", DEFAULT_TIMEOUT, probe).unwrap();
+}
+
+#[test]
+fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_token() {
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "4"]).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let mut holders = [THREAD, "project", "project2/thread"].map(|thread| {
+        let directory = TempDir::new().unwrap();
+        let mut holder =
+            RpcProcess::start(BINARY, directory.path(), thread, Some(&endpoint)).unwrap();
+        holder.create_file(&format!("key={SECRET} pin=4711"));
+        holder.sync();
+        (holder, directory)
+    });
+    let mut read_texts = || {
+        holders.each_mut().map(|(holder, _)| {
+            holder.sync();
+            holder.read_text()
+        })
+    };
+    let [reader, writer, outsider] =
+        ["project=read", "project=write", "project2=write"].map(|role| {
+            let mut command = Command::new(BINARY);
+            endpoint.apply_to(command.args(["token", "create", "--user", "ann", "--role", role]));
+            let mut endpoint = endpoint.clone();
+            endpoint.token = cdg_testkit::run_command(&mut command)
+                .unwrap()
+                .trim()
+                .to_owned();
+            endpoint
+        });
+    let (store, original_texts) = (create_other_store(), read_texts());
+    let list_matches = |endpoint, arguments: &[&str]| {
+        let report = run_redact(store.path(), Some(endpoint), arguments);
+        assert_eq!(report["searched_thread_count"], 3);
+        let mut threads = report["threads"].as_array().unwrap().clone();
+        threads.sort_by_key(|thread| thread["thread"].to_string());
+        threads
+    };
+    let expected = ["project", THREAD]
+        .map(|thread| json!({"thread": thread, "paths": [PATH], "messages": []}));
+    assert_eq!(
+        list_matches(&reader, &["--text", SECRET, "--dry-run"]),
+        expected
+    );
+    for (endpoint, is_dry_run) in [(&reader, false), (&outsider, true)] {
+        let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
+        let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
+        let search = Search::new("project", SECRET, is_dry_run);
+        let error = search_project(&mut client, &search, &[], [].into(), drop).unwrap_err();
+        assert!(error.to_string().contains("role"), "{error}");
+    }
+    assert_eq!(read_texts(), original_texts);
+
+    // The second text is too short for a fingerprint.
+    for text in [SECRET, "4711"] {
+        assert_eq!(list_matches(&writer, &["--text", text]), expected);
+    }
+    let redacted = format!("key={} pin=****", "*".repeat(SECRET.len()));
+    assert_eq!(
+        read_texts().each_ref(),
+        [&redacted, &redacted, &original_texts[2]]
+    );
+}
+
+#[test]
+fn later_copies_are_redacted_in_every_form_and_after_a_failover_until_they_are_allowed() {
+    const TEXT: &str = "sécret-Zq83hTbW01";
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "1"]).unwrap();
+    let endpoint = Some(&cluster.get_endpoint());
+    let ((directory, mut laptop), store) = (create_replica(endpoint), create_other_store());
+    laptop.append_prompt(TEXT);
+    laptop.sync();
+    run_redact(store.path(), endpoint, &["--text", TEXT]);
+    for index in 0..cluster.get_node_count() {
+        cluster.kill_node(index).unwrap();
+        cluster.restart_node(index).unwrap();
+    }
+
+    let message = laptop.append_prompt(&format!("sécret-Zq83hTbW0 {TEXT}"));
+    laptop.create_file("key=sécret-TODO");
+    laptop.sync();
+    let version = laptop.splice_text(11, 4, "Zq83hTbW01");
+    laptop.splice_text(4, 17, "removed");
+    let encode_utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let imported = format!("a = {TEXT}\n");
+    let entry = ManifestEntry {
+        path: "imported".into(),
+        mode: FileMode::Regular,
+        blob: BlobId::compute(imported.as_bytes()),
+        scalar_count: Some(imported.chars().count() as u32),
+    };
+    let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let result = library.write_batch(|transaction, batch| {
+        batch.blobs.push((entry.blob, imported.clone().into()));
+        let content = encode_utf16(&imported).into();
+        transaction.create_binary_file("wide", content, FileMode::Regular)?;
+        Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry.clone()])?)
+    });
+    result.unwrap();
+    sync_until_erased(&mut laptop, directory.path(), TEXT);
+    let placeholder = "*".repeat(TEXT.chars().count());
+    assert_eq!(
+        laptop.request("get_message", json!({"message": message}))["text"],
+        format!("sécret-Zq83hTbW0 {placeholder}")
     );
     assert_eq!(
-        report["threads"],
-        json!([{"thread": THREAD, "paths": [PATH], "messages": []}])
+        laptop.request("read_file", json!({"path": PATH, "version": version}))["text"],
+        format!("key={placeholder}")
     );
-    holder.sync();
-    assert_eq!(
-        holder.read_text(),
-        format!("key={}", "*".repeat(SECRET.len()))
+    let (head, expected) = (
+        library.get_head().unwrap(),
+        imported.replace(TEXT, &placeholder),
     );
+    let contents = ["imported", "wide"]
+        .map(|path| library.get_document().read_file_bytes(&head, path).unwrap());
+    assert_eq!(contents, [expected.as_bytes(), &encode_utf16(&expected)]);
+
+    // The scan that erases the second secret would also erase the allowed text.
+    let mut allow = create_command("redact", store.path());
+    cluster
+        .get_endpoint()
+        .apply_to(allow.args(["--allow", "--text", TEXT]));
+    cdg_testkit::run_command(&mut allow).unwrap();
+    laptop.append_prompt(SECRET);
+    run_redact(directory.path(), endpoint, &["--text", SECRET]);
+    laptop.splice_text(0, 0, &format!("{TEXT} {SECRET} "));
+    sync_until_erased(&mut laptop, directory.path(), SECRET);
+    assert!(laptop.read_text().starts_with(&format!("{TEXT} *")));
+    assert_erased_from_nodes(&cluster);
 }

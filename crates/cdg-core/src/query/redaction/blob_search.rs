@@ -2,18 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use cdg_delta::{BlobId, BlobRange, FileId};
-use encoding_rs::Encoding;
 
+use super::encodings::list_encodings;
 use super::selection::Selection;
-use super::{Occurrences, SearchGap};
+use super::{Occurrences, SearchGap, SearchedBlobs};
 use crate::query::join_ranges;
 use crate::{Document, Error, Result, Source};
 
-const LEGACY_ENCODINGS: &str = "big5 euc-jp euc-kr gb18030 ibm866 iso-8859-2 iso-8859-5 iso-8859-7 \
-    iso-8859-15 koi8-r koi8-u macintosh shift_jis windows-874 windows-1250 windows-1251 \
-    windows-1252 windows-1253 windows-1254 windows-1255 windows-1256 windows-1257 windows-1258";
 /// gzip, zip, zstd, xz, bzip2 and 7z.
 const COMPRESSION_SIGNATURES: [&[u8]; 6] = [
     b"\x1f\x8b",
@@ -23,24 +21,6 @@ const COMPRESSION_SIGNATURES: [&[u8]; 6] = [
     b"BZh",
     b"7z\xbc\xaf",
 ];
-
-fn list_encodings(text: &str) -> BTreeSet<Vec<u8>> {
-    let code_points = text.chars().map(u32::from);
-    let mut patterns = BTreeSet::from([
-        text.as_bytes().to_vec(),
-        text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
-        text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
-        code_points.clone().flat_map(u32::to_le_bytes).collect(),
-        code_points.flat_map(u32::to_be_bytes).collect(),
-    ]);
-    for label in LEGACY_ENCODINGS.split(' ') {
-        let encoding = Encoding::for_label(label.as_bytes()).expect("the label is standard");
-        if let (bytes, _, false) = encoding.encode(text) {
-            patterns.insert(bytes.into_owned());
-        }
-    }
-    patterns
-}
 
 /// Lists the bytes of `content` that match one of `patterns`. Zero bytes are left out, so that
 /// placeholders in UTF-16 and UTF-32 still decode as placeholders.
@@ -77,20 +57,35 @@ pub(super) fn convert_to_scalars(
     })
 }
 
+/// A file that has a blob in some version.
+pub(super) struct BlobUse {
+    file: FileId,
+    /// The file's last path.
+    path: Arc<str>,
+    /// Whether the blob is the file's imported text.
+    is_text: bool,
+}
+
 impl<S: Source> Document<S> {
-    /// Returns the files that have each blob in some version, and whether it is their imported text.
-    fn list_blob_uses(&mut self) -> Result<BTreeMap<BlobId, Vec<(FileId, bool)>>> {
+    fn list_blob_uses(&mut self) -> Result<BTreeMap<BlobId, Vec<BlobUse>>> {
         self.check_out(&self.index.graph.get_frontier())?;
-        let mut uses = BTreeMap::<_, Vec<_>>::new();
-        for (file, entry) in self.tree.list_imported_files() {
-            uses.entry(entry.blob)
-                .or_default()
-                .push((file, entry.scalar_count.is_some()));
-        }
+        let imports = self.tree.list_imported_files();
+        let mut files = Vec::from_iter(
+            imports.map(|(file, entry)| (entry.blob, file, entry.scalar_count.is_some())),
+        );
         for record in self.index.files.list_records() {
-            for &blob in record.blob.list_values().flatten() {
-                uses.entry(blob).or_default().push((record.id, false));
-            }
+            let blobs = record.blob.list_values().flatten();
+            files.extend(blobs.map(|&blob| (blob, record.id, false)));
+        }
+        let mut uses = BTreeMap::<_, Vec<_>>::new();
+        for (blob, file, is_text) in files {
+            let state = self.tree.find_last_state(file, &self.index);
+            let path = state.map_or_else(|| file.to_string().into(), |state| state.entry.path);
+            uses.entry(blob).or_default().push(BlobUse {
+                file,
+                path,
+                is_text,
+            });
         }
         Ok(uses)
     }
@@ -102,14 +97,13 @@ impl<S: Source> Document<S> {
         ranges: &BTreeSet<BlobRange>,
         occurrences: &mut Occurrences,
     ) -> Result<()> {
+        if ranges.is_empty() {
+            return Ok(());
+        }
         let uses = self.list_blob_uses()?;
         for range in ranges {
-            for &(file, _) in uses.get(&range.blob).into_iter().flatten() {
-                occurrences.paths.extend(
-                    self.tree
-                        .find_last_state(file, &self.index)
-                        .map(|state| state.entry.path),
-                );
+            for blob_use in uses.get(&range.blob).into_iter().flatten() {
+                occurrences.paths.insert(blob_use.path.clone());
                 occurrences.redaction.blob_ranges.push(*range);
             }
         }
@@ -118,55 +112,73 @@ impl<S: Source> Document<S> {
         Ok(())
     }
 
+    /// Calls `visit` with each blob outside `skipped_blobs`, its content and its files.
+    pub(super) fn visit_blobs(
+        &mut self,
+        skipped_blobs: &SearchedBlobs,
+        occurrences: &mut Occurrences,
+        mut visit: impl FnMut(BlobId, &[u8], &[BlobUse], &mut Occurrences),
+    ) -> Result<()> {
+        for (blob, uses) in self.list_blob_uses()? {
+            let mut is_compressed = skipped_blobs.get(&blob).copied();
+            if is_compressed.is_none() {
+                let content = match self.loader.read_blob(&self.index, blob) {
+                    Err(Error::MissingBlob(_)) => {
+                        let paths = uses.into_iter().map(|blob_use| blob_use.path);
+                        occurrences
+                            .gaps
+                            .extend(paths.map(SearchGap::MissingContent));
+                        continue;
+                    }
+                    result => result?.unwrap_or_default(),
+                };
+                visit(blob, &content, &uses, occurrences);
+                let has_signature =
+                    (COMPRESSION_SIGNATURES.iter()).any(|signature| content.starts_with(signature));
+                occurrences.searched_blobs.insert(blob, has_signature);
+                is_compressed = Some(has_signature);
+            }
+            if is_compressed == Some(true) {
+                let binary_uses = uses.into_iter().filter(|blob_use| !blob_use.is_text);
+                (occurrences.gaps)
+                    .extend(binary_uses.map(|blob_use| SearchGap::CompressedFile(blob_use.path)));
+            }
+        }
+        Ok(())
+    }
+
     /// Adds imported text to `selection`, and binary content to `occurrences`.
     pub(super) fn search_blobs(
         &mut self,
         pattern: &str,
+        skipped_blobs: &SearchedBlobs,
         selection: &mut Selection,
         occurrences: &mut Occurrences,
     ) -> Result<()> {
         let patterns = list_encodings(pattern);
-        for (blob, uses) in self.list_blob_uses()? {
-            let content = match self.loader.read_blob(&self.index, blob) {
-                Err(Error::MissingBlob(_)) => None,
-                result => Some(result?.unwrap_or_default()),
-            };
-            let ranges = find_byte_ranges(content.as_deref().unwrap_or_default(), &patterns);
-            for (file, is_text) in uses {
-                let path = self
-                    .tree
-                    .find_last_state(file, &self.index)
-                    .map_or_else(|| file.to_string().into(), |state| state.entry.path);
-                let Some(content) = &content else {
-                    occurrences.gaps.insert(SearchGap::MissingContent(path));
-                    continue;
-                };
-                if is_text && let Ok(text) = str::from_utf8(content) {
-                    convert_to_scalars(text, ranges.clone())
-                        .for_each(|range| selection.add_range((file, None), range));
-                    continue;
+        self.visit_blobs(
+            skipped_blobs,
+            occurrences,
+            |blob, content, uses, occurrences| {
+                let ranges = find_byte_ranges(content, &patterns);
+                for blob_use in uses.iter().filter(|_| !ranges.is_empty()) {
+                    if blob_use.is_text
+                        && let Ok(text) = str::from_utf8(content)
+                    {
+                        convert_to_scalars(text, ranges.clone())
+                            .for_each(|range| selection.add_range((blob_use.file, None), range));
+                        continue;
+                    }
+                    occurrences.paths.insert(blob_use.path.clone());
+                    let blob_ranges = ranges.iter().map(|range| BlobRange {
+                        blob,
+                        is_text: false,
+                        offset: range.start as u32,
+                        length: range.len() as u32,
+                    });
+                    occurrences.redaction.blob_ranges.extend(blob_ranges);
                 }
-                occurrences
-                    .paths
-                    .extend(ranges.first().map(|_| path.clone()));
-                let convert_range = |range: &Range<usize>| BlobRange {
-                    blob,
-                    is_text: false,
-                    offset: range.start as u32,
-                    length: range.len() as u32,
-                };
-                occurrences
-                    .redaction
-                    .blob_ranges
-                    .extend(ranges.iter().map(convert_range));
-                if COMPRESSION_SIGNATURES
-                    .iter()
-                    .any(|signature| content.starts_with(signature))
-                {
-                    occurrences.gaps.insert(SearchGap::CompressedFile(path));
-                }
-            }
-        }
-        Ok(())
+            },
+        )
     }
 }

@@ -1,21 +1,15 @@
-//! Searches every version of a file, by replaying its splices on a plain text.
-//!
-//! A text can only appear where a splice or a merge changes something, so only the surroundings of
-//! each change are searched. The versions are those before and after each splice, each fork and
-//! merge, and the branch heads.
+//! Finds a text, and the prefixes from which it was typed, in every version of a file.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use cdg_graph::{Clock, DeltaId};
-use rustc_hash::FxHashSet;
 
-use super::search::find_occurrences;
+use super::history::{ChangeObserver, TextBuffer};
 use super::selection::Selection;
-use super::{Occurrences, SearchGap};
+use super::{Occurrences, find_occurrences};
 use crate::query::join_ranges;
 use crate::tree::FileState;
-use crate::{Document, Error, Result, Source};
+use crate::{Document, Result, Source};
 
 const MIN_PREFIX_LENGTH: usize = 8;
 /// A prefix that more characters of its word follow is a different word, not a mistyped one.
@@ -23,35 +17,6 @@ const MAX_MISTYPED_COUNT: usize = 2;
 
 /// Characters of one version.
 type Match = (Clock, Range<u32>);
-
-/// A gap buffer: the text after the gap, followed by the `gap_offset` characters before it.
-struct TextBuffer {
-    characters: VecDeque<char>,
-    gap_offset: usize,
-}
-
-impl TextBuffer {
-    fn get_character(&self, offset: usize) -> Option<char> {
-        let length = self.characters.len();
-        let index = offset
-            .checked_sub(self.gap_offset)
-            .unwrap_or(length - self.gap_offset + offset);
-        (offset < length).then(|| self.characters[index])
-    }
-
-    /// Returns the range of `text` in the result.
-    fn replace_range(&mut self, range: Range<usize>, text: &str) -> Range<usize> {
-        match range.start.checked_sub(self.gap_offset) {
-            Some(distance) => self.characters.rotate_left(distance),
-            None => self.characters.rotate_right(self.gap_offset - range.start),
-        }
-        self.characters.drain(..range.len());
-        let length = self.characters.len();
-        self.characters.extend(text.chars());
-        self.gap_offset = range.start + self.characters.len() - length;
-        range.start..self.gap_offset
-    }
-}
 
 /// An offset at which the pattern, or a prefix of it, has been.
 struct Candidate {
@@ -64,37 +29,40 @@ struct Candidate {
 
 struct Scanner<'a> {
     pattern: &'a [char],
-    text: TextBuffer,
     candidates: Vec<Candidate>,
     matches: Vec<Match>,
+    /// The matches in the texts of splices that are out of range.
+    unapplied_matches: Vec<(DeltaId, Range<u32>)>,
 }
 
-impl Scanner<'_> {
-    /// Returns the range of `text` in the result, or `None` if the splice is out of range.
-    fn apply_splice(&mut self, offset: u32, delete_count: u32, text: &str) -> Option<Range<usize>> {
-        let deleted = offset as usize..offset as usize + delete_count as usize;
-        let inserted = (deleted.end <= self.text.characters.len())
-            .then(|| self.text.replace_range(deleted.clone(), text))?;
+impl ChangeObserver for Scanner<'_> {
+    fn shift_offsets(&mut self, deleted: &Range<usize>, inserted: &Range<usize>) {
         for candidate in &mut self.candidates {
             // An insertion at a candidate is probably its replacement, so it stays before that.
             if candidate.offset >= deleted.end.max(deleted.start + 1) {
                 candidate.offset = candidate.offset - deleted.end + inserted.end;
             }
         }
-        Some(inserted)
     }
 
-    fn count_matching(&self, offset: usize) -> usize {
-        let pairs = self.pattern.iter().zip(offset..);
-        pairs
-            .take_while(|&(&character, offset)| self.text.get_character(offset) == Some(character))
-            .count()
+    fn scan_unapplied_text(&mut self, delta: DeltaId, text: &str) {
+        let ranges = find_occurrences(text, &String::from_iter(self.pattern));
+        (self.unapplied_matches).extend(ranges.into_iter().map(|range| (delta, range)));
     }
 
-    /// Finds the matches that touch `changed`. The text is that of the version `get_clock()`.
-    fn scan_range(&mut self, changed: Range<usize>, get_clock: impl Fn() -> Clock) {
-        if self.count_matching(changed.end) >= MIN_PREFIX_LENGTH
-            && self.count_matching(changed.start) < MIN_PREFIX_LENGTH
+    fn scan_range(
+        &mut self,
+        text: &TextBuffer,
+        changed: Range<usize>,
+        get_clock: impl Fn() -> Clock,
+    ) {
+        let count_matching = |offset: usize| {
+            (self.pattern.iter().zip(offset..))
+                .take_while(|&(&character, offset)| text.get_character(offset) == Some(character))
+                .count()
+        };
+        if count_matching(changed.end) >= MIN_PREFIX_LENGTH
+            && count_matching(changed.start) < MIN_PREFIX_LENGTH
         {
             let displaced = self
                 .candidates
@@ -103,11 +71,10 @@ impl Scanner<'_> {
             displaced.for_each(|candidate| candidate.offset = changed.end);
         }
         for offset in changed.start.saturating_sub(self.pattern.len() - 1)..changed.end {
-            let length = self.count_matching(offset);
+            let length = count_matching(offset);
             let is_complete = length == self.pattern.len();
             let is_in_word = |offset| {
-                self.text
-                    .get_character(offset)
+                text.get_character(offset)
                     .is_some_and(char::is_alphanumeric)
             };
             if !is_complete
@@ -146,37 +113,17 @@ impl<S: Source> Document<S> {
         pattern: &str,
         occurrences: &mut Occurrences,
     ) -> Result<Selection> {
-        let mut versions = Vec::new();
-        for branch in self.list_branches() {
-            versions.push(self.get_head(&branch)?);
-        }
-        versions.extend(
-            self.index
-                .markers
-                .iter()
-                .map(|&run| self.index.runs[run].get_id().into()),
-        );
-        let clocks = versions
-            .iter()
-            .map(|version| self.get_clock(version))
-            .collect::<Result<Vec<_>>>()?;
         let mut selection = Selection::default();
-        for state in self.list_edited_files(|_, _| true)?.1 {
-            let mut result = self.search_history(&state, pattern, &clocks, &mut selection);
-            if matches!(result, Ok(true)) && pattern.is_ascii() {
+        self.visit_edited_files(&mut occurrences.gaps, |document, state, clocks| {
+            if document.search_history(state, pattern, clocks, &mut selection)?
+                && pattern.is_ascii()
+            {
                 // ASCII in UTF-16 without a byte-order mark is also valid UTF-8.
                 let wide_pattern = Vec::from_iter(pattern.chars().map(String::from)).join("\0");
-                result = self.search_history(&state, &wide_pattern, &clocks, &mut selection);
+                document.search_history(state, &wide_pattern, clocks, &mut selection)?;
             }
-            occurrences.gaps.extend(match result {
-                Ok(_) => None,
-                Err(Error::MissingBlob(_)) => Some(SearchGap::MissingContent(state.entry.path)),
-                Err(Error::HistoryTooLong { .. }) => {
-                    Some(SearchGap::OversizedFile(state.entry.path))
-                }
-                Err(error) => return Err(error),
-            });
-        }
+            Ok(())
+        })?;
         Ok(selection)
     }
 
@@ -188,59 +135,16 @@ impl<S: Source> Document<S> {
         clocks: &[Clock],
         selection: &mut Selection,
     ) -> Result<bool> {
-        let (file, mut clock, mut has_nul) = (state.entry.file, Clock::default(), false);
-        let base_text = self.map_weave(state, &[clock], |index, weave, _| {
-            Ok(weave.read_text(&index.graph, clock)?)
-        })?;
         let mut scanner = Scanner {
             pattern: &Vec::from_iter(pattern.chars()),
-            text: TextBuffer {
-                characters: base_text.chars().collect(),
-                gap_offset: 0,
-            },
             candidates: Vec::new(),
             matches: Vec::new(),
+            unapplied_matches: Vec::new(),
         };
-        let record = self
-            .index
-            .files
-            .find_record(file)
-            .expect("the file has splices");
-        let has_merges = record.has_concurrent_splices;
-        for (mut id, end_sequence) in self.list_splices_by_actor(state) {
-            let parents = self
-                .index
-                .graph
-                .get_parent_clock(id)
-                .expect("the run was ingested");
-            self.move_scanner(state, &mut scanner, &mut clock, parents)?;
-            let graph = &self.index.graph;
-            let get_clock = |id| graph.get_delta_clock(id).expect("the run was ingested");
-            clock = get_clock(DeltaId::new(id.actor, end_sequence - 1));
-            while id.sequence < end_sequence {
-                let splices = self.loader.load_splices(&self.index, id, end_sequence)?;
-                has_nul |= splices.body.get_text().contains('\0');
-                for (splice, delta) in splices
-                    .body
-                    .list_splices()
-                    .zip((0..).map(|index| id.advance_by(index)))
-                {
-                    match scanner.apply_splice(splice.offset, splice.delete_count, splice.text) {
-                        Some(changed) => scanner.scan_range(changed, || get_clock(delta)),
-                        None => find_occurrences(splice.text, pattern)
-                            .into_iter()
-                            .for_each(|range| selection.add_range((file, Some(delta)), range)),
-                    }
-                }
-                id = id.advance_by(splices.count);
-            }
-        }
-        let mut visited_clocks = FxHashSet::default();
-        for &next_clock in clocks
-            .iter()
-            .filter(|&&clock| has_merges && visited_clocks.insert(clock))
-        {
-            self.move_scanner(state, &mut scanner, &mut clock, next_clock)?;
+        let has_nul = self.replay_history(state, clocks, &mut scanner)?;
+        let file = state.entry.file;
+        for (delta, range) in scanner.unapplied_matches {
+            selection.add_range((file, Some(delta)), range);
         }
         for matches in scanner
             .matches
@@ -265,45 +169,5 @@ impl<S: Source> Document<S> {
             }
         }
         Ok(has_nul)
-    }
-
-    /// Lists the first ID and the end sequence number of each record of splices. Keeping the records
-    /// of an actor together avoids alternating between concurrent versions.
-    fn list_splices_by_actor(&self, state: &FileState) -> Vec<(DeltaId, u32)> {
-        let index = &self.index;
-        let runs = index
-            .files
-            .find_record(state.entry.file)
-            .into_iter()
-            .flat_map(|record| &record.splice_runs);
-        let mut runs = Vec::from_iter(
-            runs.map(|&run| (index.runs[run].get_id(), index.runs[run].get_end_sequence())),
-        );
-        runs.sort_by_cached_key(|(id, _)| (index.graph.get_actor_number(id.actor), id.sequence));
-        runs
-    }
-
-    /// Changes the text of `scanner` from the version `clock` to `next_clock`, and scans the changes.
-    fn move_scanner(
-        &mut self,
-        state: &FileState,
-        scanner: &mut Scanner<'_>,
-        clock: &mut Clock,
-        next_clock: Clock,
-    ) -> Result<()> {
-        let previous_clock = std::mem::replace(clock, next_clock);
-        if previous_clock == next_clock {
-            return Ok(());
-        }
-        let changes = self.map_weave(state, &[previous_clock, next_clock], |index, weave, _| {
-            Ok(weave.diff_versions(&index.graph, previous_clock, next_clock)?)
-        })?;
-        let ranges = changes.iter().filter_map(|change| {
-            scanner.apply_splice(change.offset, change.delete_count, &change.text)
-        });
-        for changed in Vec::from_iter(ranges) {
-            scanner.scan_range(changed, || next_clock);
-        }
-        Ok(())
     }
 }

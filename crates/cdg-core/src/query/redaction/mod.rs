@@ -1,18 +1,23 @@
 //! Finds the stored text behind what a user wants to erase, and the text that has been erased.
 
 mod blob_search;
+mod encodings;
 mod erased;
+mod history;
 mod history_search;
 mod search;
 mod selection;
+mod traversal;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use cdg_delta::{BlobId, BlobRange, Run, TextRange};
 use cdg_graph::DeltaId;
 
-pub use self::search::{Occurrences, SearchGap};
 use self::selection::Selection;
+pub use self::traversal::TextBounds;
 use crate::cache::ChunkPart;
 use crate::{Document, Error, Result, Source, Unit};
 
@@ -29,6 +34,51 @@ impl Redaction {
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty() && self.blobs.is_empty() && self.blob_ranges.is_empty()
     }
+}
+
+/// Blobs, each with whether it is compressed.
+pub type SearchedBlobs = BTreeMap<BlobId, bool>;
+
+/// The result of a search for text to erase.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Occurrences {
+    pub redaction: Redaction,
+    /// The last path of each file that `redaction` changes in some version.
+    pub paths: BTreeSet<Arc<str>>,
+    /// The messages and comments that it changes.
+    pub messages: BTreeSet<DeltaId>,
+    /// The other threads from which some of the text was moved.
+    pub origin_threads: BTreeSet<Arc<str>>,
+    pub gaps: BTreeSet<SearchGap>,
+    /// The blobs that the search has read, with or without a match.
+    pub searched_blobs: SearchedBlobs,
+}
+
+/// Something that may still hold the text after the redaction.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum SearchGap {
+    #[error("file {0:?} is compressed, and its content was not searched")]
+    CompressedFile(Arc<str>),
+    #[error("file {0:?} was not searched, because some of its content is not in the local store")]
+    MissingContent(Arc<str>),
+    #[error("file {0:?} was not searched, because its history is too long to read")]
+    OversizedFile(Arc<str>),
+    #[error("{0} messages were not searched, because their text is not in the local store")]
+    MissingMessages(usize),
+    #[error("the text is in the name {0:?}, and names cannot be erased")]
+    Name(Arc<str>),
+}
+
+/// Lists the occurrences of `pattern` in `text`, in Unicode scalar values.
+fn find_occurrences(text: &str, pattern: &str) -> Vec<Range<u32>> {
+    let length = pattern.chars().count() as u32;
+    let (mut byte_offset, mut offset) = (0, 0);
+    let ranges = text.match_indices(pattern).map(|(start, _)| {
+        offset += text[byte_offset..start].chars().count() as u32;
+        byte_offset = start;
+        offset..offset + length
+    });
+    ranges.collect()
 }
 
 /// Lists the parts of the sorted, disjoint `ranges` inside `window`, relative to its start.

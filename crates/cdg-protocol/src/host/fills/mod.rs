@@ -72,24 +72,12 @@ impl Host {
         upload: Upload,
     ) -> Result<(), Refusal> {
         self.resolve_upload(connection, upload, move |host, source| {
-            host.redact_secrets(
-                connection,
-                source.clone(),
-                None,
-                source.get_item(),
-                move |host| {
-                    let context = host.block_steps(connection)?;
-                    let id = context.session.thread;
-                    let start = move |host: &mut Host| host.run_fill(connection, offset, source);
-                    context
-                        .thread
-                        .rewrite
-                        .waiting_fills
-                        .push_back(Box::new(start));
-                    host.start_next_rewrite(id);
-                    Ok(())
-                },
-            )
+            let context = host.block_steps(connection)?;
+            let id = context.session.thread;
+            let start = move |host: &mut Host| host.run_fill(connection, offset, source);
+            (context.thread.rewrite.waiting_fills).push_back(Box::new(start));
+            host.start_next_rewrite(id);
+            Ok(())
         })
     }
 

@@ -9,13 +9,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_client::sync::{ServerConfig, SyncTimeout};
 use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::{MAIN_BRANCH, Occurrences, Unit};
 use cdg_delta::{BlobId, BlobRange};
 use cdg_graph::{DeltaId, Frontier};
 use cdg_protocol::ThreadName;
-use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
+use cdg_server::redaction::ThreadReport;
 use cdg_worktree::{Layout, LocalThread, Worktree, start_sync_driver};
 
 use self::report::Report;
@@ -42,22 +42,14 @@ pub struct Arguments {
     /// Comma-separated host:port of any nodes. Without it, the next sync spreads the redaction
     #[arg(long, env = "CDG_SERVER")]
     server: Option<String>,
-    /// The timeout of each sync
+    /// How long to wait while nothing arrives from the cluster
     #[arg(long, default_value_t = 30_000)]
     timeout_ms: u64,
     /// With --text: search only this thread, not all threads of its project
     #[arg(long, requires = "text")]
     thread_only: bool,
-    /// With --text: skip the other threads that an interrupted search has finished
-    #[arg(
-        long,
-        requires = "text",
-        conflicts_with = "thread_only",
-        value_name = "THREAD"
-    )]
-    resume_from: Option<String>,
     /// With --text: erase nothing, and stop the cluster from erasing TEXT in later uploads
-    #[arg(long, requires_all = ["text", "server"], conflicts_with_all = ["thread_only", "resume_from", "dry_run", "json"])]
+    #[arg(long, requires_all = ["text", "server"], conflicts_with_all = ["thread_only", "dry_run", "json"])]
     allow: bool,
     /// Report what would be erased, and erase nothing
     #[arg(long)]
@@ -103,8 +95,9 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         blob_ranges: BTreeSet::new(),
         report: Report::default(),
     };
-    if arguments.allow {
-        redactor.set_fingerprint(&arguments.store.open_store()?.0)?;
+    if let (true, Some(text)) = (arguments.allow, &arguments.target.text) {
+        let thread: ThreadName = arguments.store.open_store()?.0.get_thread().parse()?;
+        redactor.set_fingerprint(thread.get_project(), text)?;
         return Ok(ExitCode::SUCCESS);
     }
     redactor.report.acknowledged = redactor.server.is_some() && !arguments.dry_run;
@@ -141,21 +134,14 @@ impl Redactor<'_> {
             self.redact_running_calls(layout)?;
             store = self.open_local_store(layout.get_local_thread())?;
         }
-        let mut other_threads = Vec::new();
-        if self.arguments.target.text.is_some() && !self.arguments.thread_only {
-            other_threads =
-                self.list_other_threads(&store.get_thread().parse()?, layout.as_ref())?;
-            eprintln!("Threads to search:\n  {:?}", store.get_thread());
-            other_threads
-                .iter()
-                .for_each(|name| eprintln!("  {name:?}"));
-        }
-        self.report.version = self.redact_store(&store)?;
-        self.redact_other_threads(&other_threads, layout.as_ref())?;
-        if let Err(error) = self.set_fingerprint(&store) {
-            self.report
-                .failures
-                .push(format!("later uploads will not be searched: {error:#}"));
+        if let (Some(text), false) = (&self.arguments.target.text, self.arguments.thread_only) {
+            let thread = store.get_thread().parse()?;
+            let local_threads = project::list_local_threads(&thread, layout.as_ref())?;
+            self.print_threads(&thread, &local_threads);
+            self.report.version = self.redact_store(&store)?;
+            self.redact_other_threads(text, &thread, &local_threads);
+        } else {
+            self.report.version = self.redact_store(&store)?;
         }
         let Some(layout) =
             layout.filter(|_| !self.arguments.dry_run && !self.report.threads.is_empty())
@@ -194,43 +180,6 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    /// Makes the cluster erase the text in the project's later uploads, or stops that for `--allow`.
-    fn set_fingerprint(&self, store: &Store) -> Result<()> {
-        let Arguments {
-            allow,
-            dry_run,
-            thread_only,
-            ..
-        } = *self.arguments;
-        let (Some(text), Some(server), false) = (
-            &self.arguments.target.text,
-            &self.server,
-            dry_run || thread_only,
-        ) else {
-            return Ok(());
-        };
-        if !FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
-            let (min_bytes, max_bytes) = FINGERPRINT_TEXT_BYTES.into_inner();
-            eprintln!(
-                "Later uploads are searched only for text of {min_bytes} to {max_bytes} bytes"
-            );
-            return Ok(());
-        }
-        let thread: ThreadName = store.get_thread().parse()?;
-        RequestClient::new(server.clone(), self.get_timeout())?.set_fingerprint(
-            thread.get_project(),
-            text,
-            !allow,
-        )?;
-        match allow {
-            true => eprintln!("Later uploads may contain the text"),
-            false => eprintln!(
-                "For 90 days the cluster erases the text in later messages and edits; --allow ends that"
-            ),
-        }
-        Ok(())
-    }
-
     /// Calls `visit` with each working directory of the repository, and reports the failures that it returns.
     fn visit_worktrees(
         &mut self,
@@ -260,7 +209,7 @@ impl Redactor<'_> {
 
     fn sync_store(&self, store: &Store) -> cdg_worktree::Result<()> {
         if let Some(server) = &self.server {
-            start_sync_driver(store, server)?.sync(self.get_timeout())?;
+            start_sync_driver(store, server)?.sync(SyncTimeout::Silence(self.get_timeout()))?;
         }
         Ok(())
     }
@@ -281,13 +230,10 @@ impl Redactor<'_> {
         )?;
         let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
         let mut found = self.locate_target(&mut replica)?;
-        if !self.blob_ranges.is_empty() {
-            replica
-                .get_document()
-                .add_shared_ranges(&self.blob_ranges, &mut found)?;
-        }
+        (replica.get_document()).add_shared_ranges(&self.blob_ranges, &mut found)?;
         self.blob_ranges.extend(&found.redaction.blob_ranges);
-        self.report.add_thread(store.get_thread(), &found);
+        self.report
+            .add_thread(ThreadReport::new(store.get_thread(), &found));
         if self.arguments.dry_run || found.redaction.is_empty() {
             return Ok(None);
         }

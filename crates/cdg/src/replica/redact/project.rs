@@ -1,117 +1,116 @@
 //! Extends a redaction to the other threads of the project.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use cdg_client::Store;
 use cdg_client::sync::RequestClient;
 use cdg_protocol::ThreadName;
-use cdg_worktree::Layout;
+use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
+use cdg_server::redaction::{Search, search_project};
+use cdg_worktree::{Layout, LocalThread};
 
 use super::Redactor;
 
-/// Downloaded threads share a temporary blob store, which is deleted after this many.
-const THREADS_PER_BLOB_STORE: usize = 32;
+/// Lists the other threads of the project of `current` that the repository of `layout` holds.
+pub(super) fn list_local_threads(
+    current: &ThreadName,
+    layout: Option<&Layout>,
+) -> Result<Vec<LocalThread>> {
+    let mut threads = layout
+        .map(Layout::list_threads)
+        .transpose()?
+        .unwrap_or_default();
+    threads.retain(|thread| {
+        (thread.get_name().parse::<ThreadName>())
+            .is_ok_and(|name| name.get_project() == current.get_project() && name != *current)
+    });
+    Ok(threads)
+}
 
 impl Redactor<'_> {
-    /// Lists the threads of `project` on the cluster, newest first.
-    fn list_remote_threads(&self, project: &str) -> Result<Vec<String>> {
-        let server = self
-            .server
-            .clone()
-            .context("no server is set; pass --server, or --thread-only")?;
-        let mut threads =
-            RequestClient::new(server, self.get_timeout())?.list_threads(project, usize::MAX)?;
-        threads.retain(|thread| thread.name.get_project() == project);
-        threads.sort_by_key(|thread| Reverse(thread.created_ms));
-        Ok(threads
-            .iter()
-            .map(|thread| thread.name.to_string())
-            .collect())
+    fn connect_client(&self) -> Result<RequestClient> {
+        let server =
+            (self.server.clone()).context("no server is set; pass --server, or --thread-only")?;
+        Ok(RequestClient::new(server, self.get_timeout())?)
     }
 
-    /// Lists the threads of the project of `current` other than it: those that only the repository of
-    /// `layout` has, and then those of the cluster.
-    pub(super) fn list_other_threads(
-        &mut self,
-        current: &ThreadName,
-        layout: Option<&Layout>,
-    ) -> Result<Vec<String>> {
+    /// Prints the threads on this disk, and then the others, newest first.
+    pub(super) fn print_threads(&self, current: &ThreadName, local_threads: &[LocalThread]) {
         let project = current.get_project();
-        let remote_names = self.list_remote_threads(project).unwrap_or_else(|error| {
+        let list_threads =
+            || -> Result<_> { Ok(self.connect_client()?.list_threads(project, usize::MAX)?) };
+        // The search reports an unreachable cluster.
+        let mut remote_threads = list_threads().unwrap_or_default();
+        remote_threads.sort_by_key(|thread| Reverse(thread.created_ms));
+        let mut names = vec![current.as_str()];
+        names.extend(local_threads.iter().map(LocalThread::get_name));
+        remote_threads.retain(|thread| {
+            thread.name.get_project() == project && !names.contains(&thread.name.as_str())
+        });
+        names.extend(remote_threads.iter().map(|thread| thread.name.as_str()));
+        eprintln!("Threads to search:");
+        names.iter().for_each(|name| eprintln!("  {name:?}"));
+    }
+
+    /// Redacts `text` in `local_threads`, which may hold deltas that the cluster lacks, and then has
+    /// the nodes redact it in the rest. A failure is reported, and does not stop the others.
+    pub(super) fn redact_other_threads(
+        &mut self,
+        text: &str,
+        current: &ThreadName,
+        local_threads: &[LocalThread],
+    ) {
+        let (project, mut searched_threads) = (current.get_project(), vec![current.clone()]);
+        for thread in local_threads {
+            let result = self.open_local_store(thread).and_then(|store| {
+                self.redact_store(&store)?;
+                Ok(store.get_thread().parse()?)
+            });
+            match result {
+                Ok(name) => searched_threads.push(name),
+                Err(error) => (self.report.failures)
+                    .push(format!("thread {:?}: {error:#}", thread.get_name())),
+            }
+        }
+        if !self.arguments.dry_run
+            && self.server.is_some()
+            && let Err(error) = self.set_fingerprint(project, text)
+        {
+            (self.report.failures).push(format!("later uploads will not be searched: {error:#}"));
+        }
+        let search = Search::new(project, text, self.arguments.dry_run);
+        let result = self.connect_client().and_then(|mut client| {
+            let blob_ranges = self.blob_ranges.clone();
+            Ok(search_project(
+                &mut client,
+                &search,
+                &searched_threads,
+                blob_ranges,
+                |report| self.report.add_thread(report),
+            )?)
+        });
+        if let Err(error) = result {
             self.report.failures.push(format!(
                 "the threads of project {project:?} on the cluster were not searched: {error:#}"
             ));
-            Vec::new()
-        });
-        let local_threads = layout
-            .map(Layout::list_threads)
-            .transpose()?
-            .unwrap_or_default();
-        let mut names = Vec::from_iter(
-            local_threads
-                .iter()
-                .map(|thread| thread.get_name().to_owned()),
-        );
-        names.retain(|name| {
-            name.parse::<ThreadName>()
-                .is_ok_and(|name| name.get_project() == project)
-                && !remote_names.contains(name)
-        });
-        names.extend(remote_names);
-        names.retain(|name| name != current.as_str());
-        if let Some(first) = &self.arguments.resume_from {
-            let index = names.iter().position(|name| name == first);
-            names.drain(
-                ..index.with_context(|| {
-                    format!("{first:?} is not another thread of project {project:?}")
-                })?,
-            );
         }
-        Ok(names)
     }
 
-    /// Redacts `names` in order. A thread that the repository of `layout` lacks is downloaded into a
-    /// temporary store. A failure is reported, and does not stop the others.
-    pub(super) fn redact_other_threads(
-        &mut self,
-        names: &[String],
-        layout: Option<&Layout>,
-    ) -> Result<()> {
-        let local_threads = layout
-            .map(Layout::list_threads)
-            .transpose()?
-            .unwrap_or_default();
-        let local_threads = BTreeMap::from_iter(
-            local_threads
-                .iter()
-                .map(|thread| (thread.get_name(), thread)),
-        );
-        for batch in names.chunks(THREADS_PER_BLOB_STORE) {
-            let directory = tempfile::tempdir()?;
-            for name in batch {
-                eprintln!(
-                    "Searching {name:?}; if interrupted, continue with --resume-from {name:?}"
-                );
-                let mut redact_thread = || -> Result<()> {
-                    let store_directory = tempfile::tempdir_in(&directory)?;
-                    let store = match local_threads.get(name.as_str()) {
-                        Some(thread) => self.open_local_store(thread)?,
-                        None => Store::open_with_shared_blobs(
-                            store_directory.path(),
-                            name,
-                            &directory.path().join("blobs"),
-                        )?,
-                    };
-                    self.redact_store(&store).map(drop)
-                };
-                if let Err(error) = redact_thread() {
-                    self.report
-                        .failures
-                        .push(format!("thread {name:?}: {error:#}"));
-                }
-            }
+    /// Makes the cluster erase `text` in the later uploads of `project`, or stops that for `--allow`.
+    pub(super) fn set_fingerprint(&self, project: &str, text: &str) -> Result<()> {
+        if !FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
+            let (min_bytes, max_bytes) = FINGERPRINT_TEXT_BYTES.into_inner();
+            eprintln!(
+                "Later uploads are searched only for text of {min_bytes} to {max_bytes} bytes"
+            );
+            return Ok(());
+        }
+        (self.connect_client()?).set_fingerprint(project, text, !self.arguments.allow)?;
+        match self.arguments.allow {
+            true => eprintln!("Later uploads may contain the text"),
+            false => eprintln!(
+                "For 90 days the cluster erases the text in later uploads; --allow ends that"
+            ),
         }
         Ok(())
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use cdg_core::Occurrences;
 use cdg_graph::{DeltaId, Frontier};
+use cdg_server::redaction::ThreadReport;
 use serde::Serialize;
 
 #[derive(Default, Serialize)]
@@ -18,53 +18,49 @@ pub struct Report {
     pub version: Option<Frontier>,
     pub acknowledged: bool,
     pub searched_thread_count: usize,
+    #[serde(skip)]
+    searched_threads: BTreeSet<String>,
     /// The running tool calls whose input has a match.
     pub running_call_count: usize,
     /// The threads with a match.
-    pub threads: Vec<ThreadReport>,
+    pub threads: Vec<MatchedThread>,
     /// What could not be searched or erased.
     pub failures: Vec<String>,
 }
 
 #[derive(Serialize)]
-pub struct ThreadReport {
+pub struct MatchedThread {
     thread: String,
     paths: BTreeSet<Arc<str>>,
     messages: BTreeSet<DeltaId>,
 }
 
 impl Report {
-    pub fn add_thread(&mut self, thread: &str, found: &Occurrences) {
-        let redaction = &found.redaction;
-        let lengths = redaction
-            .ranges
-            .iter()
-            .map(|range| range.length)
-            .chain(redaction.blob_ranges.iter().map(|range| range.length));
-        self.character_count += lengths.map(u64::from).sum::<u64>();
-        self.blob_count += redaction.blobs.len()
-            + redaction
-                .blob_ranges
-                .chunk_by(|left, right| left.blob == right.blob)
-                .count();
-        self.searched_thread_count += 1;
-        self.failures.extend(
-            found
-                .gaps
-                .iter()
-                .map(|gap| format!("thread {thread:?}: {gap}")),
-        );
-        if !redaction.is_empty() {
-            self.threads.push(ThreadReport {
-                thread: thread.to_owned(),
-                paths: found.paths.clone(),
-                messages: found.messages.clone(),
+    pub fn add_thread(&mut self, report: ThreadReport) {
+        let thread = report.thread;
+        // After a failover, the new leader may search a thread again.
+        let is_new = self.searched_threads.insert(thread.clone());
+        self.searched_thread_count = self.searched_threads.len();
+        for failure in report.failures {
+            let failure = format!("thread {thread:?}: {failure}");
+            if is_new || !self.failures.contains(&failure) {
+                self.failures.push(failure);
+            }
+        }
+        let has_match = report.character_count > 0 || report.blob_count > 0;
+        if has_match && (is_new || self.threads.iter().all(|known| known.thread != thread)) {
+            self.character_count += report.character_count;
+            self.blob_count += report.blob_count;
+            self.threads.push(MatchedThread {
+                thread,
+                paths: report.paths,
+                messages: report.messages,
             });
         }
     }
 
     pub fn write_text(&self, output: &mut impl Write, is_dry_run: bool) -> io::Result<()> {
-        for ThreadReport {
+        for MatchedThread {
             thread,
             paths,
             messages,

@@ -1,0 +1,208 @@
+//! Replays the splices of a file on a plain text, to show every version of it to a search.
+//!
+//! A text can only appear where a splice or a merge changes something, so only the surroundings of
+//! each change need a search. The versions are those before and after each splice, each fork and
+//! merge, and the branch heads.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use cdg_graph::{Clock, DeltaId};
+use rustc_hash::FxHashSet;
+
+use super::SearchGap;
+use crate::tree::FileState;
+use crate::{Document, Error, Result, Source};
+
+pub(super) trait ChangeObserver {
+    /// Called when `inserted` has replaced `deleted`.
+    fn shift_offsets(&mut self, _deleted: &Range<usize>, _inserted: &Range<usize>) {}
+
+    /// `text` is that of the version `get_clock()`, and is new in `changed`.
+    fn scan_range(
+        &mut self,
+        text: &TextBuffer,
+        changed: Range<usize>,
+        get_clock: impl Fn() -> Clock,
+    );
+
+    /// Called instead for the splice `delta` if its offset is out of range.
+    fn scan_unapplied_text(&mut self, delta: DeltaId, text: &str);
+}
+
+/// A gap buffer: the text after the gap, followed by the `gap_offset` characters before it.
+pub(super) struct TextBuffer {
+    characters: VecDeque<char>,
+    gap_offset: usize,
+}
+
+impl TextBuffer {
+    pub fn get_character(&self, offset: usize) -> Option<char> {
+        let length = self.characters.len();
+        let index = offset
+            .checked_sub(self.gap_offset)
+            .unwrap_or(length - self.gap_offset + offset);
+        (offset < length).then(|| self.characters[index])
+    }
+
+    /// Returns the range of `text` in the result.
+    fn replace_range(&mut self, range: Range<usize>, text: &str) -> Range<usize> {
+        match range.start.checked_sub(self.gap_offset) {
+            Some(distance) => self.characters.rotate_left(distance),
+            None => self.characters.rotate_right(self.gap_offset - range.start),
+        }
+        self.characters.drain(..range.len());
+        let length = self.characters.len();
+        self.characters.extend(text.chars());
+        self.gap_offset = range.start + self.characters.len() - length;
+        range.start..self.gap_offset
+    }
+
+    /// Returns the range of `text` in the result, or `None` if the splice is out of range.
+    fn apply_splice(
+        &mut self,
+        offset: u32,
+        delete_count: u32,
+        text: &str,
+        observer: &mut impl ChangeObserver,
+    ) -> Option<Range<usize>> {
+        let deleted = offset as usize..offset as usize + delete_count as usize;
+        let inserted = (deleted.end <= self.characters.len())
+            .then(|| self.replace_range(deleted.clone(), text))?;
+        observer.shift_offsets(&deleted, &inserted);
+        Some(inserted)
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Calls `visit` with each edited file, and the clocks of the heads, forks and merges. Adds the
+    /// files that it cannot read to `gaps`.
+    pub(super) fn visit_edited_files(
+        &mut self,
+        gaps: &mut BTreeSet<SearchGap>,
+        mut visit: impl FnMut(&mut Self, &FileState, &[Clock]) -> Result<()>,
+    ) -> Result<()> {
+        let mut versions = Vec::new();
+        for branch in self.list_branches() {
+            versions.push(self.get_head(&branch)?);
+        }
+        versions.extend(
+            self.index
+                .markers
+                .iter()
+                .map(|&run| self.index.runs[run].get_id().into()),
+        );
+        let clocks = versions
+            .iter()
+            .map(|version| self.get_clock(version))
+            .collect::<Result<Vec<_>>>()?;
+        for state in self.list_edited_files(|_, _| true)?.1 {
+            gaps.extend(match visit(self, &state, &clocks) {
+                Ok(()) => None,
+                Err(Error::MissingBlob(_)) => Some(SearchGap::MissingContent(state.entry.path)),
+                Err(Error::HistoryTooLong { .. }) => {
+                    Some(SearchGap::OversizedFile(state.entry.path))
+                }
+                Err(error) => return Err(error),
+            });
+        }
+        Ok(())
+    }
+
+    /// Shows `observer` the versions around each splice, and `clocks`. Returns whether a splice
+    /// inserts NUL.
+    pub(super) fn replay_history(
+        &mut self,
+        state: &FileState,
+        clocks: &[Clock],
+        observer: &mut impl ChangeObserver,
+    ) -> Result<bool> {
+        let (mut clock, mut has_nul) = (Clock::default(), false);
+        let base_text = self.map_weave(state, &[clock], |index, weave, _| {
+            Ok(weave.read_text(&index.graph, clock)?)
+        })?;
+        let mut text = TextBuffer {
+            characters: base_text.chars().collect(),
+            gap_offset: 0,
+        };
+        let record = self.index.files.find_record(state.entry.file);
+        let has_merges = record.expect("the file has splices").has_concurrent_splices;
+        for (mut id, end_sequence) in self.list_splices_by_actor(state) {
+            let parents = self
+                .index
+                .graph
+                .get_parent_clock(id)
+                .expect("the run was ingested");
+            self.switch_version(state, &mut text, [clock, parents], observer)?;
+            let graph = &self.index.graph;
+            let get_clock = |id| graph.get_delta_clock(id).expect("the run was ingested");
+            clock = get_clock(DeltaId::new(id.actor, end_sequence - 1));
+            while id.sequence < end_sequence {
+                let splices = self.loader.load_splices(&self.index, id, end_sequence)?;
+                has_nul |= splices.body.get_text().contains('\0');
+                let deltas = (0..).map(|index| id.advance_by(index));
+                for (splice, delta) in splices.body.list_splices().zip(deltas) {
+                    match text.apply_splice(
+                        splice.offset,
+                        splice.delete_count,
+                        splice.text,
+                        observer,
+                    ) {
+                        Some(changed) => observer.scan_range(&text, changed, || get_clock(delta)),
+                        None => observer.scan_unapplied_text(delta, splice.text),
+                    }
+                }
+                id = id.advance_by(splices.count);
+            }
+        }
+        let mut visited_clocks = FxHashSet::default();
+        for &next_clock in clocks
+            .iter()
+            .filter(|&&clock| has_merges && visited_clocks.insert(clock))
+        {
+            self.switch_version(state, &mut text, [clock, next_clock], observer)?;
+            clock = next_clock;
+        }
+        Ok(has_nul)
+    }
+
+    /// Lists the first ID and the end sequence number of each record of splices. Keeping the records
+    /// of an actor together avoids alternating between concurrent versions.
+    fn list_splices_by_actor(&self, state: &FileState) -> Vec<(DeltaId, u32)> {
+        let index = &self.index;
+        let runs = index
+            .files
+            .find_record(state.entry.file)
+            .into_iter()
+            .flat_map(|record| &record.splice_runs);
+        let mut runs = Vec::from_iter(
+            runs.map(|&run| (index.runs[run].get_id(), index.runs[run].get_end_sequence())),
+        );
+        runs.sort_by_cached_key(|(id, _)| (index.graph.get_actor_number(id.actor), id.sequence));
+        runs
+    }
+
+    /// Changes `text` from the first of `clocks` to the second, and shows `observer` the changes.
+    fn switch_version(
+        &mut self,
+        state: &FileState,
+        text: &mut TextBuffer,
+        clocks: [Clock; 2],
+        observer: &mut impl ChangeObserver,
+    ) -> Result<()> {
+        let [clock, next_clock] = clocks;
+        if clock == next_clock {
+            return Ok(());
+        }
+        let changes = self.map_weave(state, &clocks, |index, weave, _| {
+            Ok(weave.diff_versions(&index.graph, clock, next_clock)?)
+        })?;
+        let ranges = changes.iter().filter_map(|change| {
+            text.apply_splice(change.offset, change.delete_count, &change.text, observer)
+        });
+        for changed in Vec::from_iter(ranges) {
+            observer.scan_range(text, changed, || next_clock);
+        }
+        Ok(())
+    }
+}

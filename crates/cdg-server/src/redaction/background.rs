@@ -1,0 +1,273 @@
+//! Keeps the threads of the shards that this node leads free of fingerprinted texts.
+//!
+//! A new leader, or one whose fingerprints have changed, queues all threads of each project that has
+//! some. That resumes an interrupted search. Afterwards it queues each thread that changes.
+
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cdg_node::ThreadChanges;
+use cdg_protocol::host::{FingerprintSet, ScanState};
+use cdg_protocol::{Refusal, ShardId, ThreadName, get_thread_shard};
+use parking_lot::Mutex;
+
+use super::scanner::{ScanContext, Scanner, get_unix_ms};
+use super::searches::Searches;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Lets the client that has just set a fingerprint start its search, which reports the matches.
+const LISTING_DELAY: Duration = Duration::from_secs(2);
+/// A thread is not scanned again for this multiple of the time that its last scan took.
+const COOLDOWN_FACTOR: u32 = 10;
+const MAX_COOLDOWN: Duration = Duration::from_secs(600);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// While the node is busy, each scan is followed by a pause of this multiple of its time.
+const BUSY_PAUSE_FACTOR: u32 = 4;
+const MAX_BUSY_PAUSE: Duration = Duration::from_secs(10);
+const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Decides which thread to scan next. It does no I/O.
+#[derive(Default)]
+struct Schedule {
+    shard_count: u32,
+    /// The shards that this node leads, and whose threads were queued.
+    listed_shards: BTreeSet<ShardId>,
+    projects: BTreeMap<String, ProjectQueue>,
+    /// The time before which each recently scanned thread is not due.
+    cooldowns: HashMap<ThreadName, Instant>,
+    /// Projects take turns.
+    last_project: String,
+}
+
+struct ProjectQueue {
+    /// No thread is due before this time.
+    start_time: Instant,
+    /// The listed threads, by their creation times.
+    listed_threads: BinaryHeap<(u64, ThreadName)>,
+    /// The changed threads, each with the time at which it is due. Further changes do not delay it.
+    changed_threads: HashMap<ThreadName, Instant>,
+    /// The two kinds of thread take turns.
+    was_last_changed: bool,
+}
+
+impl ProjectQueue {
+    fn take_thread(&mut self, now: Instant) -> Option<ThreadName> {
+        if now < self.start_time {
+            return None;
+        }
+        let earliest = self.changed_threads.iter().min_by_key(|(_, time)| **time);
+        let has_turn =
+            !std::mem::take(&mut self.was_last_changed) || self.listed_threads.is_empty();
+        match earliest.filter(|(_, time)| has_turn && **time <= now) {
+            Some((thread, _)) => {
+                self.was_last_changed = true;
+                Some(self.changed_threads.remove_entry(&thread.clone())?.0)
+            }
+            None => Some(self.listed_threads.pop()?.1),
+        }
+    }
+}
+
+impl Schedule {
+    fn is_listed(&self, thread: &ThreadName) -> bool {
+        (self.listed_shards).contains(&get_thread_shard(thread, self.shard_count))
+    }
+
+    fn add_listing(&mut self, project: &str, threads: Vec<(u64, ThreadName)>, now: Instant) {
+        let queue = (self.projects.entry(project.to_owned())).or_insert_with(|| ProjectQueue {
+            start_time: now,
+            listed_threads: BinaryHeap::new(),
+            changed_threads: HashMap::new(),
+            was_last_changed: false,
+        });
+        queue.start_time = now + LISTING_DELAY;
+        queue.listed_threads.extend(threads);
+    }
+
+    fn add_change(&mut self, thread: ThreadName, time: Instant) {
+        if self.is_listed(&thread)
+            && let Some(queue) = self.projects.get_mut(thread.get_project())
+        {
+            let due_time = self
+                .cooldowns
+                .get(&thread)
+                .map_or(time, |end| time.max(*end));
+            queue.changed_threads.entry(thread).or_insert(due_time);
+        }
+    }
+
+    fn take_thread(
+        &mut self,
+        paused_projects: &BTreeSet<String>,
+        now: Instant,
+    ) -> Option<ThreadName> {
+        let mut queues = Vec::from_iter(&mut self.projects);
+        queues.retain(|(project, _)| !paused_projects.contains(*project));
+        let index = queues.partition_point(|(project, _)| **project <= self.last_project);
+        queues.rotate_left(index);
+        let thread = (queues.into_iter()).find_map(|(_, queue)| queue.take_thread(now))?;
+        thread.get_project().clone_into(&mut self.last_project);
+        Some(thread)
+    }
+
+    fn record_scan(&mut self, thread: ThreadName, duration: Duration, now: Instant) {
+        self.cooldowns.retain(|_, end| *end > now);
+        (self.cooldowns).insert(thread, now + MAX_COOLDOWN.min(duration * COOLDOWN_FACTOR));
+    }
+}
+
+#[derive(Default)]
+pub(super) struct BackgroundScan {
+    schedule: Mutex<Schedule>,
+    node_idle_time: Mutex<Option<Instant>>,
+}
+
+impl BackgroundScan {
+    pub fn handle_changes(&self, changes: &ThreadChanges, node_idle_time: Instant) {
+        *self.node_idle_time.lock() = Some(node_idle_time);
+        let (mut schedule, now) = (self.schedule.lock(), Instant::now());
+        (schedule.listed_shards).retain(|shard| !changes.replaced_shards.contains(shard));
+        if changes.has_fingerprint_changes {
+            schedule.listed_shards.clear();
+            schedule.projects.clear();
+        }
+        if !schedule.projects.is_empty() {
+            let threads = changes.threads.keys().filter_map(|name| name.parse().ok());
+            threads.for_each(|thread| schedule.add_change(thread, now));
+        }
+    }
+
+    pub async fn scan_forever(self: Arc<Self>, context: Arc<ScanContext>, searches: Arc<Searches>) {
+        self.schedule.lock().shard_count = context.config.shard_count;
+        let mut scanner = Scanner::new(context.clone());
+        let [mut listing_time, mut scan_time] = [Instant::now(); 2];
+        loop {
+            if listing_time.elapsed() >= POLL_INTERVAL {
+                self.list_new_shards(&context).await;
+                listing_time = Instant::now();
+            }
+            let paused_projects = searches.list_active_projects();
+            let next = (self.schedule.lock()).take_thread(&paused_projects, Instant::now());
+            if let Some(thread) = next {
+                self.scan_thread(&mut scanner, thread).await;
+                scan_time = Instant::now();
+                continue;
+            }
+            if scan_time.elapsed() > WORKER_IDLE_TIMEOUT {
+                scanner.stop_worker();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn scan_thread(&self, scanner: &mut Scanner, thread: ThreadName) {
+        if !self.schedule.lock().is_listed(&thread) {
+            return tokio::task::yield_now().await;
+        }
+        let start_time = Instant::now();
+        let result = scanner.scan_thread(&thread, None).await;
+        let (duration, now) = (start_time.elapsed(), Instant::now());
+        {
+            let mut schedule = self.schedule.lock();
+            let queue = schedule.projects.get_mut(thread.get_project());
+            let has_changed =
+                queue.is_some_and(|queue| queue.changed_threads.remove(&thread).is_some());
+            schedule.record_scan(thread.clone(), duration, now);
+            if let Err(error) = result {
+                tracing::warn!(%thread, %error, "failed to scan a thread for redacted text");
+                schedule.add_change(thread, now + RETRY_DELAY);
+            } else if has_changed {
+                schedule.add_change(thread, now);
+            }
+        }
+        if *self.node_idle_time.lock() > Some(now) {
+            tokio::time::sleep(MAX_BUSY_PAUSE.min(duration * BUSY_PAUSE_FACTOR)).await;
+        }
+    }
+
+    async fn list_new_shards(&self, context: &ScanContext) {
+        let (shards, node_id) = (0..context.config.shard_count, context.config.node_id);
+        let led_shards = context.inbox.call_node(move |node| {
+            BTreeSet::from_iter(shards.filter(|&shard| node.get_leader(shard) == Some(node_id)))
+        });
+        let led_shards = led_shards.await.unwrap_or_default();
+        let listed_shards =
+            std::mem::replace(&mut self.schedule.lock().listed_shards, led_shards.clone());
+        for shard in &led_shards - &listed_shards {
+            if self.list_shard(context, shard).await.is_err() {
+                self.schedule.lock().listed_shards.remove(&shard);
+            }
+        }
+    }
+
+    async fn list_shard(&self, context: &ScanContext, shard: ShardId) -> Result<(), Refusal> {
+        let projects = context.read_shard(shard, move |reader| {
+            FingerprintSet::list_projects(reader, shard, get_unix_ms())
+        });
+        for project in projects.await? {
+            // From here on changes are queued, so none falls between them and the listing.
+            (self.schedule.lock()).add_listing(&project, Vec::new(), Instant::now());
+            let name = project.clone();
+            let threads = context.read_shard(shard, move |reader| {
+                ScanState::list_threads(reader, shard, &name)
+            });
+            let threads = threads.await?;
+            (self.schedule.lock()).add_listing(&project, threads, Instant::now());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_schedule(now: Instant) -> Schedule {
+        let mut schedule = Schedule {
+            shard_count: 1,
+            listed_shards: [0].into(),
+            ..Schedule::default()
+        };
+        for (time_ms, name) in [(2, "a/2"), (3, "a/3"), (1, "a/1"), (1, "b/1")] {
+            schedule.add_listing(&name[..1], vec![(time_ms, name.parse().unwrap())], now);
+        }
+        schedule
+    }
+
+    fn take_threads(schedule: &mut Schedule, paused_project: &str, now: Instant) -> Vec<String> {
+        let paused_projects = [paused_project.to_owned()].into();
+        std::iter::from_fn(|| Some(schedule.take_thread(&paused_projects, now)?.to_string()))
+            .collect()
+    }
+
+    #[test]
+    fn newest_threads_come_first_and_alternate_with_changes_and_other_projects() {
+        let now = Instant::now();
+        let mut schedule = create_schedule(now);
+        for (index, name) in (0..).zip(["a/x", "a/y", "unfingerprinted/z"]) {
+            schedule.add_change(name.parse().unwrap(), now + Duration::from_millis(index));
+        }
+        assert!(take_threads(&mut schedule, "", now).is_empty());
+        assert_eq!(
+            take_threads(&mut schedule, "", now + LISTING_DELAY),
+            ["a/x", "b/1", "a/3", "a/y", "a/2", "a/1"]
+        );
+    }
+
+    #[test]
+    fn a_thread_that_never_stops_changing_is_due_after_its_cooldown() {
+        let (now, second) = (Instant::now(), Duration::from_secs(1));
+        let (mut schedule, thread) = (create_schedule(now), "b/1".parse::<ThreadName>().unwrap());
+        assert_eq!(
+            take_threads(&mut schedule, "a", now + LISTING_DELAY),
+            ["b/1"]
+        );
+        schedule.record_scan(thread.clone(), second, now);
+        for index in 0..=COOLDOWN_FACTOR {
+            schedule.add_change(thread.clone(), now + second * index);
+            let due_threads = take_threads(&mut schedule, "a", now + second * index);
+            assert_eq!(due_threads.len(), usize::from(index == COOLDOWN_FACTOR));
+        }
+    }
+}

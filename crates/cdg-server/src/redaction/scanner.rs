@@ -1,0 +1,174 @@
+//! Scans one thread at a time in a worker process, and writes its checkpoint.
+
+use std::io::{self, BufRead, BufReader};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cdg_node::ShardRequest;
+use cdg_protocol::host::ScanState;
+use cdg_protocol::store::{ReadError, ShardReader};
+use cdg_protocol::{Refusal, ShardId, ThreadName, get_thread_shard};
+use tokio::sync::oneshot;
+
+use super::wire::{ScanResult, ScanTask, SearchTask, ThreadReport};
+use crate::config::Config;
+use crate::inbox::{Inbox, create_retry_refusal};
+use crate::worker::{WorkerCommandFactory, WorkerHandle, remove_old_stores, write_json_line};
+
+const STORE_DIRECTORY: &str = "scan";
+const THREAD_TIMEOUT: Duration = Duration::from_secs(1800);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ScanError {
+    #[error(transparent)]
+    Shard(#[from] Refusal),
+    #[error("{0}")]
+    Replica(String),
+    #[error(
+        "the scan process failed ({0}); it may have exceeded viewer_memory_mib or the timeout of {THREAD_TIMEOUT:?}"
+    )]
+    Process(#[from] io::Error),
+}
+
+pub(super) fn get_unix_ms() -> u64 {
+    std::time::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as u64
+}
+
+pub(super) struct ScanContext {
+    pub config: Config,
+    pub inbox: Arc<Inbox>,
+    create_command: WorkerCommandFactory,
+    directory: PathBuf,
+}
+
+impl ScanContext {
+    pub fn new(config: &Config, inbox: Arc<Inbox>, create_command: WorkerCommandFactory) -> Self {
+        let directory = config.data_directory.join(STORE_DIRECTORY);
+        remove_old_stores(&directory);
+        Self {
+            config: config.clone(),
+            inbox,
+            create_command,
+            directory,
+        }
+    }
+
+    /// Runs `read` on a snapshot of the local replica of `shard`, off the node thread.
+    pub async fn read_shard<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        read: impl FnOnce(&mut dyn ShardReader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let snapshot = self.inbox.call_node(move |node| {
+            (node.is_readable(shard) && !node.lacks_replica(shard))
+                .then(|| node.create_thread_listing(shard))
+        });
+        let Some(mut snapshot) = snapshot.await? else {
+            return Err(create_retry_refusal(format!("shard {shard} has moved")));
+        };
+        match tokio::task::spawn_blocking(move || read(&mut snapshot)).await {
+            Ok(result) => Ok(result?),
+            Err(error) => Err(create_retry_refusal(error.to_string())),
+        }
+    }
+}
+
+pub(super) struct Scanner {
+    context: Arc<ScanContext>,
+    worker: Option<WorkerHandle>,
+}
+
+impl Scanner {
+    pub fn new(context: Arc<ScanContext>) -> Self {
+        Self {
+            context,
+            worker: None,
+        }
+    }
+
+    pub fn stop_worker(&mut self) {
+        if let Some(worker) = self.worker.take() {
+            tokio::task::spawn_blocking(|| drop(worker));
+        }
+    }
+
+    /// Redacts the project's fingerprinted texts in `thread`, and that of `search`. Returns `None`
+    /// if the thread is deleted, or known to hold none of them.
+    pub async fn scan_thread(
+        &mut self,
+        thread: &ThreadName,
+        search: Option<SearchTask>,
+    ) -> Result<Option<ThreadReport>, ScanError> {
+        let (context, name) = (self.context.clone(), thread.clone());
+        let shard = get_thread_shard(thread, context.config.shard_count);
+        let state = context.read_shard(shard, move |reader| {
+            ScanState::read(reader, shard, &name, get_unix_ms())
+        });
+        let Some(state) = state.await? else {
+            return Ok(None);
+        };
+        let mut fingerprints = state.fingerprints.clone();
+        let is_skipped = match search.as_ref().map(|task| &task.search) {
+            None => state.is_scanned || fingerprints.get_max_text_bytes().is_none(),
+            Some(search) if search.is_dry_run => {
+                fingerprints = Default::default();
+                false
+            }
+            Some(search) => {
+                fingerprints.remove_text(&context.config.get_cluster_id().0, &search.text)
+                    && state.is_scanned
+                    && !state.has_gaps
+            }
+        };
+        if is_skipped {
+            return Ok(None);
+        }
+        let task = ScanTask {
+            thread: thread.to_string(),
+            fingerprints,
+            search,
+        };
+        let result = self.run_task(task).await?.map_err(ScanError::Replica)?;
+        if let Some(delta_count) = result.scanned_delta_count {
+            let batch = state.build_checkpoint(thread, delta_count, result.has_gaps);
+            let request = ShardRequest::Write { shard, batch };
+            // Without the checkpoint, the thread is only scanned once more.
+            context.inbox.execute_request(request).await.ok();
+        }
+        Ok(Some(result.report))
+    }
+
+    async fn run_task(&mut self, task: ScanTask) -> io::Result<Result<ScanResult, String>> {
+        let (worker, context) = (self.worker.take(), self.context.clone());
+        let exchange_lines = move || -> io::Result<_> {
+            let mut worker = worker.map_or_else(
+                || {
+                    WorkerHandle::start(
+                        (context.create_command)(),
+                        &context.config,
+                        &context.directory,
+                        (),
+                        THREAD_TIMEOUT,
+                    )
+                },
+                Ok,
+            )?;
+            write_json_line(&mut worker.socket, &task)?;
+            let mut line = String::new();
+            if BufReader::new(&worker.socket).read_line(&mut line)? == 0 {
+                return Err(io::Error::other(worker.kill_child()?.to_string()));
+            }
+            Ok((worker, serde_json::from_str(&line)?))
+        };
+        // The runtime would wait for one of its own blocking threads when the node stops.
+        let (sender, receiver) = oneshot::channel();
+        std::thread::Builder::new().spawn(|| drop(sender.send(exchange_lines())))?;
+        let (worker, result) = receiver.await.map_err(io::Error::other)??;
+        self.worker = Some(worker);
+        Ok(result)
+    }
+}

@@ -1,0 +1,250 @@
+//! The searches that clients have requested. Their texts exist only in memory.
+//!
+//! A search has one queue for all the shards of this node, newest thread first. It continues without
+//! its client, unless it is a dry run. After a failover, the client's next poll starts it on the new
+//! leader, which skips the threads that have a checkpoint.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, BinaryHeap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cdg_delta::BlobRange;
+use cdg_node::ShardRequest;
+use cdg_protocol::host::ScanState;
+use cdg_protocol::{AccessRole, Identity, Refusal, ShardId, ThreadName};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::scanner::{ScanContext, ScanError, Scanner};
+use super::wire::{
+    MAX_SHARED_RANGE_COUNT, ReportCursor, Search, SearchPoll, SearchProgress, SearchTask,
+    ThreadReport,
+};
+use crate::inbox::create_retry_refusal;
+
+const MAX_SEARCH_COUNT: usize = 1024;
+/// The most searches of one user that have threads left.
+const MAX_ACTIVE_SEARCH_COUNT: usize = 4;
+const MAX_WORKER_COUNT: usize = 4;
+/// A search without work, or a dry run, ends when its client has been silent for this long.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_INTERVAL: Duration = Duration::from_millis(50);
+/// The delays before the attempts to scan a thread.
+const ATTEMPT_DELAYS_MS: [u64; 4] = [0, 500, 2000, 8000];
+/// The number of reports, paths, messages and ranges at which a response takes no further report.
+const PAGE_ITEM_COUNT: usize = 4096;
+
+/// A search, and the user who requested it.
+type SearchKey = (Search, Arc<str>);
+
+struct SearchState {
+    /// Threads by their creation times.
+    queue: BinaryHeap<(u64, ThreadName, ShardId)>,
+    shards: HashMap<ShardId, ShardReports>,
+    blob_ranges: BTreeSet<BlobRange>,
+    poll_time: Instant,
+}
+
+struct ShardReports {
+    list_id: u64,
+    thread_count: usize,
+    reports: Vec<ThreadReport>,
+}
+
+impl SearchState {
+    fn is_active(&self) -> bool {
+        (self.shards.values()).any(|shard| shard.reports.len() < shard.thread_count)
+    }
+
+    fn add_blob_ranges<'a>(&mut self, ranges: impl IntoIterator<Item = &'a BlobRange>) {
+        if self.blob_ranges.len() < MAX_SHARED_RANGE_COUNT {
+            self.blob_ranges.extend(ranges);
+        }
+    }
+
+    /// Returns `None` if the search has not started in the shard.
+    fn answer_poll(&mut self, poll: &SearchPoll) -> Option<SearchProgress> {
+        self.poll_time = Instant::now();
+        self.add_blob_ranges(&poll.blob_ranges);
+        let shard = self.shards.get(&poll.shard)?;
+        let start_index = match poll.cursor.list_id == shard.list_id {
+            true => poll.cursor.report_count.min(shard.reports.len()),
+            false => 0,
+        };
+        let mut item_count = 0;
+        let page = shard.reports[start_index..].iter().take_while(|report| {
+            let has_space = item_count < PAGE_ITEM_COUNT;
+            item_count += 1 + report.paths.len() + report.messages.len();
+            item_count += report.failures.len() + report.blob_ranges.len();
+            has_space
+        });
+        let reports = Vec::from_iter(page.cloned());
+        let report_count = start_index + reports.len();
+        Some(SearchProgress {
+            reports,
+            cursor: ReportCursor {
+                list_id: shard.list_id,
+                report_count,
+            },
+            remaining_count: shard.thread_count - report_count,
+        })
+    }
+}
+
+pub(super) struct Searches {
+    context: Arc<ScanContext>,
+    states: Mutex<HashMap<SearchKey, Arc<Mutex<SearchState>>>>,
+    worker_permits: Semaphore,
+}
+
+impl Searches {
+    pub fn new(context: Arc<ScanContext>) -> Self {
+        Self {
+            context,
+            states: Mutex::default(),
+            worker_permits: Semaphore::new(MAX_WORKER_COUNT),
+        }
+    }
+
+    /// Lists the projects in which a search has threads left to redact.
+    pub fn list_active_projects(&self) -> BTreeSet<String> {
+        let states = self.states.lock();
+        let active = (states.iter())
+            .filter(|((search, _), state)| !search.is_dry_run && state.lock().is_active());
+        active
+            .map(|((search, _), _)| search.project.clone())
+            .collect()
+    }
+
+    pub async fn poll_search(
+        self: &Arc<Self>,
+        identity: &Identity,
+        poll: SearchPoll,
+    ) -> Result<SearchProgress, Refusal> {
+        let (shard, project) = (poll.shard, poll.search.project.clone());
+        let role = match poll.search.is_dry_run {
+            true => AccessRole::Read,
+            false => AccessRole::Write,
+        };
+        identity.check_role(&project, role)?;
+        let key = (poll.search.clone(), identity.user.clone());
+        // A node that has lost the leadership still finishes its threads, through the new leader.
+        let state = self.states.lock().get(&key).cloned();
+        if let Some(progress) = state.and_then(|state| state.lock().answer_poll(&poll)) {
+            return Ok(progress);
+        }
+        // This empty read redirects to the leader, or waits until all acknowledged writes are applied.
+        let barrier = ShardRequest::Scan {
+            shard,
+            start: vec![u8::MAX].into(),
+            end: None,
+            max_bytes: 1,
+        };
+        self.context.inbox.execute_request(barrier).await?;
+        let state = self.start_search(key)?;
+        let threads = self.context.read_shard(shard, move |reader| {
+            ScanState::list_threads(reader, shard, &project)
+        });
+        let mut threads = threads.await?;
+        threads.retain(|(_, thread)| !poll.skipped_threads.contains(thread.as_str()));
+        let state = &mut *state.lock();
+        if let Entry::Vacant(entry) = state.shards.entry(shard) {
+            entry.insert(ShardReports {
+                list_id: rand::random(),
+                thread_count: threads.len(),
+                reports: Vec::new(),
+            });
+            (state.queue).extend(
+                threads
+                    .into_iter()
+                    .map(|(time_ms, thread)| (time_ms, thread, shard)),
+            );
+        }
+        Ok(state.answer_poll(&poll).expect("the shard was added"))
+    }
+
+    /// Returns the search `key`, which may be running already.
+    fn start_search(self: &Arc<Self>, key: SearchKey) -> Result<Arc<Mutex<SearchState>>, Refusal> {
+        let mut states = self.states.lock();
+        if let Some(state) = states.get(&key) {
+            return Ok(state.clone());
+        }
+        let own_searches =
+            (states.iter()).filter(|((_, user), state)| *user == key.1 && state.lock().is_active());
+        if own_searches.count() >= MAX_ACTIVE_SEARCH_COUNT || states.len() >= MAX_SEARCH_COUNT {
+            return Err(create_retry_refusal(format!(
+                "a node runs at most {MAX_ACTIVE_SEARCH_COUNT} searches for one user, and {MAX_SEARCH_COUNT} in all"
+            )));
+        }
+        let state = Arc::new(Mutex::new(SearchState {
+            queue: BinaryHeap::new(),
+            shards: HashMap::new(),
+            blob_ranges: BTreeSet::new(),
+            poll_time: Instant::now(),
+        }));
+        states.insert(key.clone(), state.clone());
+        tokio::spawn(self.clone().run_search(key, state.clone()));
+        Ok(state)
+    }
+
+    async fn run_search(self: Arc<Self>, key: SearchKey, state: Arc<Mutex<SearchState>>) {
+        let (mut scanner, mut permit) = (Scanner::new(self.context.clone()), None);
+        loop {
+            let next = state.lock().queue.pop();
+            let is_abandoned = state.lock().poll_time.elapsed() > CLIENT_TIMEOUT;
+            if is_abandoned && (next.is_none() || key.0.is_dry_run) {
+                break;
+            }
+            let Some((_, thread, shard)) = next else {
+                scanner.stop_worker();
+                permit = None;
+                tokio::time::sleep(IDLE_INTERVAL).await;
+                continue;
+            };
+            if permit.is_none() {
+                permit = self.worker_permits.acquire().await.ok();
+            }
+            let task = SearchTask {
+                search: key.0.clone(),
+                user: key.1.clone(),
+                blob_ranges: state.lock().blob_ranges.clone(),
+            };
+            let report = scan_with_retries(&mut scanner, &thread, task).await;
+            let mut state = state.lock();
+            state.add_blob_ranges(&report.blob_ranges);
+            (state.shards.entry(shard)).and_modify(|shard| shard.reports.push(report));
+        }
+        scanner.stop_worker();
+        self.states.lock().remove(&key);
+    }
+}
+
+async fn scan_with_retries(
+    scanner: &mut Scanner,
+    thread: &ThreadName,
+    task: SearchTask,
+) -> ThreadReport {
+    let (mut failures, mut has_crashed) = (Vec::new(), false);
+    for delay_ms in ATTEMPT_DELAYS_MS {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        failures.clear();
+        match scanner.scan_thread(thread, Some(task.clone())).await {
+            Ok(Some(report)) => return report,
+            Ok(None) => break,
+            Err(error) => {
+                failures.push(format!("it was not searched: {error}"));
+                if matches!(error, ScanError::Process(_))
+                    && std::mem::replace(&mut has_crashed, true)
+                {
+                    break;
+                }
+            }
+        }
+    }
+    ThreadReport {
+        thread: thread.to_string(),
+        failures,
+        ..ThreadReport::default()
+    }
+}

@@ -1,0 +1,155 @@
+//! The worker process: downloads a thread, searches it, and uploads the redactions.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
+use std::sync::Arc;
+
+use cdg_client::Document;
+use cdg_client::sync::{ServerConfig, SyncDriver};
+use cdg_core::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
+use cdg_delta::REDACTION_PLACEHOLDER;
+use cdg_index::{Result, SYNC_TIMEOUT, download_thread};
+
+use super::wire::{ScanResult, ScanTask, ThreadReport};
+use crate::worker::{WorkerSettings, connect_to_node, write_json_line};
+
+const NICENESS: i32 = 10;
+const MAX_CACHED_BLOB_COUNT: usize = 1 << 20;
+
+struct Worker {
+    settings: WorkerSettings<()>,
+    client_config: ServerConfig,
+    /// The blobs that lack all texts of a task, by a hash of those texts. Threads share most blobs.
+    clean_blobs: HashMap<blake3::Hash, Arc<SearchedBlobs>>,
+}
+
+/// The combined results of the searches of one thread.
+#[derive(Default)]
+struct Matches {
+    /// Each with its author.
+    redactions: Vec<(Arc<str>, Redaction)>,
+    gaps: BTreeSet<SearchGap>,
+    searched_blobs: SearchedBlobs,
+}
+
+impl Matches {
+    fn add_occurrences(&mut self, author: Arc<str>, mut found: Occurrences) {
+        self.gaps.append(&mut found.gaps);
+        self.searched_blobs.append(&mut found.searched_blobs);
+        if !found.redaction.is_empty() {
+            self.redactions.push((author, found.redaction));
+        }
+    }
+}
+
+/// Answers each [`ScanTask`] on standard input with one JSON line.
+pub fn run_scan_worker() -> io::Result<()> {
+    rustix::process::nice(NICENESS).ok();
+    let (settings, lines) = connect_to_node::<()>()?;
+    let mut worker = Worker {
+        client_config: (settings.config.create_client_config()).map_err(io::Error::other)?,
+        settings,
+        clean_blobs: HashMap::new(),
+    };
+    for line in lines {
+        let result = worker.scan_thread(&serde_json::from_str(&line)?);
+        write_json_line(
+            &mut io::stdout(),
+            &result.map_err(|error| error.to_string()),
+        )?;
+    }
+    Ok(())
+}
+
+impl Worker {
+    fn get_clean_blobs(&mut self, task: &ScanTask) -> &mut Arc<SearchedBlobs> {
+        let counts = self.clean_blobs.values().map(|blobs| blobs.len() + 1);
+        if counts.sum::<usize>() > MAX_CACHED_BLOB_COUNT {
+            self.clean_blobs.clear();
+        }
+        // A blob can be redacted in one project and intact in another.
+        let project = task.thread.split('/').next();
+        let text = task.search.as_ref().map(|task| &task.search.text);
+        let key = serde_json::to_vec(&(project, text, &task.fingerprints));
+        let key = blake3::hash(&key.expect("tasks are serializable"));
+        self.clean_blobs.entry(key).or_default()
+    }
+
+    fn scan_thread(&mut self, task: &ScanTask) -> Result<ScanResult> {
+        let directory = tempfile::tempdir_in(&self.settings.store_directory)?;
+        let clean_blobs = self.get_clean_blobs(task).clone();
+        let is_optional = {
+            let clean_blobs = clean_blobs.clone();
+            move |blob: &_| clean_blobs.contains_key(blob)
+        };
+        let config = self.client_config.clone();
+        let mut replica = download_thread(&config, &task.thread, directory.path(), is_optional)?;
+        let (report, mut matches) =
+            self.search_document(replica.get_document(), task, &clean_blobs)?;
+        drop(clean_blobs);
+        for range in (matches.redactions.iter()).flat_map(|(_, redaction)| &redaction.blob_ranges) {
+            matches.searched_blobs.remove(&range.blob);
+        }
+        Arc::make_mut(self.get_clean_blobs(task)).extend(matches.searched_blobs);
+
+        let is_dry_run = (task.search.as_ref()).is_some_and(|task| task.search.is_dry_run);
+        if !is_dry_run && !matches.redactions.is_empty() {
+            replica.write(|transaction| {
+                matches
+                    .redactions
+                    .iter()
+                    .try_for_each(|(author, redaction)| {
+                        transaction.set_author(author);
+                        transaction.redact(redaction.clone()).map(drop)
+                    })
+            })?;
+            SyncDriver::start(config, task.thread.parse()?, replica.get_store().clone())?
+                .sync(SYNC_TIMEOUT)?;
+        }
+        let lacks_content = matches.gaps.iter().any(|gap| {
+            matches!(
+                gap,
+                SearchGap::MissingContent(_) | SearchGap::MissingMessages(_)
+            )
+        });
+        // The document is not refreshed, so it lacks what the last sync has downloaded.
+        let delta_count = replica.get_document().get_graph().get_delta_count();
+        Ok(ScanResult {
+            report,
+            scanned_delta_count: (!is_dry_run && !lacks_content).then_some(delta_count),
+            has_gaps: !matches.gaps.is_empty(),
+        })
+    }
+
+    fn search_document(
+        &self,
+        document: &mut Document,
+        task: &ScanTask,
+        clean_blobs: &SearchedBlobs,
+    ) -> Result<(ThreadReport, Matches)> {
+        let (mut report, mut matches) = (ThreadReport::default(), Matches::default());
+        if let Some(requested) = &task.search {
+            let mut found = document.search_text_except(&requested.search.text, clean_blobs)?;
+            document.add_shared_ranges(&requested.blob_ranges, &mut found)?;
+            report = ThreadReport::new(&task.thread, &found);
+            matches.add_occurrences(requested.user.clone(), found);
+        }
+        let mut texts = BTreeMap::new();
+        if let Some(max_scalar_count) = task.fingerprints.get_max_text_bytes() {
+            let bounds = TextBounds {
+                max_scalar_count,
+                is_ascii: task.fingerprints.is_ascii(),
+            };
+            let cluster = self.settings.config.get_cluster_id().0;
+            let mut matcher = task.fingerprints.create_matcher(&cluster, &mut texts);
+            let found = document.visit_searchable_texts(bounds, clean_blobs, &mut matcher)?;
+            matches.add_occurrences(Arc::default(), found);
+        }
+        // Placeholders would be found again by every scan.
+        texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
+        for (text, user) in texts {
+            matches.add_occurrences(user, document.search_text_except(&text, clean_blobs)?);
+        }
+        Ok((report, matches))
+    }
+}
