@@ -50,7 +50,7 @@ pub fn read_stored_chunks(
 }
 
 impl<'a> LogReader<'a> {
-    fn new(reader: &'a mut dyn ShardReader, shard: ShardId, name: &ThreadName) -> Self {
+    pub fn new(reader: &'a mut dyn ShardReader, shard: ShardId, name: &ThreadName) -> Self {
         Self {
             reader,
             shard,

@@ -21,6 +21,7 @@ mod index;
 mod jobs;
 mod joining;
 mod keys;
+mod late_redactions;
 mod loading;
 mod log_reader;
 mod migration;
@@ -54,6 +55,7 @@ use self::jobs::JobQueues;
 pub use self::jobs::{HostJob, HostJobResult, WORKER_COUNT};
 use self::joining::JoinQueue;
 pub use self::keys::ERASURE_VERSION_KEY;
+pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
 pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
 use self::outbox::{Credit, Outbox};
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! generations/NUMBER.json   a Manifest; written last, so an interrupted backup changes nothing
-//! pages/XX/DIGEST           an encoded WriteBatch of puts, named by its BLAKE3 hash
+//! pages/XX/DIGEST           a page, named by the BLAKE3 hash of its entries
 //! ```
 //!
 //! A manifest divides each shard's key space into pages. The next backup sends each page's digest to
@@ -14,6 +14,8 @@
 //! It never holds an erasure without the deltas that were acknowledged before it.
 
 mod ownership;
+mod page;
+mod redactions;
 mod repository;
 mod writer;
 

@@ -1,17 +1,21 @@
 //! The files of a backup directory.
 
 use std::collections::HashSet;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use cdg_protocol::store::WriteBatch;
 use serde::{Deserialize, Serialize};
 
+use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};
 use crate::admin::PageDigest;
 use crate::files::{create_private_directory, read_text_file, sync_directory, write_private_file};
 use crate::{ClusterId, ServerError};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// The most files that the read of one page needs.
+const MAX_CHAIN_LENGTH: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -106,22 +110,47 @@ impl Repository {
     }
 
     pub fn read_page(&self, digest: PageDigest) -> Result<WriteBatch, ServerError> {
-        let path = self.get_page_path(digest);
-        let content = fs::read(&path).map_err(ServerError::wrap_file("read", &path))?;
-        if PageDigest::compute(&content) != digest {
-            return Err(ServerError::wrap_content(&path)(
+        self.read_chain(digest).map(|(page, _)| page)
+    }
+
+    /// Returns a page, and the number of files that it was read from.
+    fn read_chain(&self, digest: PageDigest) -> Result<(WriteBatch, usize), ServerError> {
+        let (mut batches, mut next_digest) = (Vec::new(), Some(digest));
+        while let Some(digest) = next_digest.filter(|_| batches.len() < MAX_CHAIN_LENGTH) {
+            let path = self.get_page_path(digest);
+            let file = fs::read(&path).map_err(ServerError::wrap_file("read", &path))?;
+            next_digest = decode_base(&file);
+            batches.push(decode_batch(&file.into()).map_err(ServerError::wrap_content(&path))?);
+        }
+        let page = apply_changes(batches.iter().rev());
+        if PageDigest::compute(&page.encode()) != digest {
+            return Err(ServerError::wrap_content(&self.get_page_path(digest))(
                 "the page does not match its digest",
             ));
         }
-        WriteBatch::decode(&content.into()).map_err(ServerError::wrap_content(&path))
+        Ok((page, batches.len()))
     }
 
-    /// Stores a page, unless an intact copy exists.
-    pub fn write_page(&self, page: &WriteBatch) -> Result<PageDigest, ServerError> {
+    /// Stores a page, unless an intact copy exists. Stores only its differences from the page
+    /// `base_digest` if those are smaller.
+    pub fn write_page(
+        &self,
+        page: &WriteBatch,
+        base_digest: Option<PageDigest>,
+    ) -> Result<PageDigest, ServerError> {
         let content = page.encode();
         let digest = PageDigest::compute(&content);
         if self.read_page(digest).is_err() {
-            write_private_file(&self.get_page_path(digest), content)?;
+            let path = self.get_page_path(digest);
+            // A damaged file may be the base of others, whose chains must not grow.
+            let changes = base_digest
+                .filter(|_| !path.exists())
+                .and_then(|base_digest| {
+                    let (base, length) = self.read_chain(base_digest).ok()?;
+                    (length < MAX_CHAIN_LENGTH).then(|| encode_changes(page, &base, base_digest))
+                });
+            let changes = changes.filter(|changes| changes.len() < content.len());
+            write_private_file(&path, changes.map_or(content, Into::into))?;
         }
         Ok(digest)
     }
@@ -144,6 +173,15 @@ impl Repository {
         expired
             .into_iter()
             .try_for_each(|generation| delete_file(self.get_manifest_path(generation)))?;
+        // Erased data must leave with the last generation that held it, so no unused page stays as a base.
+        for digest in used_digests.iter().copied().map(PageDigest) {
+            if self
+                .read_base(digest)?
+                .is_some_and(|base| !used_digests.contains(&base.0))
+            {
+                self.detach_page(digest)?;
+            }
+        }
         for directory in (0..=u8::MAX).map(|prefix| self.get_prefix_directory(prefix)) {
             for name in list_file_names(&directory)? {
                 if hex::FromHex::from_hex(&name)
@@ -154,6 +192,28 @@ impl Repository {
             }
         }
         Ok(())
+    }
+
+    fn read_base(&self, digest: PageDigest) -> Result<Option<PageDigest>, ServerError> {
+        let (path, mut header) = (self.get_page_path(digest), Vec::new());
+        if path.exists() {
+            File::open(&path)
+                .and_then(|file| file.take(HEADER_BYTES as u64).read_to_end(&mut header))
+                .map_err(ServerError::wrap_file("read", &path))?;
+        }
+        Ok(decode_base(&header))
+    }
+
+    /// Stores a page without its base. A page of an old generation that is damaged stays so.
+    fn detach_page(&self, digest: PageDigest) -> Result<(), ServerError> {
+        let page = self.read_page(digest);
+        page.map_or(Ok(()), |page| {
+            write_private_file(&self.get_page_path(digest), page.encode())
+        })
+    }
+
+    pub fn get_page_directory(&self) -> &Path {
+        &self.page_directory
     }
 
     fn get_manifest_path(&self, generation: u64) -> PathBuf {

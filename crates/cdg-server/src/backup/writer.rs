@@ -13,16 +13,17 @@ use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::Serialize;
 
 use super::ownership::check_owner;
+use super::redactions::add_late_redactions;
 use super::repository::{BackupSource, PageReference, Repository};
 use crate::admin::{
-    AdminClient, KnownContent, MAX_PAGE_BYTES, ScanPage, ScanRequest, create_decode_error,
+    AdminClient, KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest,
+    create_decode_error,
 };
 use crate::files::lock_directory;
 use crate::{ClusterId, ServerError};
 
 /// Leaves room to grow, so that a few new entries change a page instead of splitting it.
 const MAX_STORED_PAGE_BYTES: usize = MAX_PAGE_BYTES / 2;
-const MAX_PASS_COUNT: usize = 3;
 const MAX_SECTION_ATTEMPT_COUNT: usize = 64;
 
 /// The sections of the host's key space, in the order in which they are copied from all shards:
@@ -143,20 +144,10 @@ fn copy_generation(
         }
         (writer.report.generation, writer.shards) = (generation + 1, manifest.shards);
     }
-    // A blob that is erased after the logs were copied lacks its redaction delta. So the logs are
-    // compared again, until a pass finds no erased blob that the one before it did not. That delta
-    // holds no content, so redactions that never pause must not prevent the backup.
-    let mut unchanged_page_count = usize::MAX;
-    for _ in 0..MAX_PASS_COUNT {
-        writer.copy_shards(shard_count)?;
-        unchanged_page_count = unchanged_page_count.min(writer.report.unchanged_page_count);
-        if mem::replace(&mut erased_blob_count, count_erased_blobs(&writer.shards))
-            == erased_blob_count
-        {
-            break;
-        }
+    writer.copy_shards(shard_count)?;
+    if count_erased_blobs(&writer.shards) != erased_blob_count {
+        writer.copy_late_redactions()?;
     }
-    writer.report.unchanged_page_count = unchanged_page_count;
     writer.report.page_count = writer.shards.iter().map(Vec::len).sum();
     Ok((writer.shards, writer.report))
 }
@@ -175,6 +166,24 @@ impl BackupWriter<'_> {
         for pages in &mut self.shards {
             pages.sort_by(|left, right| left.start_key.cmp(&right.start_key));
         }
+        Ok(())
+    }
+
+    /// Reads the logs again, for the deltas of the blobs that were erased after their first copy.
+    fn copy_late_redactions(&mut self) -> Result<(), ServerError> {
+        let unchanged_page_count = self.report.unchanged_page_count;
+        for shard in 0..self.shards.len() {
+            let mut pages = mem::take(&mut self.shards[shard]);
+            self.copy_section(shard as ShardId, &SECTIONS[0], &pages)?;
+            add_late_redactions(
+                self.repository,
+                shard as ShardId,
+                &mut pages,
+                &self.shards[shard],
+            )?;
+            self.shards[shard] = pages;
+        }
+        self.report.unchanged_page_count = unchanged_page_count;
         Ok(())
     }
 
@@ -259,6 +268,7 @@ impl BackupWriter<'_> {
                     continue;
                 }
             }
+            let base_digest = known_page.as_ref().map(|(reference, _)| reference.digest);
             let known_entries = known_page.map(|(_, entries)| entries).unwrap_or_default();
             let page =
                 (self.scan_shard)(create_request(KnownContent::from_entries(&known_entries)))?;
@@ -268,6 +278,7 @@ impl BackupWriter<'_> {
                 start_key,
                 page.decode_entries(&known_entries)
                     .map_err(create_decode_error)?,
+                base_digest,
             )?;
             next_key = page.next_key;
         }
@@ -280,6 +291,7 @@ impl BackupWriter<'_> {
         shard: ShardId,
         start_key: Vec<u8>,
         mut page: WriteBatch,
+        base_digest: Option<PageDigest>,
     ) -> Result<(), ServerError> {
         let middle_index = page.operations.len() / 2;
         if middle_index > 0
@@ -291,10 +303,10 @@ impl BackupWriter<'_> {
                 operations: page.operations.split_off(middle_index),
                 purge: false,
             };
-            self.store_page(shard, start_key, page)?;
-            return self.store_page(shard, middle_key, second_half);
+            self.store_page(shard, start_key, page, base_digest)?;
+            return self.store_page(shard, middle_key, second_half, base_digest);
         }
-        let digest = self.repository.write_page(&page)?;
+        let digest = self.repository.write_page(&page, base_digest)?;
         let erasures = page.operations.iter().filter(|operation| matches!(operation, WriteOperation::Put { key, .. } if is_blob_erasure_key(key)));
         self.shards[shard as usize].push(PageReference {
             start_key,
@@ -490,14 +502,6 @@ mod tests {
     }
 
     #[test]
-    fn blob_that_is_erased_after_the_logs_were_copied_brings_its_deltas() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut redacted = create_log(3);
-        redacted.insert(Bytes::from_static(b"Bproject\0rblob"), Bytes::new());
-        assert!(back_up_changing_model(&create_log(2), &redacted, directory.path()) == redacted);
-    }
-
-    #[test]
     fn backup_ends_although_erasures_never_pause() {
         // A section of several pages has no consistent copy.
         for (log_length, expects_success) in [(2, true), (30, false)] {
@@ -515,8 +519,38 @@ mod tests {
         }
     }
 
+    /// Returns the concatenated files of all pages.
+    fn read_page_files(directory: &Path) -> Vec<u8> {
+        let list_paths =
+            |path: std::path::PathBuf| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let paths = list_paths(directory.join("pages")).flat_map(list_paths);
+        paths
+            .flat_map(|path| std::fs::read(path).unwrap())
+            .collect()
+    }
+
     #[test]
-    fn growth_of_many_logs_downloads_little_more_than_the_new_entries() {
+    fn erased_value_leaves_with_the_last_generation_that_held_it() {
+        let (directory, mut model) = (tempfile::tempdir().unwrap(), create_log(3));
+        for value in ["secret", "******", "later"] {
+            model.insert("u".into(), value.into());
+            back_up_model(&model, directory.path());
+        }
+        for (keep_count, expects_secret) in [(3, true), (2, false)] {
+            Repository::new(directory.path())
+                .prune_generations(keep_count)
+                .unwrap();
+            let files = read_page_files(directory.path());
+            assert_eq!(
+                files.windows(6).any(|bytes| bytes == b"secret"),
+                expects_secret
+            );
+            assert!(restore_model(directory.path(), 3).unwrap() == model);
+        }
+    }
+
+    #[test]
+    fn growth_of_many_logs_downloads_and_stores_little_more_than_the_new_entries() {
         let directory = tempfile::tempdir().unwrap();
         let create_logs = |length: u8| -> Model {
             let keys = (0..50)
@@ -524,11 +558,17 @@ mod tests {
             keys.map(|key| (key.into(), vec![0; 1000].into())).collect()
         };
         back_up_model(&create_logs(100), directory.path());
-        let byte_count = back_up_model(&create_logs(110), directory.path()).downloaded_bytes;
-        assert!(
-            byte_count < 750_000,
-            "{byte_count} bytes for 500,000 new ones"
-        );
+        let stored_bytes = read_page_files(directory.path()).len();
+        let downloaded_bytes = back_up_model(&create_logs(110), directory.path()).downloaded_bytes;
+        for byte_count in [
+            downloaded_bytes,
+            read_page_files(directory.path()).len() - stored_bytes,
+        ] {
+            assert!(
+                byte_count < 750_000,
+                "{byte_count} bytes for 500,000 new ones"
+            );
+        }
         assert!(restore_model(directory.path(), 2).unwrap() == create_logs(110));
     }
 

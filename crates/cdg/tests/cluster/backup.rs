@@ -165,6 +165,63 @@ fn restore_keeps_blobs_and_later_redactions_are_applied_again() {
 }
 
 #[test]
+fn blob_that_is_erased_after_the_logs_were_copied_brings_its_delta() {
+    let cluster = start_cluster();
+    let (endpoint, directory) = (cluster.get_endpoint(), cluster.get_scratch_path("backup"));
+    let (mut client, content) = (Client::start(&endpoint, THREAD), &b"\xff key"[..]);
+    client.append_message("in the backup");
+    Replica::open(client.store.path(), THREAD, "alice")
+        .unwrap()
+        .write(|transaction| {
+            transaction.create_binary_file("key.bin", content.into(), FileMode::Regular)
+        })
+        .unwrap();
+    client.sync_thread().unwrap();
+    back_up_cluster(&cluster, &directory);
+    let get_delta_count = |client: &mut Client| {
+        client.call("get_status", serde_json::json!({}))["delta_count"]
+            .as_u64()
+            .unwrap()
+    };
+    let delta_count = get_delta_count(&mut client);
+
+    // The next backup blocks after the logs, when it reads this page of the catalog from a pipe.
+    let manifest = std::fs::read(directory.join("generations/1.json")).unwrap();
+    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    let shards = manifest["shards"].as_array().unwrap();
+    let shard = cdg_protocol::get_thread_shard(&THREAD.parse().unwrap(), shards.len() as u32);
+    let mut pages = shards[shard as usize].as_array().unwrap().iter();
+    let page = pages.find(|page| page["start_key"] == "63").unwrap();
+    let digest = page["digest"].as_str().unwrap();
+    let path = directory.join(format!("pages/{}/{digest}", &digest[..2]));
+    std::fs::remove_file(&path).unwrap();
+    run_command(Command::new("mkfifo").arg(&path)).unwrap();
+    let blob = BlobId::compute(content);
+    std::thread::scope(|scope| {
+        scope.spawn(|| back_up_cluster(&cluster, &directory));
+        let _pipe = std::fs::File::create(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        client.append_message("too late").sync_thread().unwrap();
+        let mut command = create_command(&endpoint, &format!("redact --blob {blob} --store"));
+        run_command(command.arg(client.store.path())).unwrap();
+    });
+
+    let restored = restore_cluster(&cluster, &directory, 3);
+    let mut reader = Client::start(&restored.get_endpoint(), THREAD);
+    reader.sync_thread().unwrap();
+    assert_eq!(get_delta_count(&mut reader), delta_count + 1);
+    let store = Store::open_existing(reader.store.path()).unwrap();
+    assert_eq!(store.read_blob(blob).unwrap(), None);
+    assert!(!reader.list_messages().contains(&"too late".to_owned()));
+    client.process.close().unwrap();
+    Client::open_store(client.store, &restored.get_endpoint(), THREAD)
+        .sync_thread()
+        .unwrap();
+    reader.sync_thread().unwrap();
+    assert_eq!(get_delta_count(&mut reader), delta_count + 2);
+}
+
+#[test]
 fn directory_of_another_cluster_is_neither_extended_nor_pruned() {
     let (cluster, other) = (start_cluster(), start_cluster());
     let directory = cluster.get_scratch_path("backup");
