@@ -1,16 +1,32 @@
 //! TCP proxies on loopback that inject network cuts.
+//!
+//! All connections share two threads. With threads of their own, a loaded process stalled for minutes
+//! on the lock that the C library takes to create or end one.
 
-use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
-use std::thread;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::{Endpoint, Error, Result};
 
 const BUFFER_BYTES: usize = 64 * 1024;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_io()
+        .build();
+    runtime.expect("failed to start the threads of the proxies")
+});
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LinkState {
@@ -32,41 +48,33 @@ enum Direction {
 
 #[derive(Default)]
 struct Link {
-    state: Mutex<LinkState>,
-    state_changed: Condvar,
-    sockets: Mutex<Vec<Weak<TcpStream>>>,
+    state: watch::Sender<LinkState>,
+    connections: Mutex<JoinSet<io::Result<()>>>,
     forwarded_bytes: AtomicU64,
-    is_stopped: AtomicBool,
 }
 
 /// Forwards the connections of one loopback port to one target address.
 pub struct Proxy {
     address: SocketAddr,
     link: Arc<Link>,
+    accept_task: JoinHandle<()>,
 }
 
 impl Proxy {
     pub fn start(target: &str) -> Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))
-            .map_err(Error::wrap_io("bind a proxy port"))?;
-        let address = listener
-            .local_addr()
-            .map_err(Error::wrap_io("read the proxy address"))?;
-        let proxy = Self {
-            address,
-            link: Arc::default(),
+        let bind_port = || {
+            let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+            listener.set_nonblocking(true)?;
+            let _context = RUNTIME.enter();
+            Ok((listener.local_addr()?, TcpListener::from_std(listener)?))
         };
-        let (link, target) = (proxy.link.clone(), target.to_owned());
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                if link.is_stopped.load(Ordering::SeqCst) {
-                    break;
-                }
-                let (link, target) = (link.clone(), target.clone());
-                thread::spawn(move || link.forward_connection(client, &target));
-            }
-        });
-        Ok(proxy)
+        let (address, listener) = bind_port().map_err(Error::wrap_io("bind a proxy port"))?;
+        let link = Arc::<Link>::default();
+        Ok(Self {
+            address,
+            accept_task: RUNTIME.spawn(link.clone().accept_connections(listener, target.into())),
+            link,
+        })
     }
 
     pub fn get_address(&self) -> String {
@@ -79,89 +87,90 @@ impl Proxy {
     }
 
     pub fn set_state(&self, state: LinkState) {
-        *self.link.state.lock() = state;
-        self.link.state_changed.notify_all();
+        self.link.state.send_replace(state);
         if state == LinkState::Refusing {
-            for socket in self
-                .link
-                .sockets
-                .lock()
-                .drain(..)
-                .filter_map(|socket| socket.upgrade())
-            {
-                let _ = socket.shutdown(Shutdown::Both);
-            }
+            self.link.connections.lock().abort_all();
         }
     }
 }
 
 impl Drop for Proxy {
     fn drop(&mut self) {
-        self.link.is_stopped.store(true, Ordering::SeqCst);
+        self.accept_task.abort();
         self.set_state(LinkState::Refusing);
-        // Unblocks the accept loop, which then sees `is_stopped`.
-        let _ = TcpStream::connect(self.address);
     }
 }
 
 impl Link {
-    fn forward_connection(&self, client: TcpStream, target: &str) -> io::Result<()> {
-        let client = self.register_socket(client)?;
-        self.wait_until_connected(Direction::Request)?;
-        let server = self.register_socket(TcpStream::connect(target)?)?;
-        thread::scope(|scope| {
-            scope.spawn(|| self.forward_direction(&client, &server, Direction::Request));
-            self.forward_direction(&server, &client, Direction::Response);
-        });
-        Ok(())
-    }
-
-    fn register_socket(&self, socket: TcpStream) -> io::Result<Arc<TcpStream>> {
-        socket.set_nodelay(true)?;
-        let socket = Arc::new(socket);
-        let mut sockets = self.sockets.lock();
-        sockets.retain(|socket| socket.strong_count() > 0);
-        sockets.push(Arc::downgrade(&socket));
-        Ok(socket)
-    }
-
-    fn forward_direction(&self, source: &TcpStream, destination: &TcpStream, direction: Direction) {
-        let shutdown = match self.copy_bytes(source, destination, direction) {
-            Ok(()) => Shutdown::Write,
-            Err(_) => Shutdown::Both,
-        };
-        let _ = destination.shutdown(shutdown);
-    }
-
-    fn copy_bytes(
-        &self,
-        mut source: &TcpStream,
-        mut destination: &TcpStream,
-        direction: Direction,
-    ) -> io::Result<()> {
-        let mut buffer = vec![0; BUFFER_BYTES];
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener, target: Arc<str>) {
         loop {
-            let read_result = source.read(&mut buffer);
-            self.wait_until_connected(direction)?;
-            let byte_count = read_result?;
-            if byte_count == 0 {
-                return Ok(());
+            if let Ok((client, _)) = listener.accept().await {
+                let mut connections = self.connections.lock();
+                while connections.try_join_next().is_some() {}
+                connections.spawn(self.clone().forward_connection(client, target.clone()));
             }
-            self.forwarded_bytes
-                .fetch_add(byte_count as u64, Ordering::Relaxed);
-            destination.write_all(&buffer[..byte_count])?;
         }
     }
 
-    fn wait_until_connected(&self, direction: Direction) -> io::Result<()> {
-        let mut state = self.state.lock();
-        self.state_changed.wait_while(&mut state, |state| {
-            *state == LinkState::Silent
-                || (*state == LinkState::RequestsOnly && direction == Direction::Response)
-        });
-        match *state {
-            LinkState::Refusing => Err(io::ErrorKind::ConnectionRefused.into()),
-            _ => Ok(()),
+    async fn forward_connection(
+        self: Arc<Self>,
+        mut client: TcpStream,
+        target: Arc<str>,
+    ) -> io::Result<()> {
+        self.wait_until_connected(Direction::Request).await?;
+        let mut server = TcpStream::connect(&*target).await?;
+        client.set_nodelay(true)?;
+        server.set_nodelay(true)?;
+        let ((client_reader, client_writer), (server_reader, server_writer)) =
+            (client.split(), server.split());
+        // A failed write must not discard what the other direction has yet to deliver.
+        tokio::join!(
+            self.forward_direction(client_reader, server_writer, Direction::Request),
+            self.forward_direction(server_reader, client_writer, Direction::Response),
+        );
+        Ok(())
+    }
+
+    async fn forward_direction(
+        &self,
+        source: ReadHalf<'_>,
+        mut destination: WriteHalf<'_>,
+        direction: Direction,
+    ) {
+        // An error ends the stream too.
+        let _ = self.copy_bytes(source, &mut destination, direction).await;
+        let _ = destination.shutdown().await;
+    }
+
+    async fn copy_bytes(
+        &self,
+        mut source: ReadHalf<'_>,
+        destination: &mut WriteHalf<'_>,
+        direction: Direction,
+    ) -> io::Result<()> {
+        let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+        loop {
+            let read_result = source.read_buf(&mut buffer).await;
+            self.wait_until_connected(direction).await?;
+            if read_result? == 0 {
+                return Ok(());
+            }
+            self.forwarded_bytes
+                .fetch_add(buffer.len() as u64, Ordering::Relaxed);
+            destination.write_all(&buffer).await?;
+            buffer.clear();
+        }
+    }
+
+    async fn wait_until_connected(&self, direction: Direction) -> io::Result<()> {
+        let is_decided = |state: &LinkState| match state {
+            LinkState::Silent => false,
+            LinkState::RequestsOnly => direction == Direction::Request,
+            LinkState::Connected | LinkState::Refusing => true,
+        };
+        match self.state.subscribe().wait_for(is_decided).await {
+            Ok(state) if *state != LinkState::Refusing => Ok(()),
+            _ => Err(io::ErrorKind::ConnectionRefused.into()),
         }
     }
 }
@@ -204,6 +213,8 @@ impl Network {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
     use std::time::Duration;
 
     use super::*;
