@@ -19,6 +19,7 @@ pub const SLOT_COUNT: usize = 5;
 const PORTS_PER_SLOT: usize = 3;
 /// Nodes dial each other's client port and peer port.
 const DIALED_PORT_OFFSETS: [usize; 2] = [0, 1];
+const COMMAND_TIMEOUT: &str = "100s";
 /// Limits that the workload exceeds.
 const LOW_LIMITS: &str = "
 [limits]
@@ -35,14 +36,14 @@ struct Node {
     process: Option<Child>,
 }
 
-/// A running `cdg cluster` command. Dropping it kills the process.
+/// A running administrative command. Dropping it kills the process.
 pub struct OperatorCommand {
     description: String,
     process: Child,
 }
 
 impl OperatorCommand {
-    fn wait_for_success(mut self) -> Result<()> {
+    pub fn wait_for_success(mut self) -> Result<()> {
         let status = wait_until(
             &format!("{} exits", self.description),
             DEFAULT_TIMEOUT,
@@ -121,9 +122,10 @@ impl Deployment {
         self.create_nodes(command, node_count)
     }
 
-    pub fn create_backup(&self) -> cdg_testkit::Result<()> {
-        let mut command = self.create_command(&["backup", "--timeout", "3s"]);
-        run_command(command.arg(self.directory.join("backup"))).map(drop)
+    pub fn begin_backup(&self) -> Result<OperatorCommand> {
+        let mut command = self.create_command(&["backup"]);
+        command.arg(self.directory.join("backup"));
+        self.start_operator_command(command, "3s")
     }
 
     fn create_nodes(&mut self, mut command: Command, node_count: usize) -> Result<()> {
@@ -159,8 +161,7 @@ impl Deployment {
 
     pub fn add_node(&mut self, slot: usize) -> Result<()> {
         let address = self.get_address(slot, 0);
-        self.start_membership_command("add-node", &address)?
-            .wait_for_success()?;
+        self.activate_node(slot)?;
         let id = wait_until("the status lists the new node", DEFAULT_TIMEOUT, || {
             let status = self.get_status(&[])?;
             let nodes = status["nodes"].as_array()?;
@@ -171,7 +172,7 @@ impl Deployment {
 
     /// Starts to remove a running or stopped node.
     pub fn begin_removal(&self, slot: usize) -> Result<OperatorCommand> {
-        self.start_membership_command("remove-node", &self.nodes[&slot].id.to_string())
+        self.start_cluster_command(&["remove-node", &self.nodes[&slot].id.to_string()])
     }
 
     /// Erases the node as soon as its `removal` returns.
@@ -183,20 +184,50 @@ impl Deployment {
         Ok(())
     }
 
-    pub fn force_recovery(&self) -> Result<()> {
+    /// Starts to move all replicas off a node that stays a member.
+    pub fn begin_drain(&self, slot: usize) -> Result<OperatorCommand> {
+        self.start_cluster_command(&["remove-node", &self.nodes[&slot].id.to_string(), "--drain"])
+    }
+
+    /// Adds the address of `slot`, or returns its drained node to service.
+    pub fn activate_node(&self, slot: usize) -> Result<()> {
+        self.start_cluster_command(&["add-node", &self.get_address(slot, 0)])?
+            .wait_for_success()
+    }
+
+    /// Runs one step of `rotate-secret`, and gives its file to every node.
+    pub fn rotate_secret(&self, options: &[&str]) -> Result<()> {
+        self.start_cluster_command(&[&["rotate-secret"], options].concat())?
+            .wait_for_success()?;
+        for slot in self.list_slots() {
+            let [source, destination] =
+                [self.get_cluster_directory(), self.get_node_directory(slot)]
+                    .map(|directory| directory.join("secret.toml"));
+            fs::copy(source, destination)?;
+        }
+        Ok(())
+    }
+
+    pub fn begin_forced_recovery(&self) -> Result<OperatorCommand> {
         let command = self.create_command(&["cluster", "force-recover", "--accept-data-loss"]);
-        self.start_operator_command(command)?.wait_for_success()
+        self.start_operator_command(command, COMMAND_TIMEOUT)
     }
 
-    fn start_membership_command(&self, subcommand: &str, node: &str) -> Result<OperatorCommand> {
-        let mut command = self.create_command(&["cluster", subcommand, node, "--cluster-dir"]);
-        command.arg(self.get_cluster_directory());
-        self.start_operator_command(command)
-    }
-
-    fn start_operator_command(&self, mut command: Command) -> Result<OperatorCommand> {
+    fn start_cluster_command(&self, arguments: &[&str]) -> Result<OperatorCommand> {
+        let mut command = self.create_command(&[&["cluster"], arguments].concat());
         command
-            .args(["--timeout", "100s"])
+            .arg("--cluster-dir")
+            .arg(self.get_cluster_directory());
+        self.start_operator_command(command, COMMAND_TIMEOUT)
+    }
+
+    fn start_operator_command(
+        &self,
+        mut command: Command,
+        timeout: &str,
+    ) -> Result<OperatorCommand> {
+        command
+            .args(["--timeout", timeout])
             .stderr(self.open_log("operator")?);
         let description = format!("{:?}", Vec::from_iter(command.get_args()));
         Ok(OperatorCommand {

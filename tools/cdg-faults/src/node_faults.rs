@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cdg_testkit::{LinkState, Signal};
 use clap::ValueEnum;
 use rand::Rng;
@@ -35,6 +35,8 @@ enum NodeFault {
     AddNode,
     RemoveNode,
     RemoveDeadNode,
+    DrainNode,
+    RotateSecret,
     OverlapCommands,
     ForceRecovery,
     RestoreBackup,
@@ -47,6 +49,8 @@ pub struct FaultInjector<'a> {
     /// The node that may hold a flipped bit which it has not detected. It takes all disk faults.
     damaged_slot: Option<usize>,
     has_backup: bool,
+    /// The running backup, and its start time.
+    backup: Option<(OperatorCommand, u64)>,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -57,6 +61,7 @@ impl<'a> FaultInjector<'a> {
             random,
             damaged_slot: None,
             has_backup: false,
+            backup: None,
         }
     }
 
@@ -70,8 +75,7 @@ impl<'a> FaultInjector<'a> {
         }
         for _ in 0..fault_count {
             if self.random.random_bool(0.15) {
-                // A backup may fail while other faults are active.
-                let _ = self.create_backup();
+                self.begin_backup()?;
             }
             let fault = self.choose_item(&faults);
             let mut slot = self.choose_item(&self.deployment.list_slots());
@@ -84,6 +88,7 @@ impl<'a> FaultInjector<'a> {
                 self.deployment.clear_faults()?;
                 self.sleep_randomly();
             }
+            self.finish_backup();
         }
         Ok(())
     }
@@ -118,7 +123,13 @@ impl<'a> FaultInjector<'a> {
                 return self.deployment.finish_removal(slot, removal);
             }
             OverlapCommands => return self.overlap_commands(self.damaged_slot.unwrap_or(slot)),
-            ForceRecovery => return self.force_recovery(self.damaged_slot.unwrap_or(slot)),
+            DrainNode => return self.drain_node(slot),
+            RotateSecret => self.rotate_secret()?,
+            ForceRecovery => {
+                self.deployment.recover_cluster()?;
+                let is_interrupted = self.random.random();
+                return self.force_recovery(self.damaged_slot.unwrap_or(slot), is_interrupted);
+            }
             RestoreBackup => self.restore_backup()?,
         }
         self.record_fault(fault, slot);
@@ -174,25 +185,67 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Removes a node while other nodes fail, a node is added and a backup runs.
+    /// Removes a node while other nodes fail, a node is added, a backup runs and recovery is forced.
     fn overlap_commands(&mut self, slot: usize) -> Result<()> {
         use NodeFault::*;
         let removal = self.begin_removal(OverlapCommands, slot)?;
-        for fault in [KillAllNodes, TerminateNode, AddNode] {
-            let fault = self.choose_item(&[fault, fault, fault, KillNode, PauseNode, IsolateNode]);
-            let target = self.choose_item(&self.deployment.list_slots());
-            self.inject_fault(fault, target)?;
+        self.begin_backup()?;
+        if self.random.random() {
             self.sleep_randomly();
-            self.deployment.clear_faults()?;
-            self.sleep_randomly();
+            self.force_recovery(slot, true)?;
         }
-        let _ = self.create_backup();
+        for fault in [KillAllNodes, TerminateNode, AddNode] {
+            self.inject_temporary_fault(fault)?;
+        }
         self.deployment.finish_removal(slot, removal)
     }
 
-    /// The disks of the running nodes are intact, so nothing may be lost.
-    fn force_recovery(&mut self, dead_slot: usize) -> Result<()> {
-        self.deployment.recover_cluster()?;
+    /// Injects `fault` or a failure of one node, and clears it.
+    fn inject_temporary_fault(&mut self, fault: NodeFault) -> Result<()> {
+        use NodeFault::*;
+        let fault = self.choose_item(&[fault, fault, fault, KillNode, PauseNode, IsolateNode]);
+        let target = self.choose_item(&self.deployment.list_slots());
+        self.inject_fault(fault, target)?;
+        self.sleep_randomly();
+        self.deployment.clear_faults()?;
+        self.sleep_randomly();
+        Ok(())
+    }
+
+    /// Returns a node to service when its drain has ended, or after killing that command.
+    fn drain_node(&mut self, slot: usize) -> Result<()> {
+        self.add_spare_node()?;
+        self.record_fault(NodeFault::DrainNode, slot);
+        let drain = self.deployment.begin_drain(slot)?;
+        self.inject_temporary_fault(NodeFault::KillAllNodes)?;
+        match self.random.random() {
+            true => drain.wait_for_success()?,
+            false => drop(drain),
+        }
+        self.deployment.activate_node(slot)
+    }
+
+    /// Follows the documented steps, with a fault or a new node during each round of restarts.
+    fn rotate_secret(&mut self) -> Result<()> {
+        for options in [&[][..], &["--finish"]] {
+            self.deployment.recover_cluster()?;
+            self.deployment.rotate_secret(options)?;
+            let slots = self.deployment.list_slots();
+            let faulty_slot = self.choose_item(&slots);
+            for slot in slots {
+                self.deployment.stop_node(slot, Signal::Terminate)?;
+                self.deployment.start_node(slot)?;
+                if slot == faulty_slot {
+                    self.inject_temporary_fault(NodeFault::AddNode)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs two commands at once. If `is_interrupted`, the dead node returns before they have ended. The
+    /// disks of the running nodes are intact, so nothing may be lost.
+    fn force_recovery(&mut self, dead_slot: usize, is_interrupted: bool) -> Result<()> {
         self.deployment.kill_all_nodes()?;
         self.record_fault(NodeFault::ForceRecovery, dead_slot);
         let mut slots = self
@@ -201,14 +254,29 @@ impl<'a> FaultInjector<'a> {
             .into_iter()
             .filter(|&slot| slot != dead_slot);
         slots.try_for_each(|slot| self.deployment.start_node(slot))?;
-        self.deployment.force_recovery()
+        let mut commands = Vec::new();
+        for _ in 0..2 {
+            commands.push(self.deployment.begin_forced_recovery()?);
+            self.sleep_randomly();
+        }
+        if is_interrupted {
+            self.deployment.clear_faults()?;
+        }
+        commands
+            .into_iter()
+            .try_for_each(OperatorCommand::wait_for_success)
     }
 
-    fn begin_removal(&mut self, fault: NodeFault, slot: usize) -> Result<OperatorCommand> {
+    /// Leaves a healthy cluster that can do without one of its nodes.
+    fn add_spare_node(&mut self) -> Result<()> {
         if self.deployment.list_slots().len() == REPLICA_COUNT {
             self.add_node()?;
         }
-        self.deployment.recover_cluster()?;
+        self.deployment.recover_cluster()
+    }
+
+    fn begin_removal(&mut self, fault: NodeFault, slot: usize) -> Result<OperatorCommand> {
+        self.add_spare_node()?;
         if fault == NodeFault::RemoveDeadNode {
             self.deployment.stop_node(slot, Signal::Kill)?;
         }
@@ -217,19 +285,34 @@ impl<'a> FaultInjector<'a> {
         self.deployment.begin_removal(slot)
     }
 
-    fn create_backup(&mut self) -> Result<()> {
+    fn begin_backup(&mut self) -> Result<()> {
+        self.finish_backup();
         let start_us = self.recorder.create_timestamp();
-        self.deployment.create_backup()?;
-        self.recorder
-            .record_interval(start_us, None, Action::BackUp);
-        self.has_backup = true;
+        self.backup = Some((self.deployment.begin_backup()?, start_us));
         Ok(())
     }
 
+    /// A backup may fail while other faults are active.
+    fn finish_backup(&mut self) {
+        if let Some((command, start_us)) = self.backup.take()
+            && command.wait_for_success().is_ok()
+        {
+            self.recorder
+                .record_interval(start_us, None, Action::BackUp);
+            self.has_backup = true;
+        }
+    }
+
     fn restore_backup(&mut self) -> Result<()> {
+        self.finish_backup();
         if !self.has_backup {
             self.deployment.recover_cluster()?;
-            self.create_backup()?;
+            self.begin_backup()?;
+            self.finish_backup();
+            ensure!(
+                self.has_backup,
+                "a backup of the healthy cluster failed; see operator.log"
+            );
             self.sleep_randomly();
         }
         self.deployment.kill_all_nodes()?;

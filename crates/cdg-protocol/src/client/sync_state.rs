@@ -166,3 +166,22 @@ impl SyncState {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn store_never_merges_the_progress_of_two_timelines() {
+        let earlier = SyncState::from_format_1([(ActorId(1), 1)]);
+        let mut later = SyncState::default();
+        later.confirm_log(7);
+        for [first, second] in [[earlier, later], [later, earlier]] {
+            let mut stored = SyncState::default();
+            assert!(stored.merge(&first));
+            let mut stored = SyncState::from_bytes(&stored.to_bytes()).unwrap();
+            assert!(!stored.merge(&second));
+            assert!(stored.merge(&first));
+        }
+    }
+}

@@ -49,10 +49,21 @@ impl Workload {
         // The first round uploads everything, and the second downloads it.
         self.sync_all_replicas(cluster)?;
         self.sync_all_replicas(cluster)?;
+        let mut thread_restorers = BTreeMap::new();
         for mut replica in self.replicas.drain(..) {
             let model = &mut self.threads[replica.thread_index];
             replica.check_state(model)?;
             model.check_erasure(replica.store.content.borrow().list_chunks())?;
+            let restorers = model.list_restorers(&replica.store.content.borrow());
+            let expected = thread_restorers
+                .entry(replica.thread_index)
+                .or_insert_with(|| restorers.clone());
+            let difference = restorers.symmetric_difference(expected).next();
+            ensure!(
+                Convergence,
+                difference.is_none(),
+                "only some replicas name the restorer {difference:?}"
+            );
             replica.reset_connections(cluster);
         }
         self.audit_nodes(cluster)

@@ -4,6 +4,7 @@
 //! therefore follow from the set of deltas alone, without a second merge algorithm.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cdg_core::{Document, MemorySource, StateHash, Unit};
 use cdg_delta::{BlobId, Chunk, REDACTION_PLACEHOLDER, Run, RunBody, RunHeader};
@@ -134,6 +135,12 @@ impl ThreadModel {
             .keys()
             .map(|&actor| (actor, store.get_actor_length(actor)));
         lengths.filter(|&(_, length)| length > 0).collect()
+    }
+
+    /// Lists the deltas of which `store` names a restorer, with that user.
+    pub fn list_restorers(&self, store: &MemoryStore) -> BTreeSet<(DeltaId, Arc<str>)> {
+        let find_restorer = |&id| Some((id, store.get_uploader(id)?.restored_by.clone()?));
+        self.runs.keys().filter_map(find_restorer).collect()
     }
 
     /// Checks that each delta of `chunk`, which has its transcript, is as it was saved.

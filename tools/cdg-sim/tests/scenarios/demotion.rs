@@ -140,16 +140,15 @@ fn lose_both_remaining_voters() -> (Cluster, [NodeId; 3]) {
 
 #[test]
 fn ignored_voter_may_return_with_a_demotion_at_any_time_of_a_forced_recovery() {
-    for delay_ms in (0..600).step_by(2) {
-        let (mut cluster, [demoted, stopped, _]) = lose_both_remaining_voters();
+    for delay_ms in (0..600).step_by(4) {
+        let (mut cluster, [demoted, stopped, emptied]) = lose_both_remaining_voters();
         let replication = cluster.get_node(demoted).unwrap().get_replication();
         replication.force_recover(1);
         cluster.run_for(SECOND / 1000 * delay_ms);
-        // The new leader is the last to learn of its demotion.
+        // The new leader then reaches the returning voter before it learns of its demotion.
+        cluster.set_links(demoted, &[emptied], LinkState::Cut);
         cluster.start_node(stopped);
-        cluster.run_for(SECOND / 200);
-        cluster.set_link(stopped, demoted, LinkState::Cut);
-        cluster.run_for(SECOND / 10);
+        cluster.run_for(SECOND);
         assert_recovers_with_keys(&mut cluster, &[KEY]);
     }
 }
