@@ -52,34 +52,42 @@ impl Default for LabelArena {
 /// Some actors of one graph. It lets a difference of two versions skip all others.
 #[derive(Default)]
 pub struct ActorSet {
-    /// One bit for each slot of each lowest node of a label.
-    masks: Vec<u16>,
+    /// For each of the lowest heights of a label, one bit for each slot of each node.
+    masks: [Vec<u16>; 3],
 }
 
 impl ActorSet {
     pub(crate) fn insert(&mut self, actor: u32) {
-        let index = actor as usize / RADIX;
-        self.masks
-            .resize(self.masks.len().max((index + 1).next_multiple_of(RADIX)), 0);
-        self.masks[index] |= 1 << get_slot(actor, 0);
+        for (masks, height) in self.masks.iter_mut().zip(0..) {
+            let index = (actor >> ((height + 1) * RADIX_BITS)) as usize;
+            masks.resize(masks.len().max(index + 1), 0);
+            masks[index] |= 1 << get_slot(actor, height);
+        }
     }
 
     /// Returns the slots that may have one of the actors, in the node at `height` from `first_actor` on.
     #[inline]
     fn get_mask(&self, first_actor: u32, height: u32) -> u16 {
-        let masks = self
-            .masks
-            .get(first_actor as usize / RADIX..)
-            .unwrap_or_default();
-        match (height, masks.first_chunk::<RADIX>()) {
-            (0, _) => masks.first().copied().unwrap_or(0),
-            (1, Some(masks)) => {
-                (0..RADIX).fold(0, |mask, slot| mask | u16::from(masks[slot] != 0) << slot)
-            }
-            (_, Some(_)) => u16::MAX,
-            (_, None) => 0,
-        }
+        self.masks.get(height as usize).map_or(u16::MAX, |masks| {
+            let index = first_actor >> ((height + 1) * RADIX_BITS);
+            masks.get(index as usize).copied().unwrap_or(0)
+        })
     }
+}
+
+/// Returns one bit for each slot in which two nodes differ.
+#[inline(always)]
+fn compare_nodes(first: &Node, second: &Node) -> u16 {
+    // In this form the compiler vectorizes it.
+    let mut mask = 0u32;
+    for slot in 0..RADIX {
+        mask |= if first[slot] == second[slot] {
+            0
+        } else {
+            1 << slot
+        };
+    }
+    mask as u16
 }
 
 fn get_slot(actor: u32, height: u32) -> usize {
@@ -102,7 +110,9 @@ impl LabelArena {
         if label.get_height() == height {
             return *self.get_node(label);
         }
-        std::array::from_fn(|slot| self.get_child(label, height, slot).0)
+        let mut node = [0; RADIX];
+        node[0] = label.0;
+        node
     }
 
     /// Returns the child at `slot` of `label`, whose position in the tree has `height`.
@@ -229,19 +239,24 @@ impl LabelArena {
         if filter_mask == 0 {
             return;
         }
-        let (from, to) = (
-            self.get_children(from, height),
-            self.get_children(to, height),
-        );
-        let mut mask = (0..RADIX).fold(0u32, |mask, slot| {
-            mask | u32::from(from[slot] != to[slot]) << slot
-        });
-        mask &= u32::from(filter_mask);
+        let (mut from_node, mut to_node, mut parent) =
+            (self.get_node(from), self.get_node(to), [0; RADIX]);
+        if from.get_height() < height {
+            parent[0] = from.0;
+            from_node = &parent;
+        } else if to.get_height() < height {
+            parent[0] = to.0;
+            to_node = &parent;
+        }
+        let mut mask = compare_nodes(from_node, to_node) & filter_mask;
         while mask != 0 {
             let slot = mask.trailing_zeros();
             mask &= mask - 1;
             let actor = first_actor + (slot << (height * RADIX_BITS));
-            let (from, to) = (Label(from[slot as usize]), Label(to[slot as usize]));
+            let (from, to) = (
+                Label(from_node[slot as usize]),
+                Label(to_node[slot as usize]),
+            );
             if height == 0 {
                 visit(actor, from.0, to.0);
             } else {

@@ -11,7 +11,7 @@ use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::split_at_scalar;
 
 use crate::storage::{BlockData, Storage};
-use crate::text_page::{COPY_BYTES, TextPage};
+use crate::text_page::{TextBuffer, TextPage};
 use crate::{DamagedSnapshot, Result};
 
 /// Also bounds every right depth.
@@ -30,27 +30,66 @@ pub struct Content {
     resident_bytes: usize,
 }
 
-/// The start and the length of ranges of the content, each within one page.
-#[derive(Default)]
-pub struct ContentRanges(Vec<(u32, u32)>);
+/// Concatenates ranges of a [`Content`].
+pub struct ContentReader<'a> {
+    content: &'a Content,
+    text: TextBuffer,
+    /// For each packed page, the offset in `text`, the start and the length of the ranges to copy.
+    deferred: Vec<Vec<(u32, u16, u16)>>,
+    is_out_of_range: bool,
+}
 
-impl ContentRanges {
+impl ContentReader<'_> {
     #[inline(always)]
-    pub fn push(&mut self, mut start: u32, mut length: u32) {
-        loop {
-            let part_length = length.min(PAGE_LENGTH - start % PAGE_LENGTH);
-            self.0.push((start, part_length));
-            if part_length == length {
-                return;
-            }
-            (start, length) = (start + part_length, length - part_length);
+    pub fn append_range(&mut self, mut start: u32, length: u32) {
+        let end = start + length;
+        if end > self.content.length {
+            return self.is_out_of_range = true;
         }
+        while start < end {
+            let (index, page_start) = ((start / PAGE_LENGTH) as usize, start % PAGE_LENGTH);
+            let length = (end - start).min(PAGE_LENGTH - page_start);
+            if let Page::Resident(page) = &self.content.pages[index] {
+                self.text
+                    .append_range(page, page_start as usize, length as usize);
+            } else {
+                if self.deferred.len() <= index {
+                    self.deferred.resize_with(index + 1, Vec::new);
+                }
+                let offset = self.text.extend_by(length as usize) as u32;
+                self.deferred[index].push((offset, page_start as u16, length as u16));
+            }
+            start += length;
+        }
+    }
+
+    pub fn finish(mut self, storage: &Storage) -> Result<String> {
+        if self.is_out_of_range {
+            return Err(DamagedSnapshot);
+        }
+        let pages = self.content.pages.iter().zip(&self.deferred).enumerate();
+        let pages = pages.filter_map(|(index, page)| match page {
+            (Page::Packed(data), ranges) if !ranges.is_empty() => Some((index, data, ranges)),
+            _ => None,
+        });
+        storage.prefetch_blocks(pages.clone().map(|(_, data, _)| data));
+        let (mut buffer, mut page) = (Vec::new(), TextPage::default());
+        for (index, data, ranges) in pages {
+            (self.content).decode_page(index, storage.read_block(data, &mut buffer)?, &mut page)?;
+            for &(offset, start, length) in ranges {
+                self.text
+                    .copy_range(offset as usize, &page, start.into(), length.into());
+            }
+        }
+        Ok(self.text.into_string())
     }
 }
 
 fn encode_page(page: &TextPage) -> BlockData {
-    let (mut text, mut prefix) = (Vec::new(), Vec::new());
-    page.copy_text(0, page.get_length(), &mut text);
+    let length = page.get_length() as usize;
+    let (mut text, mut prefix) = (TextBuffer::with_capacity(length), Vec::new());
+    text.append_range(page, 0, length);
+    let text = text.into_string().into_bytes();
     write_varint(&mut prefix, text.len() as u64);
     let compressed =
         lz4::block::compress(&text, None, false).expect("a page is within LZ4's size limit");
@@ -144,94 +183,13 @@ impl Content {
         self.pages.iter_mut().map(pack_page).collect()
     }
 
-    /// Returns the concatenated text of `ranges`.
-    pub fn read_text(
-        &self,
-        ContentRanges(ranges): &ContentRanges,
-        storage: &Storage,
-    ) -> Result<String> {
-        let (mut length, mut end) = (0, 0);
-        for &(start, range_length) in ranges {
-            (length, end) = (
-                length + range_length as usize,
-                end.max(start + range_length),
-            );
+    /// Returns a reader for about `length` characters.
+    pub fn create_reader(&self, length: u32) -> ContentReader<'_> {
+        ContentReader {
+            content: self,
+            text: TextBuffer::with_capacity(length.min(self.length) as usize),
+            deferred: Vec::new(),
+            is_out_of_range: false,
         }
-        if end > self.length {
-            return Err(DamagedSnapshot);
-        }
-        let (packed_text, packed_ranges) = self.gather_packed_text(ranges, storage)?;
-        // The margin covers a few non-ASCII characters, and copies of fixed size.
-        let mut text = Vec::with_capacity(length + length / 64 + COPY_BYTES);
-        for (index, &(start, length)) in ranges.iter().enumerate() {
-            if let Page::Resident(page) = &self.pages[(start / PAGE_LENGTH) as usize] {
-                page.copy_text(start % PAGE_LENGTH, length, &mut text);
-                continue;
-            }
-            let (bytes, byte_count) = (
-                &packed_text[packed_ranges[index].0..],
-                packed_ranges[index].1,
-            );
-            let end = text.len() + byte_count;
-            match bytes.first_chunk::<COPY_BYTES>() {
-                Some(chunk) if byte_count <= COPY_BYTES => text.extend_from_slice(chunk),
-                _ => text.extend_from_slice(&bytes[..byte_count]),
-            }
-            text.truncate(end);
-        }
-        Ok(String::from_utf8(text).expect("copied text consists of whole characters"))
-    }
-
-    /// Returns the text of those of `ranges` whose pages are packed, and the byte offset and the byte
-    /// count of each in it.
-    fn gather_packed_text(
-        &self,
-        ranges: &[(u32, u32)],
-        storage: &Storage,
-    ) -> Result<(Vec<u8>, Vec<ByteRange>)> {
-        let get_page = |&(start, _): &(u32, u32)| (start / PAGE_LENGTH) as usize;
-        if ranges
-            .iter()
-            .all(|range| matches!(self.pages[get_page(range)], Page::Resident(_)))
-        {
-            return Ok(Default::default());
-        }
-        // Until a range is copied, its entry links to the previous range of its page.
-        let (mut last_ranges, mut byte_ranges) = (
-            vec![usize::MAX; self.pages.len()],
-            Vec::with_capacity(ranges.len()),
-        );
-        for (index, range) in ranges.iter().enumerate() {
-            byte_ranges.push((
-                std::mem::replace(&mut last_ranges[get_page(range)], index),
-                0,
-            ));
-        }
-        let pages = self
-            .pages
-            .iter()
-            .enumerate()
-            .filter_map(|(index, page)| match page {
-                Page::Packed(data) if last_ranges[index] != usize::MAX => Some((index, data)),
-                _ => None,
-            });
-        storage.prefetch_blocks(pages.clone().map(|(_, data)| data));
-        let (mut text, mut buffer, mut page) = (Vec::new(), Vec::new(), TextPage::default());
-        for (page_index, data) in pages {
-            self.decode_page(
-                page_index,
-                storage.read_block(data, &mut buffer)?,
-                &mut page,
-            )?;
-            let mut index = last_ranges[page_index];
-            while let Some(&(start, length)) = ranges.get(index) {
-                let offset = text.len();
-                page.copy_text(start % PAGE_LENGTH, length, &mut text);
-                index = std::mem::replace(&mut byte_ranges[index], (offset, text.len() - offset)).0;
-            }
-        }
-        Ok((text, byte_ranges))
     }
 }
-
-type ByteRange = (usize, usize);

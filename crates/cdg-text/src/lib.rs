@@ -20,11 +20,12 @@
 
 mod block;
 mod bulk;
+mod column;
 mod content;
+mod memory;
 mod merge;
 mod patch;
 mod piece;
-mod prefetch;
 mod queue;
 mod read;
 mod snapshot;

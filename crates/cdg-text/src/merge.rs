@@ -13,8 +13,8 @@ use std::cell::RefCell;
 use cdg_graph::Graph;
 
 use crate::bulk::{Layer, MIN_LAYER_WIDTH, plan_layers};
-use crate::patch::{Composer, Patch, PatchOrigin};
-use crate::queue::Segment;
+use crate::patch::PatchOrigin;
+use crate::queue::{PatchBuffers, Segment};
 use crate::stretches::Stretch;
 use crate::tree::Requester;
 use crate::{Result, Weave};
@@ -34,20 +34,14 @@ const MAX_RETAINED_PIECE_COUNT: usize = 1 << 15;
 
 thread_local! {
     /// Most patches are small, and reused buffers are already in the CPU cache.
-    static BUFFERS: RefCell<Buffers> = RefCell::default();
+    static BUFFERS: RefCell<PatchBuffers> = RefCell::default();
 }
 
-#[derive(Default)]
-struct Buffers {
-    composer: Composer,
-    patch: Patch,
-}
-
-fn use_buffers<T>(operation: impl FnOnce(&mut Buffers) -> T) -> T {
+fn use_buffers<T>(operation: impl FnOnce(&mut PatchBuffers) -> T) -> T {
     BUFFERS.with_borrow_mut(|buffers| {
         let result = operation(buffers);
         if buffers.patch.pieces.capacity() > MAX_RETAINED_PIECE_COUNT {
-            *buffers = Buffers::default();
+            *buffers = PatchBuffers::default();
         }
         result
     })
@@ -73,7 +67,7 @@ impl Weave {
     /// worthwhile instead.
     pub fn prepare_merge(&mut self) -> bool {
         if self.has_long_segments() {
-            use_buffers(|Buffers { composer, patch }| self.queue.compose_patches(composer, patch));
+            use_buffers(|buffers| self.queue.compose_patches(buffers));
             return false;
         }
         let piece_count = self.tree.estimate_packing_cost() + self.tree.get_packed_piece_count();
@@ -186,7 +180,7 @@ impl Weave {
         &mut self,
         graph: &Graph,
         index: usize,
-        buffers: &mut Buffers,
+        buffers: &mut PatchBuffers,
         is_planned: bool,
     ) -> Result<bool> {
         let Some(layer) = &mut self.layer else {
@@ -204,13 +198,7 @@ impl Weave {
             return Ok(false);
         }
         let file_length = layer.update_view(&mut self.tree);
-        let mut prepared = self.queue.take_patch(
-            index,
-            &mut buffers.composer,
-            file_length,
-            &mut buffers.patch,
-        );
-        let patch = prepared.as_deref_mut().unwrap_or(&mut buffers.patch);
+        let patch = self.queue.take_patch(index, file_length, buffers);
         self.invalid_deltas.extend(&patch.invalid_deltas);
         let stretch = self.tree.stretches.add_stretch(Stretch {
             start: id,
@@ -228,7 +216,12 @@ impl Weave {
         Ok(true)
     }
 
-    fn apply_segment(&mut self, graph: &Graph, index: usize, buffers: &mut Buffers) -> Result<()> {
+    fn apply_segment(
+        &mut self,
+        graph: &Graph,
+        index: usize,
+        buffers: &mut PatchBuffers,
+    ) -> Result<()> {
         let Segment {
             id,
             end_sequence,
@@ -237,13 +230,9 @@ impl Weave {
         } = self.queue.segments[index];
         self.tree
             .select_version_for(graph, parent_clock, Requester::Writer(id.actor))?;
-        let mut prepared = self.queue.take_patch(
-            index,
-            &mut buffers.composer,
-            self.tree.get_text_length(),
-            &mut buffers.patch,
-        );
-        let patch = prepared.as_deref_mut().unwrap_or(&mut buffers.patch);
+        let patch = self
+            .queue
+            .take_patch(index, self.tree.get_text_length(), buffers);
         if !patch.invalid_deltas.is_empty() {
             self.invalid_deltas.extend(&patch.invalid_deltas);
         }

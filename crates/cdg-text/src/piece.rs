@@ -97,7 +97,7 @@ impl Depths {
 /// A character's position in the Fugue tree is kept as two depths, which never change.
 /// `right_depth` counts the right edges from the root, and `left_depth` the left edges after the
 /// last right edge. Within a piece, each character is the right child of the previous one.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 #[repr(C, align(32))]
 pub struct Piece {
     pub content_start: u32,
@@ -115,15 +115,22 @@ pub struct Piece {
 }
 
 impl Piece {
+    pub const EMPTY: Self = Self::new(Stamp::NONE, 0, 0);
+
     #[inline]
-    pub fn new(insertion: Stamp, content_start: u32, length: u16) -> Self {
+    pub const fn new(insertion: Stamp, content_start: u32, length: u16) -> Self {
         Self {
             content_start,
             length,
             insertion_stretch: insertion.stretch,
             insertion_index: insertion.index,
             insertion_step: insertion.step,
-            ..Self::default()
+            right_depth: 0,
+            left_depth: 0,
+            deletion_stretch: NO_STRETCH,
+            deletion_index: 0,
+            deletion_step: 0,
+            later_deletions: 0,
         }
     }
 

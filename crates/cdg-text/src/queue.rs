@@ -10,7 +10,8 @@ use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
 use crate::content::MAX_CONTENT_LENGTH;
-use crate::patch::{Composer, Patch};
+use crate::memory::reserve_gradually;
+use crate::patch::{Composer, PackedPatch, Patch, PatchColumns};
 use crate::stretches::MAX_STRETCH_LENGTH;
 
 /// A segment takes no further run beyond this many characters, so that its text and the longest file
@@ -48,7 +49,14 @@ pub struct Segment {
     first_run: u32,
     last_run: u32,
     /// The patch for a file that is long enough, if it was composed in advance.
-    patch: Option<Box<Patch>>,
+    patch: Option<PackedPatch>,
+}
+
+#[derive(Default)]
+pub struct PatchBuffers {
+    composer: Composer,
+    columns: PatchColumns,
+    pub patch: Patch,
 }
 
 #[derive(Default)]
@@ -93,6 +101,8 @@ impl RunQueue {
             content.end - content.start,
         );
         let (number, end_sequence) = (self.runs.len() as u32, id.sequence + run.count);
+        reserve_gradually(&mut self.runs, 1);
+        reserve_gradually(&mut self.edits, tags.len() + operands.len());
         self.runs.push(QueuedRun {
             sequences: id.sequence..end_sequence,
             content,
@@ -128,6 +138,7 @@ impl RunQueue {
             return;
         }
         *index = self.segments.len() as u32;
+        reserve_gradually(&mut self.segments, 1);
         self.segments.push(Segment {
             id,
             end_sequence,
@@ -141,13 +152,7 @@ impl RunQueue {
     }
 
     #[inline]
-    fn compose_segment(
-        &self,
-        index: usize,
-        composer: &mut Composer,
-        file_length: u32,
-        patch: &mut Patch,
-    ) {
+    fn compose_segment(&self, index: usize, file_length: u32, buffers: &mut PatchBuffers) {
         let segment = &self.segments[index];
         let runs = std::iter::successors(self.runs.get(segment.first_run as usize), |run| {
             self.runs.get(run.next as usize)
@@ -159,43 +164,43 @@ impl RunQueue {
                 Edits::new(tags, &operands[..run.operand_bytes as usize]),
             )
         });
-        composer.compose(segment.id, runs, file_length, patch);
+        (buffers.composer).compose(segment.id, runs, file_length, &mut buffers.patch);
     }
 
     /// Composes the patches of the new segments.
-    pub fn compose_patches(&mut self, composer: &mut Composer, patch: &mut Patch) {
+    pub fn compose_patches(&mut self, buffers: &mut PatchBuffers) {
         for index in
             std::mem::replace(&mut self.composed_count, self.segments.len())..self.segments.len()
         {
             if self.segments[index].patch.is_none() {
-                self.compose_segment(index, composer, MAX_CONTENT_LENGTH, patch);
-                self.patch_bytes += patch.get_memory_bytes();
-                self.segments[index].patch = Some(Box::new(patch.clone()));
+                self.compose_segment(index, MAX_CONTENT_LENGTH, buffers);
+                let is_valid = buffers.patch.invalid_deltas.is_empty();
+                let patch =
+                    is_valid.then(|| PackedPatch::new(&buffers.patch, &mut buffers.columns));
+                self.patch_bytes += patch.as_ref().map_or(0, PackedPatch::get_memory_bytes);
+                self.segments[index].patch = patch;
             }
         }
     }
 
-    /// Marks the segment `index` as merged. Returns its effect on a file of `file_length` characters if
-    /// that was composed in advance, and otherwise writes it to `patch`.
+    /// Marks the segment `index` as merged, and returns its effect on a file of `file_length` characters.
     #[inline]
-    pub fn take_patch(
+    pub fn take_patch<'a>(
         &mut self,
         index: usize,
-        composer: &mut Composer,
         file_length: u32,
-        patch: &mut Patch,
-    ) -> Option<Box<Patch>> {
-        let prepared = self.segments[index].patch.take();
-        self.patch_bytes -= prepared
-            .as_ref()
-            .map_or(0, |patch| patch.get_memory_bytes());
-        let prepared = prepared.filter(|patch| patch.min_file_length <= file_length);
-        if prepared.is_none() {
-            self.compose_segment(index, composer, file_length, patch);
+        buffers: &'a mut PatchBuffers,
+    ) -> &'a mut Patch {
+        let unpacked = self.segments[index].patch.take().and_then(|patch| {
+            self.patch_bytes -= patch.get_memory_bytes();
+            patch.unpack(file_length, &mut buffers.columns, &mut buffers.patch)
+        });
+        if unpacked.is_none() {
+            self.compose_segment(index, file_length, buffers);
         }
         self.segments[index].first_run = NO_RUN;
         self.edit_count -= self.segments[index].edit_count as usize;
-        prepared
+        &mut buffers.patch
     }
 
     pub fn remove_merged_segments(&mut self) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 
-use crate::content::ContentRanges;
+use crate::content::ContentReader;
 use crate::piece::{DeletionLists, Piece, Slice, Stamp};
 use crate::stretches::{BASE_STRETCH, Stretches};
 use crate::{Result, Weave};
@@ -77,11 +77,12 @@ impl Weave {
     /// Returns the characters of `clock` that are in `range`.
     pub fn read_range(&mut self, graph: &Graph, clock: Clock, range: Range<u32>) -> Result<String> {
         self.select_version(graph, clock)?;
-        let mut ranges = ContentRanges::default();
+        let end = range.end.min(self.tree.get_text_length());
+        let mut reader = self.content.create_reader(end.saturating_sub(range.start));
         self.tree.visit_slices(range, |_, slice| {
-            ranges.push(slice.content_start, slice.get_length())
+            reader.append_range(slice.content_start, slice.get_length())
         })?;
-        self.content.read_text(&ranges, &self.tree.storage)
+        reader.finish(&self.tree.storage)
     }
 
     /// Visits the visible characters in `range`, in order. Spans are not maximal.
@@ -133,9 +134,9 @@ impl Weave {
 
     /// Returns the concatenated characters, visible or not, at `ranges` of [`Fragment::content_start`].
     pub fn read_content(&self, ranges: impl Iterator<Item = Range<u32>>) -> Result<String> {
-        let mut content_ranges = ContentRanges::default();
-        ranges.for_each(|range| content_ranges.push(range.start, range.len() as u32));
-        self.content.read_text(&content_ranges, &self.tree.storage)
+        let mut reader = self.content.create_reader(0);
+        ranges.for_each(|range| reader.append_range(range.start, range.len() as u32));
+        reader.finish(&self.tree.storage)
     }
 
     /// Lists sorted ranges of the version `clock` whose fragments include all that the deltas outside
@@ -175,7 +176,11 @@ impl Weave {
             })?;
         }
         tree.select_version_with(graph, to, |_| {})?;
-        let mut collector = ChangeCollector::default();
+        let mut collector = ChangeCollector {
+            changes: Vec::new(),
+            inserted: self.content.create_reader(0),
+            offset: 0,
+        };
         for (first_leaf, indexes) in leaves {
             collector.offset = tree.compute_leaf_offset(tree.get_leaf(first_leaf));
             // The selection may have expanded the leaf into several.
@@ -195,7 +200,7 @@ impl Weave {
                 })?;
             }
         }
-        let text = self.content.read_text(&collector.inserted, &tree.storage)?;
+        let text = collector.inserted.finish(&tree.storage)?;
         let mut remaining_text = &text[..];
         let changes = collector
             .changes
@@ -317,16 +322,15 @@ fn visit_piece_fragments(
     offset
 }
 
-#[derive(Default)]
-struct ChangeCollector {
+struct ChangeCollector<'a> {
     /// The text offset, the delete count and the insert count of each change.
     changes: Vec<(u32, u32, u32)>,
-    inserted: ContentRanges,
+    inserted: ContentReader<'a>,
     /// The tree offset of the next piece at the new version.
     offset: u32,
 }
 
-impl ChangeCollector {
+impl ChangeCollector<'_> {
     /// Adds `piece`, whose visible characters change from `old` to `new`.
     #[inline]
     fn add_piece(&mut self, piece: &Piece, old: Range<u16>, new: Range<u16>) {
@@ -350,7 +354,7 @@ impl ChangeCollector {
                     self.changes.last_mut().expect("a change was pushed");
                 if is_visible {
                     self.inserted
-                        .push(piece.content_start + u32::from(start), length);
+                        .append_range(piece.content_start + u32::from(start), length);
                     *insert_count += length;
                 } else {
                     *delete_count += length;

@@ -1,7 +1,7 @@
 //! Text that is addressed by scalar index.
 
 /// Most ranges are at most this long, and a copy of fixed size does not branch on the length.
-pub const COPY_BYTES: usize = 32;
+const COPY_BYTES: usize = 32;
 const NON_ASCII: u8 = 0x80;
 const RANK_INTERVAL: usize = 64;
 
@@ -89,38 +89,93 @@ impl TextPage {
         self.bytes.push(NON_ASCII);
     }
 
-    /// Appends the UTF-8 form of `length` characters from `start` to `output`.
-    #[inline(always)]
-    pub fn copy_text(&self, start: u32, length: u32, output: &mut Vec<u8>) {
-        let (start, length) = (start as usize, length as usize);
-        match self.bytes[start..].first_chunk() {
-            Some(chunk) if length <= COPY_BYTES && is_ascii_chunk(chunk) => {
-                let end = output.len() + length;
-                output.extend_from_slice(chunk);
-                output.truncate(end);
-            }
-            _ => self.copy_any_text(start, length, output),
+    /// Lists the non-ASCII characters among `length` from `start` on, with their distances from `start`.
+    fn list_non_ascii(&self, start: usize, length: usize) -> impl Iterator<Item = (usize, char)> {
+        let interval = start / RANK_INTERVAL;
+        let preceding = self.bytes[interval * RANK_INTERVAL..start].iter();
+        let rank = self
+            .ranks
+            .get(interval)
+            .map_or(self.non_ascii.len(), |&rank| {
+                rank as usize + preceding.filter(|byte| !byte.is_ascii()).count()
+            });
+        let distances = memchr::memchr_iter(NON_ASCII, &self.bytes[start..start + length]);
+        distances.zip(self.non_ascii[rank..].iter().copied())
+    }
+}
+
+/// A text that is assembled from ranges of pages, in any order. It has one byte for each character, as
+/// a page has, until it is converted to UTF-8.
+pub struct TextBuffer {
+    bytes: Vec<u8>,
+    length: usize,
+    non_ascii: Vec<(u32, char)>,
+}
+
+impl TextBuffer {
+    pub fn with_capacity(length: usize) -> Self {
+        // The margin covers a few non-ASCII characters, and copies of fixed size.
+        Self {
+            bytes: vec![0; length + length / 64 + COPY_BYTES],
+            length: 0,
+            non_ascii: Vec::new(),
         }
     }
 
-    fn copy_any_text(&self, start: usize, length: usize, output: &mut Vec<u8>) {
-        let bytes = &self.bytes[start..start + length];
-        if bytes.is_ascii() {
-            return output.extend_from_slice(bytes);
+    /// Adds room for `length` characters, and returns its offset.
+    #[inline(always)]
+    pub fn extend_by(&mut self, length: usize) -> usize {
+        let end = self.length + length;
+        if self.bytes.len() < end + COPY_BYTES {
+            self.bytes.resize(2 * end + COPY_BYTES, 0);
         }
-        let first_marker = start + bytes.iter().take_while(|byte| byte.is_ascii()).count();
-        let interval = first_marker / RANK_INTERVAL;
-        let preceding = &self.bytes[interval * RANK_INTERVAL..first_marker];
-        let mut rank = self.ranks[interval] as usize
-            + preceding.iter().filter(|byte| !byte.is_ascii()).count();
-        for &byte in bytes {
-            if byte.is_ascii() {
-                output.push(byte);
-            } else {
-                output.extend_from_slice(self.non_ascii[rank].encode_utf8(&mut [0; 4]).as_bytes());
-                rank += 1;
+        std::mem::replace(&mut self.length, end)
+    }
+
+    /// Appends `length` characters of `page`, from `start` on.
+    #[inline(always)]
+    pub fn append_range(&mut self, page: &TextPage, start: usize, length: usize) {
+        let offset = self.extend_by(length);
+        match page.bytes[start..].first_chunk() {
+            Some(chunk) if length <= COPY_BYTES && is_ascii_chunk(chunk) => {
+                self.bytes[offset..offset + COPY_BYTES].copy_from_slice(chunk)
+            }
+            _ => self.copy_range(offset, page, start, length),
+        }
+    }
+
+    /// As [`Self::append_range`], but fills the room at `offset`.
+    #[inline]
+    pub fn copy_range(&mut self, offset: usize, page: &TextPage, start: usize, length: usize) {
+        let bytes = &page.bytes[start..];
+        self.bytes[offset..offset + length].copy_from_slice(&bytes[..length]);
+        let is_ascii = match bytes.first_chunk() {
+            Some(chunk) if length <= COPY_BYTES => is_ascii_chunk(chunk),
+            _ => page.non_ascii.is_empty() || bytes[..length].is_ascii(),
+        };
+        if !is_ascii {
+            for (distance, character) in page.list_non_ascii(start, length) {
+                self.non_ascii.push(((offset + distance) as u32, character));
             }
         }
+    }
+
+    pub fn into_string(mut self) -> String {
+        self.non_ascii.sort_by_key(|&(offset, _)| offset);
+        let extra_bytes = self
+            .non_ascii
+            .iter()
+            .map(|(_, character)| character.len_utf8() - 1);
+        let (mut source_end, mut end) = (self.length, self.length + extra_bytes.sum::<usize>());
+        self.bytes.resize(end, 0);
+        for &(offset, character) in self.non_ascii.iter().rev() {
+            let ascii = offset as usize + 1..std::mem::replace(&mut source_end, offset as usize);
+            end -= ascii.len();
+            self.bytes.copy_within(ascii, end);
+            end -= character.len_utf8();
+            character.encode_utf8(&mut self.bytes[end..]);
+        }
+        String::from_utf8(self.bytes).expect("every marker was replaced")
     }
 }
 

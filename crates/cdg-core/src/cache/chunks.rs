@@ -218,14 +218,19 @@ impl ChunkCache {
             ranges,
         });
         self.chunks.insert(key, chunk.clone(), byte_count);
-        for evicted in self.chunks.evict_to(|_| self.max_bytes) {
+        self.evict_to(self.max_bytes);
+        chunk
+    }
+
+    /// Keeps the most recently used chunk, and as many others as fit in `max_bytes` with it.
+    pub fn evict_to(&mut self, max_bytes: usize) {
+        for evicted in self.chunks.evict_to(max_bytes) {
             for range in &evicted.ranges {
                 if self.keys.get(&range.start) == Some(&evicted.key) {
                     self.keys.remove(&range.start);
                 }
             }
         }
-        chunk
     }
 
     /// Returns a chunk with `part` that holds the delta `id`, and the index of that delta's run.

@@ -64,6 +64,11 @@ impl<S: Source> Loader<S> {
         self.chunks.insert_runs(runs);
     }
 
+    /// Frees the chunks that a replay has consumed.
+    pub fn keep_last_chunk(&mut self) {
+        self.chunks.evict_to(0);
+    }
+
     pub fn clear_chunks(&mut self) {
         self.chunks.clear();
     }

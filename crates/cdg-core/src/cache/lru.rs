@@ -1,6 +1,9 @@
-//! An ordered map that evicts its least recently used entries by size.
+//! A map that evicts its least recently used entries by size.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
+
+use rustc_hash::FxHashMap;
 
 struct Entry<V> {
     value: V,
@@ -9,7 +12,7 @@ struct Entry<V> {
 }
 
 pub(crate) struct LruMap<K, V> {
-    entries: BTreeMap<K, Entry<V>>,
+    entries: FxHashMap<K, Entry<V>>,
     keys_by_use: BTreeMap<u64, K>,
     use_count: u64,
     byte_count: usize,
@@ -18,7 +21,7 @@ pub(crate) struct LruMap<K, V> {
 impl<K, V> Default for LruMap<K, V> {
     fn default() -> Self {
         Self {
-            entries: BTreeMap::new(),
+            entries: FxHashMap::default(),
             keys_by_use: BTreeMap::new(),
             use_count: 0,
             byte_count: 0,
@@ -26,11 +29,11 @@ impl<K, V> Default for LruMap<K, V> {
     }
 }
 
-impl<K: Ord + Copy, V> LruMap<K, V> {
+impl<K: Hash + Eq + Copy, V> LruMap<K, V> {
     /// Inserts `value`, whose heap size is `heap_bytes`, as the most recently used entry.
     pub fn insert(&mut self, key: K, value: V, heap_bytes: usize) {
         self.remove(key);
-        // B-tree nodes can be half empty.
+        // Both maps can be half empty.
         let byte_count = heap_bytes + 2 * (size_of::<(K, Entry<V>)>() + size_of::<(u64, K)>());
         self.use_count += 1;
         self.byte_count += byte_count;
@@ -72,12 +75,12 @@ impl<K: Ord + Copy, V> LruMap<K, V> {
         self.entries.values().map(|entry| &entry.value)
     }
 
-    /// Removes and returns entries until only one is left, or all fit in the `get_budget` of the oldest.
-    pub fn evict_to(&mut self, get_budget: impl Fn(&V) -> usize) -> Vec<V> {
+    /// Removes and returns entries until only one is left, or all fit in `max_bytes`.
+    pub fn evict_to(&mut self, max_bytes: usize) -> Vec<V> {
         let mut evicted = Vec::new();
         while self.entries.len() > 1
+            && self.byte_count > max_bytes
             && let Some((_, &key)) = self.keys_by_use.first_key_value()
-            && self.byte_count > get_budget(&self.entries[&key].value)
         {
             evicted.extend(self.remove(key));
         }

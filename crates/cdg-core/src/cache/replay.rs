@@ -234,6 +234,7 @@ impl<S: Source> Document<S> {
             .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs)?;
+        self.loader.keep_last_chunk();
         for mut cached in weaves {
             self.resolvable_files
                 .extend(cached.weave.prepare_merge().then_some(cached.file));

@@ -166,6 +166,7 @@ impl<S: Source> Document<S> {
         let options = self.options;
         let due = self
             .weaves
+            .dirty
             .values()
             .filter(|cached| cached.needs_snapshot(options));
         let mut files = Vec::from_iter(due.map(|cached| {

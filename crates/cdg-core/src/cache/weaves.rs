@@ -19,7 +19,23 @@ use crate::{Document, Error, Result, Source};
 /// Smaller weaves take less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
-pub(crate) type WeaveCache = LruMap<FileId, Box<CachedWeave>>;
+#[derive(Default)]
+pub(crate) struct WeaveCache {
+    /// The weaves that are cheap to load again.
+    clean: LruMap<FileId, Box<CachedWeave>>,
+    /// Those that wait for their merge or their snapshot.
+    pub(super) dirty: LruMap<FileId, Box<CachedWeave>>,
+}
+
+impl WeaveCache {
+    pub fn get_byte_count(&self) -> usize {
+        self.clean.get_byte_count() + self.dirty.get_byte_count()
+    }
+
+    pub fn remove(&mut self, file: FileId) -> Option<Box<CachedWeave>> {
+        self.clean.remove(file).or_else(|| self.dirty.remove(file))
+    }
+}
 
 pub(crate) struct CachedWeave {
     pub file: FileId,
@@ -121,8 +137,9 @@ impl<S: Source> Document<S> {
     }
 
     /// Calls `visit` with groups of weaves that are complete for `clocks`, each after its index in
-    /// `states`, until it returns false. Returns whether it never did. The largest files come last, so
-    /// that they stay cached. Files whose snapshots turn out to be damaged may be omitted.
+    /// `states`, until it returns false. Returns whether it never did. The largest merges come first,
+    /// so that the others reuse their memory, and the largest other files last, so that they stay cached.
+    /// Files whose snapshots turn out to be damaged may be omitted.
     pub(super) fn visit_weave_groups(
         &mut self,
         states: &[FileState],
@@ -146,7 +163,14 @@ impl<S: Source> Document<S> {
                 result => result?,
             }
             let mut weaves = Vec::from_iter((start..).zip(weaves));
-            weaves.sort_by_cached_key(|(_, cached)| std::cmp::Reverse(cached.get_memory_bytes()));
+            weaves.sort_by_cached_key(|(_, cached)| {
+                let sign = if cached.weave.has_unmerged_runs() {
+                    1
+                } else {
+                    -1
+                };
+                sign * cached.get_memory_bytes() as isize
+            });
             let max_bytes = self.get_group_bytes();
             while !weaves.is_empty() {
                 let mut byte_count = 0;
@@ -232,7 +256,11 @@ impl<S: Source> Document<S> {
 
     pub(super) fn insert_weave(&mut self, cached: Box<CachedWeave>) {
         let byte_count = cached.get_memory_bytes();
-        self.weaves.insert(cached.file, cached, byte_count);
+        let weaves = match cached.weave.has_unmerged_runs() || cached.needs_snapshot(self.options) {
+            true => &mut self.weaves.dirty,
+            false => &mut self.weaves.clean,
+        };
+        weaves.insert(cached.file, cached, byte_count);
     }
 
     /// Caches `weaves`, and evicts the files that exceed the budget. Files that wait for their merge or
@@ -247,12 +275,12 @@ impl<S: Source> Document<S> {
             }
             self.insert_weave(cached);
         }
-        let mut evicted = self.weaves.evict_to(|cached| {
-            match cached.weave.has_unmerged_runs() || cached.needs_snapshot(options) {
-                true => options.get_replay_budget(),
-                false => options.get_weave_budget(),
-            }
-        });
+        let WeaveCache { clean, dirty } = &mut self.weaves;
+        let free_bytes = options
+            .get_replay_budget()
+            .saturating_sub(dirty.get_byte_count());
+        clean.evict_to(free_bytes.min(options.get_weave_budget()));
+        let mut evicted = dirty.evict_to(options.get_replay_budget());
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
         self.save_weaves(&mut evicted).ok();

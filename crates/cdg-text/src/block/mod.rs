@@ -8,10 +8,9 @@
 //! ```
 //!
 //! A *row* is a piece without its later deletions. Those are ranges of the content, so they divide
-//! no row, and a read at a version that the [`summary`] answers ignores them. [`column`] describes
+//! no row, and a read at a version that the [`summary`] answers ignores them. [`crate::column`] describes
 //! tables, and entries are those of the summary.
 
-mod column;
 mod later_deletions;
 mod reader;
 pub mod summary;

@@ -6,10 +6,10 @@ use std::ops::{Deref, DerefMut, Range};
 
 use cdg_delta::binary::Reader;
 
-use super::column::{list_rows, read_table, visit_selected};
 use super::later_deletions::DeletionSweep;
 use super::summary::Summary;
 use super::{Block, HAS_LATER_DELETIONS, LaterDeletion, MAX_BLOCK_LENGTH, MAX_ROW_COUNT};
+use crate::column::{list_rows, read_table};
 use crate::content::MAX_CONTENT_LENGTH;
 use crate::piece::{DeletionLists, MAX_PIECE_LENGTH, Piece, Slice, Stamp};
 use crate::storage::Storage;
@@ -33,6 +33,7 @@ pub struct BlockReader {
     stretches: Vec<u32>,
     columns: [Vec<u32>; 8],
     later_deletions: [Vec<u32>; 4],
+    selected_rows: Vec<u16>,
     sweep: DeletionSweep,
     /// The rows with later deletions, each with the range of its pieces in `parts`.
     divided_rows: Vec<(u32, Range<u32>)>,
@@ -74,9 +75,9 @@ fn decode_step(code: u32) -> i8 {
 }
 
 fn is_within(column: &[u32], range: Range<u32>) -> bool {
-    column
-        .iter()
-        .fold(true, |is_within, value| is_within & range.contains(value))
+    column.iter().fold(true, |is_within, value| {
+        is_within & (value.wrapping_sub(range.start) < range.len() as u32)
+    })
 }
 
 impl BlockReader {
@@ -194,12 +195,9 @@ impl BlockReader {
     fn divide_rows(&mut self, deletions: &mut DeletionLists) {
         let (rows, codes, divided) = (&self.rows[..], &self.columns[2][..], &mut self.divided_rows);
         divided.clear();
-        visit_selected(
-            codes
-                .iter()
-                .map(|code| (code & HAS_LATER_DELETIONS != 0) & (code >> 3 != 0)),
-            |row| divided.push((row as u32, rows[row].content_start..0)),
-        );
+        let is_divided = |code: &u32| (code & HAS_LATER_DELETIONS != 0) & (code >> 3 != 0);
+        let selected = select_rows(codes.iter().map(is_divided), &mut self.selected_rows).iter();
+        divided.extend(selected.map(|&row| (row.into(), rows[usize::from(row)].content_start..0)));
         divided.sort_unstable_by_key(|(_, range)| range.start);
         self.parts.clear();
         for (row, range) in divided.iter_mut() {
@@ -243,26 +241,43 @@ impl BlockReader {
         let [lengths, insertions, deletions, content_starts, indexes, ..] = &self.columns;
         let (insertions, content_starts) = (&insertions[..], &content_starts[..insertions.len()]);
         let (lengths, indexes) = (&lengths[..insertions.len()], &indexes[..insertions.len()]);
-        let push_slice = |row: usize| {
+        let get_slice = |&row: &u16| {
+            let row = usize::from(row);
             let stamp = Stamp {
                 stretch: stretches[insertions[row] as usize >> 1],
                 index: indexes[row] as u16,
                 step: (insertions[row] & 1) as i8,
             };
-            slices.push(Slice::new(
-                stamp,
-                content_starts[row],
-                0..lengths[row] as u16,
-            ));
+            Slice::new(stamp, content_starts[row], 0..lengths[row] as u16)
         };
-        if inclusions[1..].contains(&false) {
+        let rows = if inclusions[1..].contains(&false) {
             let is_visible = |(&insertion, &deletion): (&u32, &u32)| {
                 inclusions[insertion as usize >> 1] & !inclusions[deletion as usize >> 3]
             };
-            visit_selected(insertions.iter().zip(deletions).map(is_visible), push_slice);
+            select_rows(
+                insertions.iter().zip(deletions).map(is_visible),
+                &mut self.selected_rows,
+            )
         } else {
-            visit_selected(deletions.iter().map(|code| code >> 3 == 0), push_slice);
-        }
+            select_rows(
+                deletions.iter().map(|code| code >> 3 == 0),
+                &mut self.selected_rows,
+            )
+        };
+        slices.extend(rows.iter().map(get_slice));
         Ok(())
     }
+}
+
+/// Returns the indexes at which `selection` is true, without a branch on its items.
+#[inline(always)]
+fn select_rows(selection: impl Iterator<Item = bool>, buffer: &mut Vec<u16>) -> &[u16] {
+    const CAPACITY: usize = MAX_ROW_COUNT.next_power_of_two();
+    buffer.resize(CAPACITY, 0);
+    let (rows, mut count) = (&mut buffer[..CAPACITY], 0);
+    for (row, is_selected) in selection.enumerate() {
+        rows[count % CAPACITY] = row as u16;
+        count += usize::from(is_selected);
+    }
+    &rows[..count]
 }

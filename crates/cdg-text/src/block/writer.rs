@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 
-use super::column::{push_row, write_table};
 use super::summary::{StampTotals, SummaryWriter};
 use super::{Block, HAS_LATER_DELETIONS, LaterDeletion, MAX_ROW_COUNT, TARGET_ROW_COUNT};
+use crate::column::{set_rows, write_table};
 use crate::patch::{PatchOrigin, PatchPiece};
 use crate::piece::{DeletionLists, Depths, MAX_PIECE_LENGTH, Piece};
 use crate::storage::BlockData;
@@ -194,18 +194,19 @@ impl<'a> BlockWriter<'a> {
         listed.sort_unstable_by_key(|deletion| (get_key(deletion), deletion.content_start));
         listed.dedup_by_key(|deletion| get_key(deletion));
         self.later_deletions.append(listed);
-        self.deletion_columns.iter_mut().for_each(Vec::clear);
-        for deletion in self.later_deletions.drain(..) {
-            let stamp = deletion.stamp;
-            let row = [
-                stamp.stretch << 2 | (stamp.step + 1) as u32,
-                stamp.index.into(),
-                deletion.content_start,
-                deletion.length.into(),
-            ];
-            push_row(&mut self.deletion_columns, row);
-        }
-        let count = self.deletion_columns[0].len();
+        set_rows(
+            &mut self.deletion_columns,
+            &self.later_deletions,
+            |deletion| {
+                [
+                    deletion.stamp.stretch << 2 | (deletion.stamp.step + 1) as u32,
+                    deletion.stamp.index.into(),
+                    deletion.content_start,
+                    deletion.length.into(),
+                ]
+            },
+        );
+        let count = self.later_deletions.drain(..).len();
         write_table(&mut self.output, &self.deletion_columns, count);
         count
     }

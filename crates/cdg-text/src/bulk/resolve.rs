@@ -5,6 +5,7 @@ use cdg_graph::ActorId;
 use super::view::ViewRange;
 use super::{Deletion, Layer, Point, ResolvedPatch, Subtree, create_point};
 use crate::Result;
+use crate::memory::reserve_gradually;
 use crate::patch::{Patch, PatchOrigin};
 use crate::piece::{Depths, Piece, Stamp};
 use crate::tree::PieceTree;
@@ -42,15 +43,6 @@ impl ViewCursor {
     }
 }
 
-/// Appends `item`. The lists of all files grow during a download, so they grow by less than usual.
-#[inline(always)]
-fn push_item<T>(items: &mut Vec<T>, item: T) {
-    if items.len() == items.capacity() {
-        items.reserve_exact(items.len() / 3 + 64);
-    }
-    items.push(item);
-}
-
 impl Layer {
     /// Adds `patch`, whose parents are the selected version, and takes its pieces.
     pub fn add_patch(
@@ -75,17 +67,15 @@ impl Layer {
             }
             let left = cursor.seek_offset(&self.view.ranges, change.offset);
             let Placement { point, root, .. } = self.place_subtree(tree, left, actor)?;
-            push_item(
-                &mut self.subtrees,
-                Subtree {
-                    point,
-                    root,
-                    root_index: change.index,
-                    patch: self.patches.len() as u32,
-                    first_ordinal: self.next_ordinal,
-                    end_ordinal: self.next_ordinal + change.count,
-                },
-            );
+            reserve_gradually(&mut self.subtrees, 1);
+            self.subtrees.push(Subtree {
+                point,
+                root,
+                root_index: change.index,
+                patch: self.patches.len() as u32,
+                first_ordinal: self.next_ordinal,
+                end_ordinal: self.next_ordinal + change.count,
+            });
             self.next_ordinal += change.count;
         }
         std::mem::swap(&mut self.view.last_changes, &mut patch.changes);
@@ -123,13 +113,11 @@ impl Layer {
                 point = self.create_tree_point(tree, position, visible.start);
                 length = length.min((visible.end - visible.start).into());
             }
-            push_item(
-                &mut self.deletions,
-                Deletion {
-                    packed_range: point << 16 | u64::from(length),
-                    stamp,
-                },
-            );
+            reserve_gradually(&mut self.deletions, 1);
+            self.deletions.push(Deletion {
+                packed_range: point << 16 | u64::from(length),
+                stamp,
+            });
             stamp = stamp.shift_by(length as u16);
             offsets.start += length;
         }
@@ -217,7 +205,7 @@ impl Layer {
             |piece: &Piece| piece.is_inserted(&tree.stretches.counts) || piece.right_depth < depth;
         let (gap_end, next) = list_pieces()
             .find(|(_, piece)| is_gap_end(piece))
-            .unwrap_or((subtree.get_end_point(), Piece::default()));
+            .unwrap_or((subtree.get_end_point(), Piece::EMPTY));
         let root = Depths::from_successor(depth, &next);
         // The gap is not empty only if the selected version has a part of the patch.
         let mut point = None;

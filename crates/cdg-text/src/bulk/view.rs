@@ -265,18 +265,25 @@ impl Layer {
         } = &mut self.view;
         ranges.clear();
         let (mut offsets, mut tree_cursor) = (tree.scan_offsets(), 0);
-        let tree = offsets.get_tree();
+        let (tree, mut last) = (offsets.get_tree(), (0, 0));
+        let mut compute_offset = |point: Point| {
+            if point != last.0 {
+                let ordinal = (point >> 16) as usize;
+                let (leaf, index) = (
+                    self.leaves[ordinal / LEAF_CAPACITY],
+                    ordinal % LEAF_CAPACITY,
+                );
+                last = (
+                    point,
+                    offsets.compute_offset(Position { leaf, index }, point as u16),
+                );
+            }
+            last.1
+        };
         visit_ranges(subtrees, subtree_cursors, self.tree_end, |index, range| {
             let Some(index) = index else {
                 return visit_undeleted(range, deleted, &mut tree_cursor, |range| {
-                    let [start, end] = [range.start, range.end].map(|point| {
-                        let ordinal = (point >> 16) as usize;
-                        let (leaf, index) = (
-                            self.leaves[ordinal / LEAF_CAPACITY],
-                            ordinal % LEAF_CAPACITY,
-                        );
-                        offsets.compute_offset(Position { leaf, index }, point as u16)
-                    });
+                    let (start, end) = (compute_offset(range.start), compute_offset(range.end));
                     if start < end {
                         ranges.push(ViewRange {
                             start: start.into(),

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use super::{Deletion, Layer, Point, create_point, sort_by_point, sort_subtrees, visit_ranges};
 use crate::block::{Block, BlockWriter, LaterDeletion};
+use crate::memory::{PREFETCH_DISTANCE, prefetch_value};
 use crate::piece::{Piece, Stamp};
-use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
 use crate::tree::{LEAF_CAPACITY, Leaf, PieceTree};
 
 /// The deletions of a piece that have started. Offsets count from the start of the piece.

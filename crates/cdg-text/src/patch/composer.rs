@@ -1,8 +1,8 @@
 //! Applies one segment's edits to a placeholder for the file.
 //!
 //! A segment is sequential, so this needs no versions and no search among concurrent insertions. The
-//! nodes form a linked list and never move. Only the visible ones are indexed by offset, in groups so
-//! small that inserting an entry is a copy of fixed size.
+//! nodes form a linked list and never move. Only the visible ones are indexed by offset, in small
+//! gap buffers. Most edits are at the cursor, so they only push or pop an entry.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use super::group_index::GroupIndex;
 use super::{Change, NOT_DELETED, Patch, PatchPiece};
 use crate::piece::MAX_PIECE_LENGTH;
 
-const GROUP_CAPACITY: usize = if cfg!(test) { 4 } else { 16 };
+const GROUP_CAPACITY: usize = if cfg!(test) { 4 } else { 32 };
 /// The right depth of the placeholder's nodes.
 const PLACEHOLDER: u32 = u32::MAX;
 
@@ -67,20 +67,59 @@ struct Entry {
     length: u32,
 }
 
-/// Consecutive visible nodes. The array is padded for copies of fixed size.
-#[derive(Clone, Default)]
+/// Consecutive visible nodes, around a gap.
+#[derive(Default)]
 struct Group {
-    entries: [Entry; 2 * GROUP_CAPACITY],
-    count: usize,
+    entries: [Entry; GROUP_CAPACITY],
+    gap: Range<usize>,
+    /// The number of characters before the gap.
+    gap_offset: u32,
 }
 
 impl Group {
     #[inline(always)]
-    fn move_entries(&mut self, from: usize, to: usize) {
-        let (from, to) = (from.min(GROUP_CAPACITY), to.min(GROUP_CAPACITY));
-        self.entries.copy_within(from..from + GROUP_CAPACITY, to);
-        self.count = self.count + to - from;
+    fn push_entry(&mut self, entry: Entry) {
+        self.entries[self.gap.start % GROUP_CAPACITY] = entry;
+        self.gap.start += 1;
+        self.gap_offset += entry.length;
     }
+
+    #[inline(always)]
+    fn get_last_entry(&mut self) -> &mut Entry {
+        &mut self.entries[(self.gap.start - 1) % GROUP_CAPACITY]
+    }
+
+    /// Moves the gap to the first end of an entry that is at or after the positive `offset`.
+    #[inline(always)]
+    fn move_gap(&mut self, offset: u32) {
+        let (Range { mut start, mut end }, mut gap_offset) = (self.gap.clone(), self.gap_offset);
+        if gap_offset < offset {
+            while gap_offset < offset {
+                let entry = self.entries[end % GROUP_CAPACITY];
+                self.entries[start % GROUP_CAPACITY] = entry;
+                (start, end, gap_offset) = (start + 1, end + 1, gap_offset + entry.length);
+            }
+        } else {
+            while let entry = self.entries[(start - 1) % GROUP_CAPACITY]
+                && gap_offset - entry.length >= offset
+            {
+                (start, end, gap_offset) = (start - 1, end - 1, gap_offset - entry.length);
+                self.entries[end % GROUP_CAPACITY] = entry;
+            }
+        }
+        (self.gap, self.gap_offset) = (start..end, gap_offset);
+    }
+}
+
+/// Splits the node `number` after `length` characters, and returns the second part's number.
+#[inline(always)]
+fn split_node(nodes: &mut Vec<Node>, number: u32, length: u32) -> u32 {
+    let suffix_number = nodes.len() as u32;
+    let node = &mut nodes[number as usize];
+    let suffix = node.split_off(length);
+    node.next = suffix_number;
+    nodes.push(suffix);
+    suffix_number
 }
 
 #[derive(Default)]
@@ -89,9 +128,9 @@ pub struct Composer {
     nodes: Vec<Node>,
     groups: Vec<Group>,
     index: GroupIndex,
-    /// The last visited entry of the current group, and its tree offset.
-    entry_index: usize,
-    entry_start: u32,
+    /// The number of the current group, and the tree offset of its gap.
+    group: usize,
+    cursor: u32,
     text_length: u32,
 }
 
@@ -112,9 +151,10 @@ impl Composer {
             deletion_step: NOT_DELETED,
         });
         self.groups.resize_with(1, Group::default);
-        (self.groups[0].entries[0], self.groups[0].count) = (Entry { node: 0, length }, 1);
+        (self.groups[0].gap, self.groups[0].gap_offset) = (0..GROUP_CAPACITY, 0);
+        self.groups[0].push_entry(Entry { node: 0, length });
         self.index.reset(length);
-        (self.entry_index, self.entry_start, self.text_length) = (0, 0, file_length);
+        (self.group, self.cursor, self.text_length) = (0, length, file_length);
     }
 
     #[inline(always)]
@@ -122,102 +162,80 @@ impl Composer {
         self.text_length
     }
 
-    /// Splits the node `number` after `length` characters, and returns the second part's number.
+    /// Moves the cursor to the positive tree offset `offset`. Its group then has an entry before the
+    /// gap, and room for one more.
     #[inline(always)]
-    fn split_node(&mut self, number: u32, length: u32) -> u32 {
-        let suffix_number = self.nodes.len() as u32;
-        let node = &mut self.nodes[number as usize];
-        let suffix = node.split_off(length);
-        node.next = suffix_number;
-        self.nodes.push(suffix);
-        suffix_number
-    }
-
-    /// Moves to the entry with the tree offset `offset`, in a group with room for two more. Returns
-    /// the group's number and the offset in the entry.
-    #[inline(always)]
-    fn seek_offset(&mut self, offset: u32) -> (usize, u32) {
-        loop {
-            let number = self.index.get_current_number();
-            let group = &self.groups[number];
-            if offset.wrapping_sub(self.index.start) >= self.index.lengths[self.index.rank] {
-                self.seek_group(offset);
-            } else if group.count + 2 > GROUP_CAPACITY {
-                self.split_group();
-            } else {
-                let (mut index, mut start) = (self.entry_index, self.entry_start);
-                while start > offset {
-                    index -= 1;
-                    start -= group.entries[index].length;
-                }
-                while start + group.entries[index].length <= offset {
-                    start += group.entries[index].length;
-                    index += 1;
-                }
-                (self.entry_index, self.entry_start) = (index, start);
-                return (number, offset - start);
-            }
+    fn seek_offset(&mut self, offset: u32) {
+        let gap = &self.groups[self.group].gap;
+        if (offset != self.cursor) | (gap.start == 0) | gap.is_empty() {
+            self.move_cursor(offset);
         }
     }
 
-    fn seek_group(&mut self, offset: u32) {
-        self.index.seek_offset(offset);
-        (self.entry_index, self.entry_start) = (0, self.index.start);
+    #[inline(always)]
+    fn move_cursor(&mut self, offset: u32) {
+        loop {
+            if (offset - 1).wrapping_sub(self.index.start) >= self.index.lengths[self.index.rank] {
+                self.index.seek_offset(offset - 1);
+                self.group = self.index.get_current_number();
+            }
+            if self.groups[self.group].gap.len() >= 2 {
+                break;
+            }
+            self.split_group();
+        }
+        let (group, group_offset) = (&mut self.groups[self.group], offset - self.index.start);
+        group.move_gap(group_offset);
+        let length = std::mem::replace(&mut group.gap_offset, group_offset) - group_offset;
+        if length > 0 {
+            let left = group.get_last_entry();
+            left.length -= length;
+            let node = split_node(&mut self.nodes, left.node, left.length);
+            group.gap.end -= 1;
+            group.entries[group.gap.end % GROUP_CAPACITY] = Entry { node, length };
+        }
+        self.cursor = offset;
     }
 
+    #[inline(never)]
     fn split_group(&mut self) {
-        let left = &mut self.groups[self.index.get_current_number()];
-        let mut right = left.clone();
-        left.count = GROUP_CAPACITY / 2;
-        right.move_entries(left.count, 0);
-        let moved_length = right.entries[..right.count]
-            .iter()
-            .map(|entry| entry.length)
-            .sum();
-        self.index.split_current(self.groups.len(), moved_length);
+        let (left, mut right) = (&mut self.groups[self.group], Group::default());
+        let count = GROUP_CAPACITY - left.gap.len();
+        left.entries.copy_within(left.gap.end.., left.gap.start);
+        (left.gap, right.gap) = (GROUP_CAPACITY / 2..GROUP_CAPACITY, 0..GROUP_CAPACITY);
+        for &entry in &left.entries[GROUP_CAPACITY / 2..count] {
+            right.push_entry(entry);
+        }
+        left.gap_offset = self.index.lengths[self.index.rank] - right.gap_offset;
+        self.index
+            .split_current(self.groups.len(), right.gap_offset);
         self.groups.push(right);
-        (self.entry_index, self.entry_start) = (0, self.index.start);
     }
 
     /// Deletes `count` characters from the tree offset `offset`. Character `k` is deleted by the delta
     /// `delta_index + step * k`.
     #[inline(always)]
-    pub(super) fn delete_range(
-        &mut self,
-        offset: u32,
-        mut count: u32,
-        mut delta_index: u16,
-        step: i8,
-    ) {
+    pub(super) fn delete_range(&mut self, offset: u32, mut count: u32, delta_index: u16, step: i8) {
         self.text_length -= count;
         while count > 0 {
-            let (group, prefix_length) = self.seek_offset(offset);
-            let index = self.entry_index;
-            let Entry { mut node, length } = self.groups[group].entries[index];
-            let deleted_length = count.min(length - prefix_length);
-            let suffix_length = length - prefix_length - deleted_length;
-            // The entry is replaced by one for each of the prefix and the suffix that is not empty.
-            let suffix_index = index + usize::from(prefix_length > 0);
-            let next_index = suffix_index + usize::from(suffix_length > 0);
-            if next_index != index + 1 {
-                self.groups[group].move_entries(index + 1, next_index);
+            self.seek_offset(offset + count);
+            let group = &mut self.groups[self.group];
+            let entry = group.get_last_entry();
+            let (mut node, length) = (entry.node, entry.length.min(count));
+            if length < entry.length {
+                entry.length -= length;
+                node = split_node(&mut self.nodes, node, entry.length);
+            } else {
+                group.gap.start -= 1;
             }
-            if prefix_length > 0 {
-                self.groups[group].entries[index].length = prefix_length;
-                node = self.split_node(node, prefix_length);
-            }
-            if suffix_length > 0 {
-                self.groups[group].entries[suffix_index] = Entry {
-                    node: self.split_node(node, deleted_length),
-                    length: suffix_length,
-                };
-            }
+            group.gap_offset -= length;
+            self.index.lengths[self.index.rank] -= length;
+            self.cursor -= length;
+            count -= length;
             let node = &mut self.nodes[node as usize];
-            (node.deletion_index, node.deletion_step) = (delta_index, step);
-            self.index.lengths[self.index.rank] -= deleted_length;
-            delta_index =
-                delta_index.wrapping_add((deleted_length as u16).wrapping_mul(step as u16));
-            count -= deleted_length;
+            node.deletion_index =
+                delta_index.wrapping_add((count as u16).wrapping_mul(step as u16));
+            node.deletion_step = step;
         }
     }
 
@@ -230,26 +248,14 @@ impl Composer {
         delta_index: u16,
         is_typed: bool,
     ) {
-        let (group, entry_offset) = self.seek_offset(offset);
-        let (index, left_length, length) = (
-            self.entry_index,
-            entry_offset + 1,
-            content.end - content.start,
-        );
-        let left = self.groups[group].entries[index];
-        self.groups[group].move_entries(
-            index + 1,
-            index + 2 + usize::from(left_length < left.length),
-        );
-        if left_length < left.length {
-            self.groups[group].entries[index].length = left_length;
-            self.groups[group].entries[index + 2] = Entry {
-                node: self.split_node(left.node, left_length),
-                length: left.length - left_length,
-            };
-        }
+        self.seek_offset(offset + 1);
+        let (group, length) = (&mut self.groups[self.group], content.end - content.start);
+        let Entry {
+            node: left,
+            length: left_length,
+        } = *group.get_last_entry();
         let node = self.nodes.len() as u32;
-        let left = &mut self.nodes[left.node as usize];
+        let left = &mut self.nodes[left as usize];
         let right_depth = select_unpredictable(
             left.right_depth == PLACEHOLDER,
             0,
@@ -273,8 +279,8 @@ impl Composer {
             is_typed,
             deletion_step: NOT_DELETED,
         });
-        self.groups[group].entries[index + 1] = Entry { node, length };
-        (self.entry_index, self.entry_start) = (index + 1, offset + 1);
+        group.push_entry(Entry { node, length });
+        self.cursor += length;
         self.index.lengths[self.index.rank] += length;
         self.text_length += length;
     }

@@ -8,9 +8,11 @@ mod composer;
 mod edits;
 mod group_index;
 
+use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::DeltaId;
 
 pub use self::composer::Composer;
+use crate::column::{list_rows, read_table, set_rows, write_table};
 use crate::piece::{Depths, Piece, Stamp};
 
 /// The deletion step of a piece that its segment does not delete.
@@ -41,7 +43,7 @@ pub struct PatchPiece {
     packed_length: u16,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Patch {
     /// In ascending order.
     pub changes: Vec<Change>,
@@ -96,8 +98,76 @@ impl PatchPiece {
     }
 }
 
-impl Patch {
+/// A patch that waits for its merge, as bit-packed columns of less than half its size.
+pub struct PackedPatch(Box<[u8]>);
+
+/// Buffers for the columns of a [`PackedPatch`].
+#[derive(Default)]
+pub struct PatchColumns {
+    changes: [Vec<u32>; 3],
+    pieces: [Vec<u32>; 6],
+}
+
+impl PackedPatch {
+    /// Packs `patch`, which has no invalid deltas.
+    pub fn new(patch: &Patch, columns: &mut PatchColumns) -> Self {
+        let mut output = Vec::with_capacity(size_of_val(&patch.pieces[..]) + 256);
+        write_varint(&mut output, patch.min_file_length.into());
+        set_rows(&mut columns.changes, &patch.changes, |change| {
+            let stamp = u32::from(change.index) << 2 | (change.deletion_step + 1) as u32;
+            [change.offset, change.count, stamp]
+        });
+        write_table(&mut output, &columns.changes, patch.changes.len());
+        set_rows(&mut columns.pieces, &patch.pieces, |piece| {
+            [
+                piece.content_start,
+                piece.right_depth,
+                piece.left_depth.into(),
+                piece.insertion_index.into(),
+                piece.deletion_index.into(),
+                piece.packed_length.into(),
+            ]
+        });
+        write_table(&mut output, &columns.pieces, patch.pieces.len());
+        Self(output[..].into())
+    }
+
+    /// Sets `patch` to this one and returns `Some`, if that applies to a file of `file_length` characters.
+    pub fn unpack(
+        &self,
+        file_length: u32,
+        columns: &mut PatchColumns,
+        patch: &mut Patch,
+    ) -> Option<()> {
+        let mut reader = Reader::new(&self.0);
+        patch.min_file_length = reader
+            .read_u32()
+            .ok()
+            .filter(|&length| length <= file_length)?;
+        read_table(&mut reader, &mut columns.changes).ok()?;
+        read_table(&mut reader, &mut columns.pieces).ok()?;
+        patch.invalid_deltas.clear();
+        patch.changes.clear();
+        patch.changes.extend(
+            list_rows(&columns.changes).map(|[offset, count, stamp]| Change {
+                offset,
+                count,
+                index: (stamp >> 2) as u16,
+                deletion_step: (stamp & 3) as i8 - 1,
+            }),
+        );
+        patch.pieces = Vec::from_iter(list_rows(&columns.pieces).map(|row| PatchPiece {
+            content_start: row[0],
+            right_depth: row[1],
+            left_depth: row[2] as u16,
+            insertion_index: row[3] as u16,
+            deletion_index: row[4] as u16,
+            packed_length: row[5] as u16,
+        }));
+        Some(())
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.changes[..]) + size_of_val(&self.pieces[..])
+        self.0.len()
     }
 }

@@ -142,11 +142,8 @@ fn use_snapshot(history: &mut History, blocks: Vec<Bytes>) -> Result<()> {
         weave.read_text(graph, head)?.chars().count(),
         weave.get_length(graph, head)? as usize
     );
-    let mut all_text = crate::content::ContentRanges::default();
-    all_text.push(0, weave.get_character_count().max(1));
     weave
-        .content
-        .read_text(&all_text, &weave.tree.storage)
+        .read_content(std::iter::once(0..weave.get_character_count().max(1)))
         .map(drop)
 }
 

@@ -79,7 +79,7 @@ impl PieceTree {
         self.release_cursor();
         let (source, target) = (self.selection.get_index(), self.selection.get_other_index());
         for leaf in &mut self.leaves {
-            leaf.data.visible_lengths[target] = leaf.data.visible_lengths[source];
+            leaf.visible_lengths[target] = leaf.visible_lengths[source];
         }
         for branch in &mut self.branches {
             branch.visible_lengths[target] = branch.visible_lengths[source];

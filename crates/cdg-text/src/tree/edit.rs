@@ -18,7 +18,7 @@ impl PieceTree {
             if leaf.is_full() {
                 self.split_cursor_leaf();
             } else if leaf.get_lengths(self.selection)[position.index]
-                != leaf.data.pieces[position.index].length
+                != leaf.pieces[position.index].length
             {
                 self.split_partly_visible_piece(position);
             } else {
@@ -51,13 +51,13 @@ impl PieceTree {
     #[inline(always)]
     fn split_piece(&mut self, position: Position, length: u16, visible_lengths: [u16; 2]) {
         let Position { leaf, index } = position;
-        let data = &mut self.leaves[leaf as usize].data;
-        let suffix = data.pieces[index].split_off(length);
-        data.visible_lengths[self.selection.get_index()][index] = visible_lengths[0];
+        let node = &mut self.leaves[leaf as usize];
+        let suffix = node.pieces[index].split_off(length);
+        node.visible_lengths[self.selection.get_index()][index] = visible_lengths[0];
         self.insert_piece(leaf, index + 1, suffix, visible_lengths[1]);
         if self.alternate.exists {
-            let data = &mut *self.leaves[leaf as usize].data;
-            let lengths = &mut data.visible_lengths[self.selection.get_other_index()];
+            let node = &mut self.leaves[leaf as usize];
+            let lengths = &mut node.visible_lengths[self.selection.get_other_index()];
             lengths[index + 1] = if lengths[index] == length + suffix.length {
                 suffix.length
             } else {
@@ -73,19 +73,19 @@ impl PieceTree {
     fn insert_piece(&mut self, number: u32, index: usize, piece: Piece, visible_length: u16) {
         let leaf = &mut self.leaves[number as usize];
         let moved = index..leaf.piece_count.into();
-        leaf.data.pieces.copy_within(moved.clone(), index + 1);
-        leaf.data.pieces[index] = piece;
+        leaf.pieces.copy_within(moved.clone(), index + 1);
+        leaf.pieces[index] = piece;
         if self.alternate.exists {
-            for lengths in &mut leaf.data.visible_lengths {
+            for lengths in &mut leaf.visible_lengths {
                 lengths.copy_within(moved.clone(), index + 1);
                 lengths[index] = 0;
             }
         } else {
             // The unused second array is padding for a move of fixed size, which has no branch.
-            let lengths = leaf.data.visible_lengths.as_flattened_mut();
+            let lengths = leaf.visible_lengths.as_flattened_mut();
             lengths.copy_within(index..index + LEAF_CAPACITY, index + 1);
         }
-        leaf.data.visible_lengths[self.selection.get_index()][index] = visible_length;
+        leaf.visible_lengths[self.selection.get_index()][index] = visible_length;
         leaf.piece_count += 1;
         leaf.is_edited = true;
     }
@@ -146,12 +146,12 @@ impl PieceTree {
             self.split_cursor_leaf();
         }
         let Cursor { leaf, index, .. } = self.cursor;
-        let (data, length) = (
-            &mut *self.leaves[leaf as usize].data,
+        let (node, length) = (
+            &mut self.leaves[leaf as usize],
             u16::from(!piece.has_deletion()) * piece.length,
         );
-        if index > 0 && data.pieces[index - 1].try_append(&piece) {
-            data.visible_lengths[self.selection.get_index()][index - 1] += length;
+        if index > 0 && node.pieces[index - 1].try_append(&piece) {
+            node.visible_lengths[self.selection.get_index()][index - 1] += length;
         } else {
             self.cursor.index += 1;
             self.insert_piece(leaf, index, piece, length);
@@ -174,7 +174,7 @@ impl PieceTree {
                 length = count as u16;
                 self.split_at_cursor(length);
             }
-            let leaf = &mut self.leaves[position.leaf as usize].data;
+            let leaf = &mut self.leaves[position.leaf as usize];
             self.deletions
                 .add_deletion(&mut leaf.pieces[self.cursor.index], deletion);
             leaf.visible_lengths[self.selection.get_index()][self.cursor.index] = 0;

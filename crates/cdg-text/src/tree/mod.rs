@@ -14,7 +14,7 @@ mod search;
 mod split;
 mod version;
 
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 
 pub use self::alternate::Requester;
 use self::alternate::{Alternate, RequestHistory, Selection};
@@ -47,16 +47,37 @@ struct ParentLink {
     slot: u32,
 }
 
-#[repr(C, align(64))]
-struct LeafPieces {
-    pieces: [Piece; LEAF_CAPACITY],
-    /// For each selection. Zero after the last piece.
-    visible_lengths: [[u16; LEAF_CAPACITY]; 2],
+/// Allocated at the first write, which a packed leaf never has.
+#[derive(Default)]
+struct LeafPieces(Option<Box<[Piece; LEAF_CAPACITY]>>);
+
+#[cold]
+fn allocate_pieces() -> Box<[Piece; LEAF_CAPACITY]> {
+    Box::new([Piece::EMPTY; LEAF_CAPACITY])
+}
+
+impl Deref for LeafPieces {
+    type Target = [Piece; LEAF_CAPACITY];
+
+    #[inline(always)]
+    fn deref(&self) -> &Self::Target {
+        self.0.as_deref().unwrap_or(&[Piece::EMPTY; LEAF_CAPACITY])
+    }
+}
+
+impl DerefMut for LeafPieces {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.0.get_or_insert_with(allocate_pieces)
+    }
 }
 
 pub struct Leaf {
-    /// Empty if the leaf is packed.
-    data: Box<LeafPieces>,
+    pieces: LeafPieces,
+    /// For each selection. Zero after the last piece.
+    visible_lengths: [[u16; LEAF_CAPACITY]; 2],
+    /// Whether any selected version has shown only a part of a piece.
+    has_partial_piece: bool,
     pub block: Option<Box<Block>>,
     /// The number of versions that the summary of `block` did not answer.
     decode_count: u8,
@@ -143,6 +164,7 @@ pub struct PieceTree {
     pub deletions: DeletionLists,
     pub storage: Storage,
     packed_bytes: usize,
+    packed_leaf_count: usize,
     packed_piece_count: usize,
 }
 
@@ -157,12 +179,10 @@ fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
 
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
-        let data = LeafPieces {
-            visible_lengths: [[0; LEAF_CAPACITY]; 2],
-            pieces: [Piece::default(); LEAF_CAPACITY],
-        };
         Self {
-            data: Box::new(data),
+            pieces: LeafPieces::default(),
+            visible_lengths: [[0; LEAF_CAPACITY]; 2],
+            has_partial_piece: false,
             block: None,
             decode_count: 0,
             rank: 0,
@@ -176,7 +196,7 @@ impl Leaf {
 
     #[inline]
     pub fn get_pieces(&self) -> &[Piece] {
-        &self.data.pieces[..self.piece_count.into()]
+        &self.pieces[..self.piece_count.into()]
     }
 
     #[inline]
@@ -186,12 +206,12 @@ impl Leaf {
 
     #[inline]
     fn get_lengths(&self, selection: Selection) -> &[u16; LEAF_CAPACITY] {
-        &self.data.visible_lengths[selection.get_index()]
+        &self.visible_lengths[selection.get_index()]
     }
 
     #[inline]
     fn sum_lengths(&self, selection_index: usize) -> u32 {
-        let lengths = self.data.visible_lengths[selection_index].iter();
+        let lengths = self.visible_lengths[selection_index].iter();
         lengths.map(|&length| u32::from(length)).sum()
     }
 }
@@ -222,7 +242,8 @@ impl PieceTree {
 
     pub fn get_memory_bytes(&self) -> usize {
         // The constant covers each leaf's entries in the lists of touched leaves.
-        self.leaves.len() * (size_of::<Leaf>() + size_of::<LeafPieces>() + 64)
+        (self.leaves.len() - self.packed_leaf_count) * size_of::<[Piece; LEAF_CAPACITY]>()
+            + self.leaves.len() * (size_of::<Leaf>() + 64)
             + size_of_val(&self.branches[..])
             + self.stretches.get_memory_bytes()
             + self.deletions.get_memory_bytes()
@@ -231,7 +252,7 @@ impl PieceTree {
 
     #[inline]
     pub fn get_piece(&self, position: Position) -> &Piece {
-        &self.leaves[position.leaf as usize].data.pieces[position.index]
+        &self.leaves[position.leaf as usize].pieces[position.index]
     }
 
     /// Returns the position after `position`, which is not the last.
@@ -358,9 +379,9 @@ impl PieceTree {
     #[inline(always)]
     pub fn seek_character(&mut self, offset: u32) -> Result<(Position, Range<u16>)> {
         let (position, skipped_count) = self.seek_offset(offset)?;
-        let leaf = &self.leaves[position.leaf as usize].data;
+        let leaf = &self.leaves[position.leaf as usize];
         let mut range = 0..leaf.visible_lengths[self.selection.get_index()][position.index];
-        if range.end != leaf.pieces[position.index].length {
+        if leaf.has_partial_piece && range.end != leaf.pieces[position.index].length {
             range = self.get_visible_range(position);
         }
         Ok((position, range.start + skipped_count..range.end))

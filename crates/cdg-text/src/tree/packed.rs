@@ -37,7 +37,7 @@ impl PieceTree {
             last = self.add_leaf_after(last as u32, [0; 2]) as usize;
         }
         let leaf = &mut self.leaves[last];
-        leaf.data.pieces[usize::from(leaf.piece_count)] = piece;
+        leaf.pieces[usize::from(leaf.piece_count)] = piece;
         leaf.piece_count += 1;
     }
 
@@ -66,8 +66,10 @@ impl PieceTree {
 
     pub fn from_blocks(blocks: Vec<Block>, stretches: Stretches, storage: Storage) -> Self {
         let mut tree = Self::with_root(stretches, storage);
+        tree.leaves.reserve_exact(blocks.len() + 1);
         for block in blocks {
             let leaf = tree.add_leaf_after(tree.leaves.len() as u32 - 1, [0; 2]);
+            tree.packed_leaf_count += 1;
             tree.packed_bytes += block.get_memory_bytes();
             tree.packed_piece_count += block.piece_count as usize;
             tree.leaves[leaf as usize].block = Some(Box::new(block));
@@ -176,6 +178,7 @@ impl PieceTree {
             leaf.parent,
             leaf.rank,
         );
+        self.packed_leaf_count -= 1;
         self.packed_bytes -= block.get_memory_bytes();
         self.packed_piece_count -= block.piece_count as usize;
         self.add_to_ancestors(link, 0);
@@ -196,7 +199,7 @@ impl PieceTree {
                 number = self.add_leaf_after(number, remaining_lengths);
             }
             let leaf = &mut self.leaves[number as usize];
-            leaf.data.pieces[..pieces.len()].copy_from_slice(pieces);
+            leaf.pieces[..pieces.len()].copy_from_slice(pieces);
             (leaf.piece_count, leaf.rank) = (pieces.len() as u8, rank);
             let selections = [
                 (self.selection.get_index(), &self.stretches.counts[..]),
@@ -207,8 +210,9 @@ impl PieceTree {
             ];
             for &(selection, counts) in &selections[..=usize::from(self.alternate.exists)] {
                 let skips = &mut self.deletion_skips[selection];
-                for (length, piece) in leaf.data.visible_lengths[selection].iter_mut().zip(pieces) {
+                for (length, piece) in leaf.visible_lengths[selection].iter_mut().zip(pieces) {
                     *length = skips.compute_visible_length(piece, &self.deletions, counts);
+                    leaf.has_partial_piece |= (*length != 0) & (*length != piece.length);
                 }
                 let remaining_length =
                     remaining_lengths[selection].checked_sub(leaf.sum_lengths(selection));

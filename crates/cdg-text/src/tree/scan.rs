@@ -30,7 +30,7 @@ impl<'a> OffsetScanner<'a> {
         let passed =
             &lengths[std::mem::replace(&mut self.position, position).index..position.index];
         self.offset += passed.iter().map(|&length| u32::from(length)).sum::<u32>();
-        if offset == 0 || lengths[position.index] == leaf.data.pieces[position.index].length {
+        if offset == 0 || lengths[position.index] == leaf.pieces[position.index].length {
             return self.offset + u32::from(offset);
         }
         let visible = self.tree.get_visible_range(position);
@@ -104,7 +104,7 @@ impl PieceTree {
                 let pieces = list_set_bits(
                     lengths.fold(0, |mask, &length| mask << 1 | u32::from(length != 0)),
                 )
-                .map(|index| &leaf.data.pieces[index]);
+                .map(|index| &leaf.pieces[index]);
                 slices.extend(pieces.map(|piece| {
                     Slice::from_piece(
                         piece,

@@ -30,7 +30,7 @@ impl PieceTree {
         let mut moved_lengths = [0; 2];
         for (sum, lengths) in moved_lengths
             .iter_mut()
-            .zip(&left.data.visible_lengths[..selection_count])
+            .zip(&left.visible_lengths[..selection_count])
         {
             *sum = lengths[moved.clone()]
                 .iter()
@@ -42,11 +42,12 @@ impl PieceTree {
             .leaves
             .get_disjoint_mut([leaf as usize, number as usize])
             .expect("the leaves differ");
-        right.data.pieces[..moved.len()].copy_from_slice(&left.data.pieces[moved.clone()]);
+        right.pieces[..moved.len()].copy_from_slice(&left.pieces[moved.clone()]);
         for selection in 0..selection_count {
-            right.data.visible_lengths[selection][..moved.len()]
-                .swap_with_slice(&mut left.data.visible_lengths[selection][moved.clone()]);
+            right.visible_lengths[selection][..moved.len()]
+                .swap_with_slice(&mut left.visible_lengths[selection][moved.clone()]);
         }
+        right.has_partial_piece = left.has_partial_piece;
         (left.piece_count, right.piece_count) = (index as u8, moved.len() as u8);
         self.record_touches(number);
         number

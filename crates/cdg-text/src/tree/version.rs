@@ -2,9 +2,9 @@
 
 use cdg_graph::{Clock, Graph};
 
-use super::{LEAF_CAPACITY, LeafPieces, PieceTree, list_set_bits};
+use super::{LEAF_CAPACITY, PieceTree, list_set_bits};
 use crate::block::summary::Summary;
-use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
+use crate::memory::{PREFETCH_DISTANCE, prefetch_value};
 use crate::{DamagedSnapshot, Result};
 
 impl PieceTree {
@@ -55,7 +55,7 @@ impl PieceTree {
                 let upcoming = &self.leaves[upcoming as usize];
                 prefetch_value(upcoming.get_lengths(self.selection));
                 let pieces = list_set_bits(upcoming.recount_mask)
-                    .map_while(|index| upcoming.data.pieces.get(index));
+                    .map_while(|index| upcoming.pieces.get(index));
                 pieces.for_each(prefetch_value);
             }
             let edited = &mut self.leaves[leaf as usize];
@@ -147,12 +147,9 @@ impl PieceTree {
         }
         let all_pieces = u32::MAX >> (32 - leaf.piece_count);
         let piece_mask = std::mem::take(&mut leaf.recount_mask) & all_pieces;
-        let LeafPieces {
-            visible_lengths,
-            pieces,
-        } = &mut *leaf.data;
+        let (visible_lengths, pieces) = (&mut leaf.visible_lengths, &*leaf.pieces);
         let (selection_index, counts) = (self.selection.get_index(), &self.stretches.counts[..]);
-        let mut change = 0u32;
+        let (mut change, mut has_partial_piece) = (0u32, false);
         for index in list_set_bits(piece_mask) {
             let piece = &pieces[index % LEAF_CAPACITY];
             let length = self.deletion_skips[selection_index].compute_visible_length(
@@ -160,6 +157,7 @@ impl PieceTree {
                 &self.deletions,
                 counts,
             );
+            has_partial_piece |= (length != 0) & (length != piece.length);
             let previous_length = std::mem::replace(
                 &mut visible_lengths[selection_index][index % LEAF_CAPACITY],
                 length,
@@ -168,6 +166,7 @@ impl PieceTree {
                 .wrapping_add(length.into())
                 .wrapping_sub(previous_length.into());
         }
+        leaf.has_partial_piece |= has_partial_piece;
         let link = leaf.parent;
         self.add_to_ancestors(link, change);
         self.visible_length = self.visible_length.wrapping_add(change);

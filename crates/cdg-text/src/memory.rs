@@ -1,4 +1,13 @@
-//! A cache hint for passes whose future addresses are known.
+//! Control over memory: the growth of lists, and cache hints.
+
+/// Makes room for `count` more `items`. The lists of thousands of files grow during a download, so
+/// they start smaller and grow by less than usual.
+#[inline(always)]
+pub fn reserve_gradually<T>(items: &mut Vec<T>, count: usize) {
+    if items.capacity() - items.len() < count {
+        items.reserve_exact(count + (items.len() / 3).max(items.len().min(64)));
+    }
+}
 
 /// How many items ahead a pass prefetches: about one memory latency of work.
 pub const PREFETCH_DISTANCE: usize = 8;

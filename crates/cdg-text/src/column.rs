@@ -13,8 +13,6 @@ use bitpacking::{BitPacker, BitPacker4x};
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 
-use super::MAX_ROW_COUNT;
-
 const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 const MAX_GROUP_BYTES: usize = GROUP_LENGTH * size_of::<u32>();
 
@@ -80,28 +78,33 @@ pub fn read_table(reader: &mut Reader<'_>, columns: &mut [Vec<u32>]) -> Result<u
     Ok(row_count)
 }
 
+/// Sets `columns` to the rows that `get_row` returns for `items`.
 #[inline(always)]
-pub fn push_row<const N: usize>(columns: &mut [Vec<u32>; N], row: [u32; N]) {
-    for (column, value) in columns.iter_mut().zip(row) {
-        column.push(value);
+pub fn set_rows<T, const N: usize>(
+    columns: &mut [Vec<u32>; N],
+    items: &[T],
+    get_row: impl Fn(&T) -> [u32; N],
+) {
+    let mut slices: [&mut [u32]; N] = std::array::from_fn(|_| Default::default());
+    for (slice, column) in slices.iter_mut().zip(columns) {
+        column.resize(items.len(), 0);
+        *slice = &mut column[..items.len()];
+    }
+    for (index, item) in items.iter().enumerate() {
+        let row = get_row(item);
+        (0..N).for_each(|column| slices[column][index] = row[column]);
     }
 }
 
 /// Lists the rows of `columns`, which have equal lengths.
 #[inline(always)]
 pub fn list_rows<const N: usize>(columns: &[Vec<u32>; N]) -> impl Iterator<Item = [u32; N]> {
-    let row_count = columns[0].len();
-    let columns = columns.each_ref().map(|column| &column[..row_count]);
-    (0..row_count).map(move |row| std::array::from_fn(|index| columns[index][row]))
-}
-
-/// Visits the indexes at which `selection` is true, without a branch on its items.
-#[inline(always)]
-pub fn visit_selected(selection: impl Iterator<Item = bool>, mut visit: impl FnMut(usize)) {
-    let (mut rows, mut count) = ([0u16; MAX_ROW_COUNT.next_power_of_two()], 0);
-    for (row, is_selected) in selection.enumerate() {
-        rows[count % rows.len()] = row as u16;
-        count += usize::from(is_selected);
-    }
-    rows[..count].iter().for_each(|&row| visit(row.into()));
+    // The compiler does not always inline `array::map`, and then checks each index.
+    let (row_count, mut slices) = (columns[0].len(), [&[][..]; N]);
+    (0..N).for_each(|column| slices[column] = &columns[column][..row_count]);
+    (0..row_count).map(move |index| {
+        let mut row = [0; N];
+        (0..N).for_each(|column| row[column] = slices[column][index]);
+        row
+    })
 }
