@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_protocol::client::SyncError;
+use cdg_protocol::wire::negotiation::ClusterHash;
 use cdg_protocol::{Identity, Refusal};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
@@ -111,6 +112,8 @@ struct Refresher {
 }
 
 pub(crate) struct Authenticator {
+    /// What a client may learn about the cluster before it is authenticated.
+    pub cluster_hash: ClusterHash,
     configured_identities: HashMap<TokenHash, Arc<Identity>>,
     cache: RwLock<TokenCache>,
     refresher: Arc<tokio::sync::Mutex<Refresher>>,
@@ -135,6 +138,7 @@ impl Authenticator {
             .into(),
         );
         Self {
+            cluster_hash: ClusterHash::compute(&config.get_cluster_id().0),
             configured_identities,
             cache: RwLock::default(),
             refresher,

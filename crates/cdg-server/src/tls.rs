@@ -30,7 +30,8 @@ pub(crate) struct Tls {
     /// For peers and HTTP.
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,
-    pub client_acceptor: TlsAcceptor,
+    /// For the client port.
+    pub client_config: Arc<ServerConfig>,
     pub certificate_pin: Option<String>,
     identity: Arc<NodeIdentity>,
 }
@@ -99,10 +100,11 @@ impl Tls {
         client_server.alpn_protocols = vec![PROTOCOL_NAME.into(), RELAY_PROTOCOL_NAME.into()];
         client_server.ticketer = ring::Ticketer::new()?;
         client_server.send_tls13_tickets = 1;
+        client_server.send_half_rtt_data = true;
         Ok(Self {
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),
-            client_acceptor: Arc::new(client_server).into(),
+            client_config: client_server.into(),
             certificate_pin: config
                 .pin_ca
                 .then(|| read_certificate_pin(&config.ca_file))

@@ -26,7 +26,7 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// An unresponsive connection to a node is replaced after this long. Otherwise the exponential backoff
 /// of TCP retransmission would keep it silent long after a partition has healed.
 #[cfg(target_os = "linux")]
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -77,7 +77,7 @@ pub(crate) async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketA
 }
 
 /// Connects to the node at `name`, a `host:port`, by racing its addresses (RFC 8305). `timeout` does
-/// not include the name lookup.
+/// not include the name lookup, and also bounds later retransmissions.
 pub(crate) async fn connect_socket(name: &str, timeout: Duration) -> io::Result<TcpStream> {
     let (sender, resolution) = tokio::sync::oneshot::channel();
     resolve_name(name, |addresses| drop(sender.send(addresses)));
@@ -89,7 +89,7 @@ pub(crate) async fn connect_socket(name: &str, timeout: Duration) -> io::Result<
     prefer_address(name, socket.peer_addr()?);
     configure_socket(&socket)?;
     #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_user_timeout(Some(RETRANSMISSION_TIMEOUT))?;
+    SockRef::from(&socket).set_tcp_user_timeout(Some(timeout.max(MIN_RETRANSMISSION_TIMEOUT)))?;
     Ok(socket)
 }
 

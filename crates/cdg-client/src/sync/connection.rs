@@ -38,7 +38,8 @@ pub(super) struct Connection {
     unresolved_count: usize,
     candidates: VecDeque<(Route, SocketAddr)>,
     attempts: Vec<Attempt>,
-    next_attempt_time: Instant,
+    /// For each route.
+    next_attempt_times: [Instant; 2],
     has_reported_connection: bool,
     /// Whether the server has closed the connection, so that input is read up to its end.
     pub is_read_closed: bool,
@@ -53,7 +54,7 @@ impl Connection {
             endpoint,
             candidates: VecDeque::new(),
             attempts: Vec::new(),
-            next_attempt_time: Instant::now(),
+            next_attempt_times: [Instant::now(); 2],
             has_reported_connection: false,
             is_read_closed: false,
             payload: Vec::new(),
@@ -72,11 +73,24 @@ impl Connection {
         }
     }
 
-    /// Returns when another attempt is due. None starts while one is in its handshakes, because a
-    /// slow handshake is a sign of an overloaded node.
     pub fn get_attempt_time(&self) -> Option<Instant> {
-        let is_connected = self.attempts.iter().any(|attempt| attempt.is_connected);
-        (!is_connected && !self.candidates.is_empty()).then_some(self.next_attempt_time)
+        self.find_next_candidate().map(|(time, _)| time)
+    }
+
+    /// Returns when another attempt is due, and the index of its candidate. The routes do not wait for
+    /// each other. Within a route, no attempt starts while one is in its handshakes, because a slow
+    /// handshake is a sign of an overloaded node.
+    fn find_next_candidate(&self) -> Option<(Instant, usize)> {
+        let is_blocked = |route| {
+            self.attempts.iter().any(|attempt| {
+                attempt.layers.is_ready() || (attempt.is_connected && attempt.route == route)
+            })
+        };
+        let candidates = self.candidates.iter().enumerate();
+        candidates
+            .filter(|(_, (route, _))| !is_blocked(*route))
+            .map(|(index, &(route, _))| (self.next_attempt_times[route as usize], index))
+            .min()
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
@@ -123,10 +137,11 @@ impl Connection {
                 continue;
             };
             self.errors.push(error);
-            if self.attempts.remove(index).layers.is_ready() {
+            let attempt = self.attempts.remove(index);
+            if attempt.layers.is_ready() {
                 return Err(self.create_error());
             }
-            self.next_attempt_time = Instant::now();
+            self.next_attempt_times[attempt.route as usize] = Instant::now();
         }
         self.start_due_attempt(registry, token);
         if self.attempts.is_empty() && self.unresolved_count == 0 {
@@ -136,8 +151,9 @@ impl Connection {
     }
 
     fn start_due_attempt(&mut self, registry: &Registry, token: Token) {
-        while (self.get_attempt_time()).is_some_and(|time| time <= Instant::now())
-            && let Some((route, address)) = self.candidates.pop_front()
+        while let Some((time, index)) = self.find_next_candidate()
+            && time <= Instant::now()
+            && let Some((route, address)) = self.candidates.remove(index)
         {
             let attempt = TcpStream::connect(address).and_then(|mut stream| {
                 registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
@@ -153,7 +169,8 @@ impl Connection {
             match attempt {
                 Ok(attempt) => {
                     self.attempts.push(attempt);
-                    self.next_attempt_time = Instant::now() + CONNECTION_ATTEMPT_DELAY;
+                    self.next_attempt_times[route as usize] =
+                        Instant::now() + CONNECTION_ATTEMPT_DELAY;
                 }
                 Err(error) => self.errors.push(error),
             }

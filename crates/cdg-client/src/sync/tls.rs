@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use cdg_protocol::wire::negotiation::PROTOCOL_NAME;
+use cdg_protocol::wire::negotiation::{CLUSTER_HASH_REQUEST, PROTOCOL_NAME};
 use cdg_protocol::{compute_certificate_pin, split_token};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
@@ -46,7 +46,7 @@ impl TlsConfigs {
         let mut tls_config = build_tls_config(config, verification)?;
         tls_config.alpn_protocols = match verification {
             Verification::Ingress => vec!["http/1.1".into()],
-            _ => vec![PROTOCOL_NAME.into()],
+            _ => vec![PROTOCOL_NAME.into(), CLUSTER_HASH_REQUEST.into()],
         };
         Ok(cached.insert(tls_config.into()).clone())
     }

@@ -191,7 +191,7 @@ impl Dialer {
     ) -> bool {
         let now_ms = transport.now_ms;
         if current.has_answered {
-            (self.follows_hints, self.has_history) = (!current.is_only_route(), true);
+            (self.follows_hints, self.has_history) = (!current.is_only_route, true);
         }
         if let Some(hint) = hint {
             self.spread_ms = MIN_SPREAD_MS

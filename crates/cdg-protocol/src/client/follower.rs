@@ -9,6 +9,9 @@ use crate::wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Strea
 /// receiving the log.
 const STALL_TIMEOUT_FACTOR: u64 = 2;
 
+/// The time for TCP to connect to another address than the session's, beyond two round trips.
+const CONNECT_TIMEOUT_MS: u64 = 100;
+
 struct Fetch {
     delegation: Delegation,
     /// The received position and the buffered bytes at the last check.
@@ -20,11 +23,17 @@ struct Fetch {
 pub struct FollowerConnection {
     pub socket: Socket,
     fetch: Option<Fetch>,
+    /// `None` if the address is known to be reachable.
+    connect_timeout_ms: Option<u64>,
 }
 
 impl FollowerConnection {
-    pub fn connect(transport: &mut Transport, address: String) -> Self {
+    pub fn connect(transport: &mut Transport, address: String, session: &Socket) -> Self {
+        let is_known =
+            address == session.address || transport.configured_servers.contains(&address);
         Self {
+            connect_timeout_ms: (!is_known)
+                .then_some(CONNECT_TIMEOUT_MS + 2 * session.link.round_trip_ms),
             socket: Socket::connect(transport, address),
             fetch: None,
         }
@@ -32,6 +41,21 @@ impl FollowerConnection {
 
     pub fn is_fetching(&self) -> bool {
         self.fetch.is_some()
+    }
+
+    fn get_connect_deadline_ms(&self) -> Option<u64> {
+        Some(self.socket.get_connect_start_ms()? + self.connect_timeout_ms?)
+    }
+
+    /// Returns the delegation if this client's network has no route to the address.
+    pub fn take_fetch_if_unreachable(&mut self, now_ms: u64) -> Option<Delegation> {
+        let has_failed = self.connect_timeout_ms.is_some()
+            && !self.socket.is_connected
+            && self.socket.error.is_some();
+        let is_late = self
+            .get_connect_deadline_ms()
+            .is_some_and(|time_ms| time_ms <= now_ms);
+        Some(self.fetch.take_if(|_| has_failed || is_late)?.delegation)
     }
 
     pub fn start_fetch(&mut self, request: FetchRequest) {
@@ -83,6 +107,11 @@ impl FollowerConnection {
             .fetch
             .as_ref()
             .map_or(u64::MAX, |fetch| fetch.deadline_ms.unwrap_or(now_ms));
-        fetch_deadline_ms.min(self.socket.get_deadline_ms(now_ms))
+        let connect_deadline_ms = self
+            .get_connect_deadline_ms()
+            .filter(|_| self.is_fetching());
+        fetch_deadline_ms
+            .min(connect_deadline_ms.unwrap_or(u64::MAX))
+            .min(self.socket.get_deadline_ms(now_ms))
     }
 }

@@ -179,6 +179,7 @@ pub struct SyncClient {
 impl SyncClient {
     pub fn new(config: ClientConfig) -> Self {
         let mut transport = Transport::new(split_token(&config.token).0.to_owned(), config.seed);
+        transport.configured_servers.clone_from(&config.servers);
         let first_index = transport.draw_number(config.servers.len().saturating_sub(1) as u64);
         let probe_frame = ClientFrame::Route {
             thread: config.thread.clone(),
@@ -465,12 +466,7 @@ impl SyncClient {
             session
                 .redaction_check
                 .start_if_due(self.transport.now_ms, store)?;
-            session.uploader.send_uploads(
-                self.transport.now_ms,
-                &mut session.socket,
-                store,
-                !session.inbox.has_acknowledgements,
-            )?;
+            session.send_uploads(self.transport.now_ms, store)?;
             session.send_state_hash(&mut self.state_hash_report);
         }
         let is_files_first =
@@ -564,7 +560,7 @@ impl SyncClient {
         let Some(session) = &self.session else {
             return;
         };
-        let is_long_lived = self.live_until.is_some() || self.requests.get_total_count() > 1;
+        let is_long_lived = self.live_until.is_some() || self.requests.get_round_count() > 1;
         let relocation = match (is_long_lived, self.requests.is_empty() && session.is_idle()) {
             (false, _) => Relocation::Never,
             (true, false) => Relocation::Later,

@@ -69,6 +69,8 @@ impl SyncRequest {
 pub struct SyncRequests {
     pending: Vec<SyncRequest>,
     last_id: u64,
+    /// The number of requests that started while none was pending.
+    round_count: u64,
 }
 
 impl SyncRequests {
@@ -76,8 +78,8 @@ impl SyncRequests {
         self.pending.is_empty()
     }
 
-    pub fn get_total_count(&self) -> u64 {
-        self.last_id
+    pub fn get_round_count(&self) -> u64 {
+        self.round_count
     }
 
     pub fn get_deadline_ms(&self, transport: &Transport) -> Option<u64> {
@@ -121,6 +123,7 @@ impl SyncRequests {
         start_status: SyncStatus,
     ) -> u64 {
         self.last_id += 1;
+        self.round_count += u64::from(self.pending.is_empty());
         self.pending.push(SyncRequest {
             id: self.last_id,
             goal,

@@ -11,6 +11,7 @@ use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
 use super::{Cause, ReplicaStore, SyncError, SyncStatus};
+use crate::wire::negotiation::ClusterHash;
 use crate::wire::{
     ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest, ServerFrame,
     SessionInfo,
@@ -21,6 +22,8 @@ pub struct Session {
     thread: ThreadName,
     pub socket: Socket,
     pub follower: Option<FollowerConnection>,
+    /// Followers to which TCP has not connected.
+    unreachable_addresses: Vec<String>,
     pub is_open: bool,
     pub may_adopt_cluster: bool,
     /// The cluster's timeline, while the store's blobs are being offered on it.
@@ -54,6 +57,7 @@ impl Session {
             thread,
             socket,
             follower: None,
+            unreachable_addresses: Vec::new(),
             is_open: false,
             may_adopt_cluster: false,
             new_timeline: None,
@@ -217,7 +221,13 @@ impl Session {
                 {
                     return self.reset_store(store, cluster, true, status);
                 }
-                ServerFrame::Opened(info) => self.handle_opened(store, info, status)?,
+                ServerFrame::Opened(info) => {
+                    self.handle_opened(store, info, status)?;
+                    // The next session follows an interrupted one, so it does not start early.
+                    if self.uploader.has_unauthorized_start() {
+                        return Err(self.create_reconnect_failure());
+                    }
+                }
                 ServerFrame::Inventory { lengths } => {
                     self.uploader.handle_inventory(&lengths)?;
                     requests.record_negotiation(transport.now_ms);
@@ -226,7 +236,7 @@ impl Session {
                     cursor,
                     is_appended,
                 } => {
-                    let sent = self.uploader.handle_acknowledgement()?;
+                    let sent = self.uploader.handle_acknowledgement(is_appended)?;
                     (status.uploaded_count, status.last_error) =
                         (status.uploaded_count + sent.get_uploaded_count(), None);
                     self.inbox.add_acknowledged(cursor, sent, is_appended);
@@ -326,9 +336,34 @@ impl Session {
         }
         status.new_timeline_count += u64::from(!is_expected_cluster);
         store.reset_progress(cluster.id)?;
-        Err(Failure::Refused(Refusal::Redirect {
-            address: self.socket.address.clone(),
-        }))
+        Err(self.create_reconnect_failure())
+    }
+
+    fn create_reconnect_failure(&self) -> Failure {
+        let address = self.socket.address.clone();
+        Failure::Refused(Refusal::Redirect { address })
+    }
+
+    pub fn send_uploads(
+        &mut self,
+        now_ms: u64,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), SyncError> {
+        let is_store_current = !self.inbox.has_acknowledgements;
+        self.uploader
+            .send_uploads(now_ms, &mut self.socket, store, is_store_current)?;
+        let may_start_early = !self.is_open
+            && match self.inbox.stored.cluster {
+                ExpectedCluster::Any => self.socket.is_connected,
+                ExpectedCluster::Id(id) => {
+                    self.socket.cluster_hash == Some(ClusterHash::compute(&id))
+                }
+                ExpectedCluster::HolderOf(_) => false,
+            };
+        if may_start_early {
+            self.uploader.start_early(&mut self.socket, store)?;
+        }
+        Ok(())
     }
 
     fn is_fetching(&self) -> bool {
@@ -346,7 +381,13 @@ impl Session {
         if self.delivery == Delivery::Paused {
             return;
         }
-        if address.is_empty() || self.socket.is_only_route() {
+        if address.is_empty() {
+            address = self.socket.host_hint.clone().unwrap_or_default();
+        }
+        if address.is_empty()
+            || self.socket.is_only_route
+            || self.unreachable_addresses.contains(&address)
+        {
             address.clone_from(&self.socket.address);
         }
         if self
@@ -358,7 +399,7 @@ impl Session {
         }
         let follower = self
             .follower
-            .get_or_insert_with(|| FollowerConnection::connect(transport, address));
+            .get_or_insert_with(|| FollowerConnection::connect(transport, address, &self.socket));
         follower.start_fetch(FetchRequest {
             thread: self.thread.clone(),
             delegation,
@@ -371,6 +412,12 @@ impl Session {
         let Some(follower) = &mut self.follower else {
             return;
         };
+        // Behind a load balancer, the fetch takes the session's route, and any node serves it.
+        if let Some(delegation) = follower.take_fetch_if_unreachable(transport.now_ms) {
+            let address = follower.socket.address.clone();
+            self.unreachable_addresses.push(address.clone());
+            return self.start_delegation(transport, address, delegation);
+        }
         let was_fetching = follower.is_fetching();
         let result = follower.receive_entries(transport, &mut self.inbox);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {

@@ -7,7 +7,7 @@ use bytes::{Buf, BytesMut};
 
 use super::{Cause, ClientOutput, SocketId, SyncError};
 use crate::cursor::mix_bits;
-use crate::wire::negotiation::RESTART_MARKER;
+use crate::wire::negotiation::{ClusterHash, RESTART_MARKER};
 use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame};
 
 /// The silence after which the client pings, while it expects a reply.
@@ -27,6 +27,7 @@ const MAX_BACKOFF_MS: u64 = 3000;
 pub struct Transport {
     pub now_ms: u64,
     pub token: String,
+    pub configured_servers: Vec<String>,
     pub outputs: VecDeque<ClientOutput>,
     pub bytes_sent: u64,
     /// The last time that any transfer advanced. Handshakes, pongs and refusals do not count.
@@ -40,6 +41,7 @@ impl Transport {
         Self {
             now_ms: 0,
             token,
+            configured_servers: Vec::new(),
             outputs: VecDeque::new(),
             bytes_sent: 0,
             progress_ms: 0,
@@ -99,7 +101,9 @@ pub struct Socket {
     pub has_answered: bool,
     /// The host, if the node relays the session and has named it.
     pub host_hint: Option<String>,
-    is_site_node: bool,
+    /// Whether the server is a site node or an HTTP ingress, whose clients dial no other node.
+    pub is_only_route: bool,
+    pub cluster_hash: Option<ClusterHash>,
     /// Whether the node has offered [`Self::restart`].
     pub is_restartable: bool,
     /// The error that closed the socket. It is reported after the buffered frames.
@@ -148,13 +152,14 @@ impl Socket {
     fn start_protocol(transport: &Transport, id: SocketId, address: String) -> Self {
         let mut socket = Self {
             id,
+            is_only_route: address.starts_with("https://"),
             address,
             is_connected: false,
             dialed_ms: transport.now_ms,
             connected_ms: None,
             has_answered: false,
             host_hint: None,
-            is_site_node: false,
+            cluster_hash: None,
             is_restartable: false,
             error: None,
             input: BytesMut::new(),
@@ -211,14 +216,19 @@ impl Socket {
         use ServerFrame::{
             Acknowledged, Item, Piece, PieceStored, Pong, Progress, Refused, Relayed,
         };
-        self.has_answered |= !matches!(frame, Refused(_) | Relayed { .. });
+        self.has_answered |= !matches!(
+            frame,
+            Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_)
+        );
         self.has_progress |= matches!(
             frame,
             Acknowledged { .. } | Item { .. } | Piece { .. } | PieceStored { .. } | Progress
         );
         match frame {
             Pong | Progress => {}
-            Relayed { host } => (self.is_site_node, self.host_hint) = (host.is_none(), host),
+            Relayed { host: None } => self.is_only_route = true,
+            Relayed { host } => self.host_hint = host,
+            ServerFrame::ClusterHash(hash) => self.cluster_hash = Some(hash),
             frame => self.frames.push_back(frame),
         }
     }
@@ -299,9 +309,23 @@ impl Socket {
         (RESPONSE_TIMEOUT_MS + link_ms.max(2 * self.round_trip_ms)).min(MAX_TIMEOUT_MS)
     }
 
-    /// Returns whether the server is a site node or an HTTP ingress, whose clients dial no other node.
-    pub fn is_only_route(&self) -> bool {
-        self.is_site_node || self.address.starts_with("https://")
+    /// Estimates the bytes that the link carries in one round trip.
+    pub fn get_bandwidth_delay_bytes(&self) -> usize {
+        let (_, current_bytes, previous_bytes) = self.recent_output;
+        let interval_ms = BATCH_INTERVAL_MS as usize;
+        current_bytes.max(previous_bytes) * self.link.round_trip_ms as usize / interval_ms
+    }
+
+    /// Returns since when the driver has been waiting for TCP to connect, if it still is.
+    pub fn get_connect_start_ms(&self) -> Option<u64> {
+        match self.keepalive {
+            Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms }
+                if !self.is_connected =>
+            {
+                Some(since_ms)
+            }
+            _ => None,
+        }
     }
 
     pub fn is_suspected(&self) -> bool {

@@ -1,5 +1,8 @@
 //! The upload half of a session: negotiation, then a window of pipelined uploads.
 //!
+//! A small backlog starts *early*, before the host has answered the offer: its blobs are checked or
+//! sent, and one small upload without blobs is sent too. The host drops any duplicates.
+//!
 //! The store records each acknowledgement, so a new session resumes after the last one. Within a
 //! large chunk it resumes after the last piece that the host has committed.
 
@@ -12,14 +15,21 @@ use super::blobs::BlobUpload;
 use super::socket::Socket;
 use super::upload_queue::{QueuedUpload, SentDeltas, UploadQueue};
 use super::{Cause, ReplicaStore, SyncError};
+use crate::range::count_deltas;
 use crate::wire::{ClientFrame, ContentHash, MAX_OFFER_COUNT, Upload, compute_content_hash};
-use crate::{DeltaRange, DeltaRanges};
+use crate::{DeltaRange, DeltaRanges, UploaderRecord};
 
+/// The window is a multiple of this size and of the count below, which follows the bandwidth-delay
+/// product.
 const WINDOW_BYTES: usize = 2 << 20;
+const MAX_WINDOW_FACTOR: usize = 8;
 /// When this many uploads are unacknowledged, further saves wait and then share one upload.
 const WINDOW_UPLOAD_COUNT: usize = 16;
 /// The most actors in a session's first offer. It keeps the handshake under 256 bytes.
 const SAMPLE_COUNT: usize = 8;
+const MAX_EARLY_DELTA_COUNT: u64 = 1000;
+/// Fits TCP's initial congestion window, together with the handshake.
+const MAX_EARLY_UPLOAD_BYTES: usize = 12 << 10;
 
 /// A frame that the host has not acknowledged.
 #[derive(Default)]
@@ -39,6 +49,8 @@ enum Phase {
     Offered {
         ranges: Vec<DeltaRange>,
         is_sample: bool,
+        /// Set if the host has refused the early upload.
+        retry_ms: Option<u64>,
     },
     /// The next step is an offer of all actors, at `retry_ms` or later.
     Paused {
@@ -54,6 +66,8 @@ pub struct Uploader {
     is_drained: bool,
     /// Whether the host has opened the session, which proves that it is the store's cluster.
     is_open: bool,
+    /// `None` until an early start has been considered.
+    has_started_early: Option<bool>,
     /// For a token without the write role: the error that a local save causes.
     role_error: Option<SyncError>,
     has_refused_saves: bool,
@@ -89,6 +103,16 @@ impl Uploader {
                 project: project.to_owned(),
             })
         });
+        // An early start has prepared these without the user's name.
+        let queued = self
+            .queue
+            .uploads
+            .iter_mut()
+            .map(|upload| &mut upload.deltas);
+        let sent = self.in_flight.iter_mut().map(|sent| &mut sent.deltas);
+        for (_, record) in queued.chain(sent).flat_map(|deltas| &mut deltas.uploaders) {
+            *record = UploaderRecord::new(user.clone());
+        }
         (self.is_open, self.queue.user, self.queue.is_read_only) = (true, user, !has_write_role);
     }
 
@@ -109,6 +133,11 @@ impl Uploader {
 
     pub fn is_read_only(&self) -> bool {
         self.role_error.is_some()
+    }
+
+    /// Returns whether the session has started early without the write role, so that the host ends it.
+    pub fn has_unauthorized_start(&self) -> bool {
+        self.is_read_only() && self.has_started_early == Some(true)
     }
 
     /// Returns the error of a reader whose store has saves that no host has ever accepted.
@@ -143,7 +172,12 @@ impl Uploader {
     }
 
     pub fn handle_inventory(&mut self, lengths: &[u32]) -> Result<(), SyncError> {
-        let Phase::Offered { ranges, is_sample } = &self.phase else {
+        let Phase::Offered {
+            ranges,
+            is_sample,
+            retry_ms,
+        } = &self.phase
+        else {
             return Err(SyncError::from_protocol_violation(
                 "inventory without an offer",
             ));
@@ -152,12 +186,17 @@ impl Uploader {
             .filter(|(range, length)| **length > range.start)
             .map(|(range, &length)| (range.actor, length))
             .collect();
-        // If the host has some of the sample, it probably has some of the other actors too.
-        self.phase = if *is_sample && !self.queue.host_lengths.is_empty() {
-            Phase::Paused { retry_ms: 0 }
-        } else {
-            Phase::Streaming
+        let has_duplicates = !self.queue.host_lengths.is_empty();
+        self.phase = match *retry_ms {
+            Some(retry_ms) => Phase::Paused { retry_ms },
+            // If the host has some of the sample, it probably has some of the other actors too.
+            None if *is_sample && has_duplicates => Phase::Paused { retry_ms: 0 },
+            None => Phase::Streaming,
         };
+        if has_duplicates {
+            // What an early start has queued is read again, with digests for the duplicates.
+            self.queue.uploads.clear();
+        }
         self.is_drained = false;
         Ok(())
     }
@@ -178,8 +217,15 @@ impl Uploader {
     }
 
     /// Returns the deltas of the oldest upload, which is now committed.
-    pub fn handle_acknowledgement(&mut self) -> Result<SentDeltas, SyncError> {
-        let sent = self.pop_sent_frame(false)?;
+    pub fn handle_acknowledgement(&mut self, is_appended: bool) -> Result<SentDeltas, SyncError> {
+        let mut sent = self.pop_sent_frame(false)?;
+        // The duplicates in an early upload do not count as uploaded.
+        for (range, _) in sent.deltas.uploaders.iter_mut().filter(|_| !is_appended) {
+            let host_length = self.queue.host_lengths.get(&range.actor);
+            range.start = host_length
+                .map_or(0, |&length| length)
+                .clamp(range.start, range.end);
+        }
         if let Some(offset) = sent.fill_offset {
             self.missing_transcripts.remove(&offset);
         }
@@ -203,7 +249,12 @@ impl Uploader {
             .truncate(accepted_count.saturating_sub(self.acknowledged_count) as usize);
         self.queue.uploads.clear();
         (self.transfer, self.has_probed) = (None, false);
-        self.phase = Phase::Paused { retry_ms };
+        match &mut self.phase {
+            Phase::Offered {
+                retry_ms: time_ms, ..
+            } => *time_ms = Some(retry_ms),
+            phase => *phase = Phase::Paused { retry_ms },
+        }
     }
 
     pub fn handle_digest_mismatch(&mut self, accepted_count: u64) {
@@ -225,6 +276,8 @@ impl Uploader {
         if is_settled {
             self.queue.sent_lengths.clear();
         }
+        // An offer waits while a copy of this store is uploading, so its blobs wait too.
+        self.blobs.is_paused = self.is_open && matches!(self.phase, Phase::Offered { .. });
         match self.phase {
             Phase::Starting => self.send_offer(socket, store, SAMPLE_COUNT),
             Phase::Paused { retry_ms } if is_settled && retry_ms <= now_ms => {
@@ -233,6 +286,47 @@ impl Uploader {
             Phase::Streaming if is_store_current && self.is_open => self.fill_window(socket, store),
             _ => Ok(()),
         }
+    }
+
+    /// Starts early if the backlog is small. The node must be known to be of the store's cluster.
+    pub fn start_early(
+        &mut self,
+        socket: &mut Socket,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), SyncError> {
+        let (
+            Phase::Offered {
+                ranges, is_sample, ..
+            },
+            None,
+        ) = (&self.phase, self.has_started_early)
+        else {
+            return Ok(());
+        };
+        self.has_started_early = Some(false);
+        if self.is_open
+            || self.was_interrupted
+            || *is_sample
+            || count_deltas(ranges) > MAX_EARLY_DELTA_COUNT
+        {
+            return Ok(());
+        }
+        for &range in ranges {
+            // The upload of a delta that the cluster has lost depends on the user's name.
+            if !store.list_uploaders(range)?.is_empty() {
+                return Ok(());
+            }
+        }
+        self.has_started_early = Some(true);
+        self.queue.read_saves(store, &mut self.blobs)?;
+        if self.blobs.is_finished()
+            && self.queue.uploads.len() == 1
+            && self.queue.uploads[0].get_chunk_bytes().len()
+                <= MAX_EARLY_UPLOAD_BYTES.min(self.piece_bytes)
+        {
+            self.send_next_frame(socket);
+        }
+        Ok(())
     }
 
     fn send_offer(
@@ -257,7 +351,11 @@ impl Uploader {
                 .map(|range| (range.actor, range.end))
                 .collect(),
         ));
-        self.phase = Phase::Offered { ranges, is_sample };
+        self.phase = Phase::Offered {
+            ranges,
+            is_sample,
+            retry_ms: None,
+        };
         Ok(())
     }
 
@@ -266,7 +364,7 @@ impl Uploader {
         socket: &mut Socket,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
-        while socket.has_send_capacity() && self.has_window() && self.blobs.is_finished() {
+        while socket.has_send_capacity() && self.has_window(socket) && self.blobs.is_finished() {
             if !self.queue.uploads.is_empty() {
                 self.send_next_frame(socket);
             } else if !self.is_drained {
@@ -290,7 +388,7 @@ impl Uploader {
         Ok(())
     }
 
-    fn has_window(&self) -> bool {
+    fn has_window(&self, socket: &Socket) -> bool {
         let is_probing = (self.in_flight.back())
             .is_some_and(|sent| sent.piece_hash.is_some() && sent.byte_count == 0);
         let upload_count = self
@@ -299,7 +397,12 @@ impl Uploader {
             .filter(|sent| sent.piece_hash.is_none())
             .count();
         let byte_count: usize = self.in_flight.iter().map(|sent| sent.byte_count).sum();
-        !is_probing && upload_count < WINDOW_UPLOAD_COUNT && byte_count < WINDOW_BYTES
+        let factor = (2 * socket.get_bandwidth_delay_bytes())
+            .div_ceil(WINDOW_BYTES)
+            .clamp(1, MAX_WINDOW_FACTOR);
+        !is_probing
+            && upload_count < factor * WINDOW_UPLOAD_COUNT
+            && byte_count < factor * WINDOW_BYTES
     }
 
     /// Sends the first queued upload, or its next piece.

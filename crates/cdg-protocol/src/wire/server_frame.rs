@@ -13,6 +13,7 @@ use cdg_delta::{DecodeError, Run, StreamDecoder, StreamEncoder};
 use super::framing::{
     read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
 };
+use super::negotiation::ClusterHash;
 use super::uploaders::{NameDecoder, NameEncoder};
 use super::{
     Delegation, ItemContent, ItemHeader, MAX_OFFER_COUNT, MAX_SERVER_FRAME_BYTES, PartialItem,
@@ -45,6 +46,7 @@ mod tag {
     pub const DIGEST_MISMATCH: u8 = 17;
     pub const PROGRESS: u8 = 32;
     pub const RELAYED: u8 = 33;
+    pub const CLUSTER_HASH: u8 = 34;
     pub const PIECE: u8 = 18;
     pub const PIECE_STORED: u8 = 19;
     pub const TRANSCRIPT_OFFSET: u8 = 20;
@@ -164,6 +166,8 @@ pub enum ServerFrame {
     Relayed {
         host: Option<String>,
     },
+    /// Precedes authentication, so that a client can upload to its own cluster in its first flight.
+    ClusterHash(ClusterHash),
     /// Another replica reported a different state hash for the same key.
     StateHashMismatch,
     Response {
@@ -342,6 +346,10 @@ impl ServerEncoder {
                 output.push(tag::RELAYED);
                 write_str(output, host.as_deref().unwrap_or_default());
             }
+            ServerFrame::ClusterHash(hash) => {
+                output.push(tag::CLUSTER_HASH);
+                output.extend_from_slice(&hash.0);
+            }
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
             ServerFrame::Response { id, result } => {
@@ -479,6 +487,7 @@ impl ClientDecoder {
             tag::RELAYED => ServerFrame::Relayed {
                 host: Some(reader.read_str()?.to_owned()).filter(|host| !host.is_empty()),
             },
+            tag::CLUSTER_HASH => ServerFrame::ClusterHash(ClusterHash(reader.read_array()?)),
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {

@@ -15,6 +15,7 @@ use cdg_protocol::host::{
     WORKER_COUNT, read_stored_chunks, read_thread_chunks,
 };
 use cdg_protocol::store::{MemoryShards, WriteBatch};
+use cdg_protocol::wire::negotiation::ClusterHash;
 use cdg_protocol::wire::{
     ClientDecoder, ClientEncoder, ClientFrame, OpenRequest, Request, Response, ServerDecoder,
     ServerEncoder, ServerFrame,
@@ -26,6 +27,8 @@ pub const THREAD: &str = "project/thread";
 /// A test token is `USER:ROLE`, for the project of [`THREAD`].
 pub const WRITER_TOKEN: &str = "writer:write";
 const HOST_COUNT: usize = 3;
+/// An address that leads to the leader.
+const LOAD_BALANCER: &str = "balancer";
 pub const SYNC_TIMEOUT_MS: u64 = 20_000;
 pub const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Deadline(Duration::from_millis(SYNC_TIMEOUT_MS));
 
@@ -72,6 +75,8 @@ pub struct World {
     pub leader: usize,
     /// Without a quorum, proposals and read indexes wait.
     pub has_quorum: bool,
+    /// Clients then know only [`LOAD_BALANCER`], and their other connection attempts get no answer.
+    pub is_firewalled: bool,
     /// The time between the snapshot of a job and its result.
     pub job_duration_ms: u64,
     pub cluster: ClusterIdentity,
@@ -116,6 +121,7 @@ impl World {
             replicas: Vec::new(),
             leader: 0,
             has_quorum: true,
+            is_firewalled: false,
             job_duration_ms: 0,
             cluster: ClusterIdentity::default(),
             piece_bytes: usize::MAX,
@@ -178,7 +184,10 @@ impl World {
     }
 
     pub fn add_replica_with(&mut self, thread: &str, token: &str, store: MemoryStore) -> usize {
-        let servers = (0..HOST_COUNT).map(|node| node.to_string()).collect();
+        let servers = match self.is_firewalled {
+            true => vec![LOAD_BALANCER.into()],
+            false => (0..HOST_COUNT).map(|node| node.to_string()).collect(),
+        };
         let config = ClientConfig::new(
             servers,
             token.into(),
@@ -290,8 +299,16 @@ impl World {
         };
         match output {
             ClientOutput::Connect { socket, address } => {
-                self.add_pipe(address.parse().unwrap(), Some((replica, socket)));
+                let node = address.parse().unwrap_or(self.leader);
+                if self.is_firewalled && address != LOAD_BALANCER {
+                    return;
+                }
+                let id = self.add_pipe(node, Some((replica, socket)));
                 self.replicas[replica].client.handle_connected(socket);
+                if !self.nodes[node].is_silent {
+                    let hash = ClusterHash::compute(&self.cluster.id);
+                    self.deliver_frame(id, &ServerFrame::ClusterHash(hash));
+                }
             }
             ClientOutput::Send { socket, bytes } => {
                 if let Some(id) = find_pipe(socket) {

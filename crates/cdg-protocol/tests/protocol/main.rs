@@ -11,6 +11,7 @@ mod migration;
 mod pieces;
 mod random;
 mod restore;
+mod round_trips;
 mod sessions;
 mod validation;
 mod wire;

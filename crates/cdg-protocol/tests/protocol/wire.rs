@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::wire::negotiation::ClusterHash;
 use cdg_protocol::wire::{
     BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientDecoder, ClientEncoder,
     ClientFrame, Delegation, Delivery, DownloadPosition, FailoverHint, FetchRequest, ItemContent,
@@ -247,6 +248,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
         ServerFrame::DigestMismatch { accepted_count: 2 },
         ServerFrame::Recall,
         ServerFrame::Pong,
+        ServerFrame::ClusterHash(ClusterHash::compute(&[7; 16])),
         ServerFrame::StateHashMismatch,
         ServerFrame::Refused(Refusal::Redirect {
             address: "a:1".into(),

@@ -9,15 +9,17 @@ use std::time::Duration;
 
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::negotiation::{
-    GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME, RESTART_MARKER,
+    CLUSTER_HASH_REQUEST, GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME, RESTART_MARKER,
 };
 use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use parking_lot::Mutex;
+use rustls::server::Acceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+use tokio_rustls::LazyConfigAcceptor;
 
 use super::outbox::Outgoing;
 use super::reader::{FrameReader, ReadError};
@@ -138,7 +140,25 @@ impl Connection {
         tls: &Tls,
         transport: impl Transport + 'static,
     ) -> io::Result<Negotiated> {
-        let mut stream = Box::new(tls.client_acceptor.accept(transport).await?);
+        let handshake = LazyConfigAcceptor::new(Acceptor::default(), transport).await?;
+        let is_hash_requested = handshake
+            .client_hello()
+            .alpn()
+            .is_some_and(|mut names| names.any(|name| name == CLUSTER_HASH_REQUEST.as_bytes()));
+        let accept = handshake.into_stream_with(tls.client_config.clone(), |session| {
+            if let (Backend::Member { authenticator, .. }, true) =
+                (&self.context.backend, is_hash_requested)
+            {
+                let (frame, mut bytes) = (
+                    ServerFrame::ClusterHash(authenticator.cluster_hash),
+                    Vec::new(),
+                );
+                ServerEncoder::default().encode_frame(&frame, &mut bytes);
+                io::Write::write_all(&mut session.writer(), &bytes)
+                    .expect("the send buffer is empty");
+            }
+        });
+        let mut stream = Box::new(accept.await?);
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
         Ok(Negotiated {

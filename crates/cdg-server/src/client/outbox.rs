@@ -18,7 +18,7 @@ type RequestResult = Result<Response, Refusal>;
 
 pub(super) enum Outgoing {
     Frame(ServerFrame),
-    /// Whole frames from the host of a relayed session.
+    /// Bytes from the host of a relayed session.
     Encoded(Bytes),
     /// The writer drops it once it has written the preceding frames.
     WriteNotification(oneshot::Sender<()>),
@@ -69,12 +69,15 @@ impl Outbox {
         queue.frames.len() == 1
     }
 
-    /// Returns the memory of the encoded frames that the writer has not taken yet.
-    pub(super) fn push_encoded(&self, frames: Bytes) -> usize {
+    /// Appends whole frames in `parts`. Returns the memory of the encoded frames
+    /// that the writer has not taken yet.
+    pub(super) fn push_encoded(&self, parts: impl IntoIterator<Item = Bytes>) -> usize {
         let mut queue = self.queue.lock();
         if !queue.is_closed {
-            queue.encoded_bytes += frames.len() + size_of::<Outgoing>();
-            queue.frames.push(Outgoing::Encoded(frames));
+            for part in parts {
+                queue.encoded_bytes += part.len() + size_of::<Outgoing>();
+                queue.frames.push(Outgoing::Encoded(part));
+            }
         }
         self.wake_writer();
         queue.encoded_bytes

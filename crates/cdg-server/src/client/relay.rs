@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
+use bytes::Bytes;
 use cdg_protocol::Refusal;
 use cdg_protocol::wire::{ClientDecoder, get_frame_bytes};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use futures_util::StreamExt;
+use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::task::JoinHandle;
 
 use super::Outbox;
-
+use crate::forwarding::{BlockReader, LinkConnection};
 use crate::transport::Stream;
 
-const MIN_READ_BYTES: usize = 1024;
+/// A larger frame is passed on as references to the blocks in the payload cache.
+const MAX_COPIED_FRAME_BYTES: usize = 4096;
 /// Frames are read at once, while their payloads are cached, and the host's credit bounds them. This
 /// limit is for a client that grants credit without reading.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -29,18 +31,22 @@ impl Drop for Relay {
 }
 
 impl Relay {
-    /// Passes the frames from `stream` to `outbox`, until it closes or `host_change` completes.
+    /// Passes the frames from `connection` to `outbox`, until it closes or `host_change` completes.
     pub fn start(
-        stream: Stream,
+        connection: LinkConnection,
         outbox: Arc<Outbox>,
         host_change: impl Future<Output = Refusal> + Send + 'static,
     ) -> Self {
-        let (reader, upstream) = tokio::io::split(stream);
+        let (reader, upstream) = (connection.reader, connection.writer);
         let downstream = tokio::spawn(async move {
-            outbox.close_with_refusal(tokio::select! {
-                        refusal = copy_frames(reader, &outbox) => refusal,
-            refusal = host_change => refusal,
-                    });
+            let refusal = tokio::select! {
+                refusal = pass_frames(reader, &outbox) => refusal,
+                refusal = host_change => Some(refusal),
+            };
+            outbox.close_with_refusal(refusal.unwrap_or_else(|| Refusal::Retry {
+                delay_ms: 0,
+                reason: "the host closed the session".into(),
+            }));
         });
         Self {
             upstream,
@@ -54,32 +60,44 @@ impl Relay {
     }
 }
 
-/// Copies whole frames, so that this node's responses can lie between them. Returns the last one.
-async fn copy_frames(mut stream: ReadHalf<Stream>, outbox: &Outbox) -> Refusal {
-    let mut buffer = BytesMut::with_capacity(MIN_READ_BYTES);
-    while let Ok(1..) = stream.read_buf(&mut buffer).await {
+/// Passes on whole frames, so that this node's responses can lie between them. Returns the host's
+/// refusal, or `None` if the stream ends without one.
+async fn pass_frames(reader: BlockReader, outbox: &Outbox) -> Option<Refusal> {
+    let (mut blocks, input) = reader.into_inner_with_chunk();
+    let mut input = input.unwrap_or_default();
+    loop {
         let mut end = 0;
-        while let Some(length) = get_frame_bytes(&buffer[end..])
-            && end + length <= buffer.len()
+        while let Some(length) = get_frame_bytes(&input[end..])
+            && end + length <= input.len()
         {
-            if let Some(refusal) = ClientDecoder::decode_refusal(&buffer[end..end + length]) {
-                outbox.push_encoded(buffer.split_to(end).freeze());
-                return refusal;
+            if let Some(refusal) = ClientDecoder::decode_refusal(&input[end..end + length]) {
+                outbox.push_encoded([input.split_to(end)]);
+                return Some(refusal);
             }
             end += length;
         }
-        if end > 0 && outbox.push_encoded(buffer.split_to(end).freeze()) > MAX_QUEUED_BYTES {
+        let queued_bytes = match get_frame_bytes(&input) {
+            _ if end > 0 => outbox.push_encoded([input.split_to(end)]),
+            Some(mut missing_bytes) if missing_bytes > MAX_COPIED_FRAME_BYTES => {
+                let mut parts = Vec::new();
+                while missing_bytes > input.len() {
+                    missing_bytes -= input.len();
+                    parts.push(std::mem::replace(&mut input, blocks.next().await?.ok()?));
+                }
+                parts.push(input.split_to(missing_bytes));
+                outbox.push_encoded(parts)
+            }
+            _ => {
+                let block = blocks.next().await?.ok()?;
+                input = match input.is_empty() {
+                    true => block,
+                    false => Bytes::from([input, block].concat()),
+                };
+                continue;
+            }
+        };
+        if queued_bytes > MAX_QUEUED_BYTES {
             outbox.wait_until_empty().await;
         }
-        if buffer.is_empty() && end > MIN_READ_BYTES {
-            // An idle session must not keep the allocation of a large frame.
-            buffer = BytesMut::new();
-        }
-        let missing_bytes = get_frame_bytes(&buffer).map_or(0, |length| length - buffer.len());
-        buffer.reserve(missing_bytes.max(MIN_READ_BYTES));
-    }
-    Refusal::Retry {
-        delay_ms: 0,
-        reason: "the host closed the session".into(),
     }
 }

@@ -17,14 +17,17 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Mutex;
 
 use super::encode_frame;
-use super::payloads::{PayloadCache, PayloadReceiver, PayloadSender};
+use super::payloads::{LinkConnection, PayloadCache, PayloadReceiver, PayloadSender};
 use super::stream::create_stream;
 use crate::NodeAddress;
 use crate::inbox::create_retry_refusal;
 use crate::tls::Tls;
-use crate::transport::{Stream, connect_socket, run_with_timeout};
+use crate::transport::{Stream, connect_socket, limit_unsent_bytes, run_with_timeout};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The timeout of each handshake, and of TCP's retransmissions.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A site's link may be deeply queued or briefly down, and a new one starts with an empty cache.
+const SITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Callers within this time of a failed attempt share its result.
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 const DOWNLOAD_WINDOW_BYTES: u32 = 16 << 20;
@@ -60,7 +63,7 @@ struct OpenLink {
 }
 
 impl OpenLink {
-    async fn start_client_stream(self) -> io::Result<Stream> {
+    async fn start_client_stream(self) -> io::Result<LinkConnection> {
         let stream = start_stream(self.sender).await.map_err(io::Error::other)?;
         Ok(self.payloads.expand_references(stream))
     }
@@ -104,7 +107,7 @@ impl Links {
         address: &Arc<str>,
         lane: Lane,
         token: &str,
-    ) -> Result<Stream, Refusal> {
+    ) -> Result<LinkConnection, Refusal> {
         // A site node finds the host of a session itself, so that payloads cross only one link.
         let (token, is_final) = (token.to_owned(), self.is_member || lane == Lane::Sessions);
         let frames = [
@@ -114,14 +117,14 @@ impl Links {
         let bytes = frames.each_ref().map(encode_frame).concat();
         let connection = async {
             let mut stream = self.open_stream(address, lane).await?;
-            stream.write_all(&bytes).await.map(|()| stream)
+            stream.writer.write_all(&bytes).await.map(|()| stream)
         };
         let result = connection.await;
         result
             .map_err(|error| create_retry_refusal(format!("cannot forward to {address}: {error}")))
     }
 
-    async fn open_stream(&self, address: &Arc<str>, lane: Lane) -> io::Result<Stream> {
+    async fn open_stream(&self, address: &Arc<str>, lane: Lane) -> io::Result<LinkConnection> {
         let key = (address.clone(), lane);
         let link = self.links.lock().entry(key).or_default().clone();
         let mut link = link.lock().await;
@@ -149,13 +152,19 @@ impl Links {
             .address_map
             .get(address)
             .map_or(address, String::as_str);
-        let socket = connect_socket(name, CONNECT_TIMEOUT).await?;
+        let timeout = if self.is_member {
+            MEMBER_TIMEOUT
+        } else {
+            SITE_TIMEOUT
+        };
+        let socket = connect_socket(name, timeout).await?;
+        limit_unsent_bytes(&socket);
         let stream: Stream = match &self.tls {
             Some(tls) => {
                 let address: NodeAddress = address.parse().map_err(io::Error::other)?;
                 let connector = tls.connector.with_alpn(vec![RELAY_PROTOCOL_NAME.into()]);
                 let handshake = connector.connect(address.get_server_name(), socket);
-                let stream = run_with_timeout(CONNECT_TIMEOUT, handshake).await?;
+                let stream = run_with_timeout(timeout, handshake).await?;
                 if stream.get_ref().1.alpn_protocol().is_none() {
                     return Err(io::Error::other(
                         "the server did not accept the relay protocol",

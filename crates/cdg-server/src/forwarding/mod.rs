@@ -12,7 +12,7 @@ mod upstream;
 
 use cdg_protocol::wire::{ClientEncoder, ClientFrame};
 pub(crate) use links::{Lane, Links, accept_streams};
-pub(crate) use payloads::PayloadSender;
+pub(crate) use payloads::{BlockReader, LinkConnection, PayloadSender};
 pub(crate) use requests::RequestForwarder;
 pub(crate) use routes::{Route, RoutePublisher, Routes};
 pub(crate) use upstream::Upstream;

@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio_util::io::StreamReader;
 
@@ -202,6 +202,21 @@ struct ReceivedPayloads {
     is_closed: bool,
 }
 
+impl ReceivedPayloads {
+    fn get_count(&self) -> u64 {
+        self.first_number + self.payloads.len() as u64
+    }
+}
+
+pub(crate) type BlockReader = StreamReader<BoxStream<'static, io::Result<Bytes>>, Bytes>;
+
+/// The dialer's end of a client stream.
+pub(crate) struct LinkConnection {
+    pub reader: BlockReader,
+    pub writer: WriteHalf<Stream>,
+    pub(super) payloads: Arc<PayloadReceiver>,
+}
+
 /// The dialer's end.
 #[derive(Default)]
 pub(super) struct PayloadReceiver {
@@ -221,6 +236,12 @@ impl PayloadReceiver {
             });
         });
         receiver
+    }
+
+    /// Returns the number of payloads that have arrived. While it grows, a stream that waits for one
+    /// is not silent.
+    pub fn get_received_count(&self) -> u64 {
+        self.received.borrow().get_count()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -263,23 +284,26 @@ impl PayloadReceiver {
     }
 
     /// Returns `stream` with the references in its input replaced by their payloads.
-    pub fn expand_references(self: Arc<Self>, stream: Stream) -> Stream {
+    pub fn expand_references(self: Arc<Self>, stream: Stream) -> LinkConnection {
         let (reader, writer) = tokio::io::split(stream);
-        let blocks = stream::try_unfold((self, reader), |(link, mut reader)| async {
+        let blocks = stream::try_unfold((self.clone(), reader), |(link, mut reader)| async {
             let block = match reader.read_u32().await? {
                 0 => link.wait_for_payload(reader.read_u64().await?).await?,
                 length => read_literal(&mut reader, length).await?,
             };
             io::Result::Ok(Some((block, (link, reader))))
         });
-        Box::new(tokio::io::join(StreamReader::new(Box::pin(blocks)), writer))
+        LinkConnection {
+            reader: StreamReader::new(Box::pin(blocks)),
+            writer,
+            payloads: self,
+        }
     }
 
     async fn wait_for_payload(&self, number: u64) -> io::Result<Bytes> {
         let mut updates = self.received.subscribe();
-        let has_arrived = |received: &ReceivedPayloads| {
-            received.is_closed || number < received.first_number + received.payloads.len() as u64
-        };
+        let has_arrived =
+            |received: &ReceivedPayloads| received.is_closed || number < received.get_count();
         let received = updates
             .wait_for(has_arrived)
             .await
@@ -377,7 +401,7 @@ mod tests {
             Box::new(payload_far),
             PayloadCache::new(16 * MAX_BLOCK_BYTES).into(),
         );
-        let mut client_stream = receiver.expand_references(Box::new(far));
+        let mut client_stream = receiver.expand_references(Box::new(far)).reader;
         let mut sent_counts = Vec::new();
         for value in [0, 0].into_iter().chain(1..=20).chain([20, 0]) {
             let payload = Bytes::from([vec![value; BLOCK_BYTES], vec![!value; 2000]].concat());

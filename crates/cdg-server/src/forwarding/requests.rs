@@ -8,12 +8,13 @@ use cdg_protocol::Refusal;
 use cdg_protocol::wire::{ClientDecoder, ClientFrame, Request, Response, ServerFrame};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, WriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::{Lane, Links, Routes, encode_frame};
+use super::payloads::PayloadReceiver;
+use super::{BlockReader, Lane, Links, Routes, encode_frame};
 use crate::inbox::create_retry_refusal;
 use crate::transport::Stream;
 
@@ -94,12 +95,10 @@ impl RequestConnection {
             let stream = links
                 .open_connection(&self.address, Lane::Requests, &token)
                 .await?;
-            let (reader, writer) = tokio::io::split(stream);
-
             tokio::select! {
                 biased;
-                result = self.read_responses(reader) => result,
-                result = self.write_requests(writer, &mut requests) => result,
+                result = self.read_responses(stream.reader, &stream.payloads) => result,
+                result = self.write_requests(stream.writer, &mut requests) => result,
             }
         };
         let result = tokio::select! {
@@ -140,7 +139,11 @@ impl RequestConnection {
         Ok(())
     }
 
-    async fn read_responses(&self, mut stream: ReadHalf<Stream>) -> Result<(), Refusal> {
+    async fn read_responses(
+        &self,
+        mut stream: BlockReader,
+        payloads: &PayloadReceiver,
+    ) -> Result<(), Refusal> {
         let (mut decoder, mut input) = (ClientDecoder::default(), BytesMut::new());
         loop {
             let frame = decoder.decode_frame(&mut input);
@@ -155,9 +158,11 @@ impl RequestConnection {
                 Some(_) => {}
                 None => {
                     input.reserve(READ_BYTES.min(1024 + 2 * input.len()));
+                    let payload_count = payloads.get_received_count();
                     match timeout(SILENCE_TIMEOUT, stream.read_buf(&mut input)).await {
                         Ok(Ok(1..)) => {}
                         Ok(_) => return Err(self.create_failure("it closed the connection")),
+                        Err(_) if payloads.get_received_count() > payload_count => {}
                         Err(_) => return Err(self.create_failure("it does not respond")),
                     }
                 }

@@ -14,11 +14,10 @@ use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-use super::{Lane, Links, RequestForwarder, encode_frame};
+use super::{Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
 use crate::inbox::create_retry_refusal;
 use crate::tokens::CACHE_LIFETIME;
-use crate::transport::Stream;
 
 /// The next member is asked if none has answered after this long.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
@@ -66,7 +65,7 @@ impl Upstream {
         &self,
         token: &str,
         thread: &ThreadName,
-    ) -> Result<(Arc<str>, Stream), Refusal> {
+    ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         let (shard, thread) = (get_thread_shard(thread, self.shard_count), thread.clone());
         let last_host = self.hosts.lock().get(&shard).cloned();
         let (address, stream) = self
@@ -99,7 +98,7 @@ impl Upstream {
         first: Option<Arc<str>>,
         token: &str,
         frame: &ClientFrame,
-    ) -> Result<(Arc<str>, Stream), Refusal> {
+    ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         let mut addresses = self.members.lock().clone();
         addresses.sort_by_key(|address| Some(address) != first.as_ref());
         let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
@@ -123,7 +122,7 @@ impl Upstream {
         mut address: Arc<str>,
         token: &str,
         frame: &ClientFrame,
-    ) -> Result<(Arc<str>, Stream), Refusal> {
+    ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         for _ in 0..=MAX_REDIRECT_COUNT {
             let mut stream = self
                 .links
@@ -145,10 +144,10 @@ impl Upstream {
 }
 
 /// Sends `frame`, which has exactly one answer, and reads that.
-async fn exchange_frames(stream: &mut Stream, frame: &ClientFrame) -> Option<ServerFrame> {
-    stream.write_all(&encode_frame(frame)).await.ok()?;
+async fn exchange_frames(stream: &mut LinkConnection, frame: &ClientFrame) -> Option<ServerFrame> {
+    stream.writer.write_all(&encode_frame(frame)).await.ok()?;
     let mut input = BytesMut::new();
-    while stream.read_buf(&mut input).await.ok()? > 0 {
+    while stream.reader.read_buf(&mut input).await.ok()? > 0 {
         if let Some(answer) = ClientDecoder::default().decode_frame(&mut input).ok()? {
             return Some(answer);
         }

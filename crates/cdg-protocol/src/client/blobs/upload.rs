@@ -53,6 +53,7 @@ enum Step {
 pub struct BlobUpload {
     /// Whether the cluster has had the blobs before, so that one that nobody holds is no error.
     pub is_restoring: bool,
+    pub is_paused: bool,
     blobs: FxHashMap<(BlobKind, BlobId), BlobState>,
     steps: VecDeque<Step>,
     /// These start when all of `steps` are answered.
@@ -132,7 +133,7 @@ impl BlobUpload {
                 };
                 mem::swap(&mut self.steps, later_steps);
             }
-            let Some(step) = self.steps.pop_front() else {
+            let Some(step) = self.steps.pop_front_if(|_| !self.is_paused) else {
                 return Ok(None);
             };
             if let Some(operation) = self.run_step(store, step)? {

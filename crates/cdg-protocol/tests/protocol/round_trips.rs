@@ -1,0 +1,131 @@
+//! The round trips of a new session, and what it sends before the host has answered.
+
+use std::collections::BTreeSet;
+
+use cdg_delta::{FileMode, Operation, RunBody};
+use cdg_protocol::UploaderRecord;
+use cdg_protocol::client::{Cause, MemoryStore, SyncError};
+
+use crate::harness::{SYNC_TIMEOUT_MS, THREAD, World};
+use crate::writer::Writer;
+
+/// Returns a new client on a store that has synced before, and the writer of that store.
+fn restart_synced_replica(world: &mut World) -> (usize, Writer) {
+    let (replica, mut writer) = (world.add_replica(), Writer::new(1));
+    world.save_run(replica, writer.write_message("first"));
+    world.sync_replica(replica).unwrap();
+    (world.copy_replica(replica), writer)
+}
+
+fn create_single_address_world() -> World {
+    let mut world = World::new();
+    world.is_firewalled = true;
+    world
+}
+
+/// Counts the milliseconds in which the client sends something, until the host has a new upload.
+fn count_flights_until_upload(world: &mut World, replica: usize) -> usize {
+    let upload_count = world.get_metrics().upload_count;
+    let (request, mut byte_counts) = (world.start_sync(replica), BTreeSet::new());
+    while world.get_metrics().upload_count == upload_count {
+        assert!(world.now_ms < SYNC_TIMEOUT_MS, "no upload has arrived");
+        byte_counts.insert(world.replicas[replica].client.get_status().bytes_sent);
+        world.advance_time(1);
+    }
+    assert_eq!(
+        world.finish_sync(replica, request).unwrap().uploaded_count,
+        1
+    );
+    byte_counts.len()
+}
+
+#[test]
+fn save_travels_in_the_first_flight_and_in_the_second_if_it_names_a_new_blob() {
+    let mut world = create_single_address_world();
+    let (replica, mut writer) = restart_synced_replica(&mut world);
+
+    let message = writer.write_random_message(5000);
+    world.save_run(replica, message.clone());
+    assert_eq!(count_flights_until_upload(&mut world, replica), 1);
+    let uploader = world.replicas[replica]
+        .store
+        .get_uploader(message.header.id);
+    assert_eq!(uploader, Some(&UploaderRecord::new("writer".into())));
+
+    let replica = world.copy_replica(replica);
+    let blob = world.replicas[replica].store.insert_blob("content".into());
+    world.save_run(
+        replica,
+        writer.write_run(
+            Operation::CreateFile {
+                path: "a".into(),
+                mode: FileMode::Regular,
+                blob: Some(blob),
+            },
+            RunBody::default(),
+        ),
+    );
+    assert_eq!(count_flights_until_upload(&mut world, replica), 2);
+    world.assert_convergence();
+}
+
+#[test]
+fn early_upload_is_not_sent_to_another_cluster() {
+    let mut world = create_single_address_world();
+    let (replica, mut writer) = restart_synced_replica(&mut world);
+    world.cluster.id = [9; 16];
+    world.save_run(replica, writer.write_random_message(5000));
+    let result = world.sync_replica(replica);
+    assert!(
+        matches!(result, Err(SyncError::Invalid(Cause::OtherCluster { .. }))),
+        "{result:?}"
+    );
+    assert!(world.replicas[replica].client.get_status().bytes_sent <= 256);
+}
+
+#[test]
+fn early_duplicate_does_not_count_as_uploaded() {
+    let mut world = create_single_address_world();
+    let (original, mut writer) = restart_synced_replica(&mut world);
+    world.save_run(original, writer.write_message("shared"));
+    let copy = world.copy_replica(original);
+    world.save_run(copy, Writer::new(2).write_message("own"));
+    for replica in [original, copy] {
+        assert_eq!(world.sync_replica(replica).unwrap().uploaded_count, 1);
+    }
+    world.assert_convergence();
+}
+
+#[test]
+fn reader_downloads_after_its_early_upload_is_refused() {
+    let mut world = create_single_address_world();
+    restart_synced_replica(&mut world);
+    let reader = world.add_replica_with(THREAD, "reader:read", MemoryStore::default());
+    world.save_run(reader, Writer::new(2).write_message("own"));
+    let result = world.sync_replica(reader);
+    assert!(
+        matches!(
+            result,
+            Err(SyncError::Unauthorized(Cause::MissingWriteRole { .. }))
+        ),
+        "{result:?}"
+    );
+    assert_eq!(world.replicas[reader].store.get_delta_count(), 2);
+    assert_eq!(world.list_host_runs().len(), 1);
+}
+
+#[test]
+fn fetch_from_an_unreachable_follower_takes_the_route_of_its_session() {
+    let mut world = World::new_tiny();
+    world.is_firewalled = true;
+    let author = world.add_replica();
+    world.save_run(author, Writer::new(1).write_random_message(4000));
+    world.sync_replica(author).unwrap();
+    for _ in 0..3 {
+        let reader = world.add_replica();
+        let report = world.sync_replica(reader).unwrap();
+        assert!(report.completed_ms < 200, "{report:?}");
+    }
+    assert_eq!(world.get_metrics().delegation_count, 2);
+    world.assert_convergence();
+}
