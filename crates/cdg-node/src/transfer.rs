@@ -84,7 +84,7 @@ impl Transfers {
     }
 
     pub fn clear_journal(&self, store: &mut SegmentStore, shard: ShardId) {
-        store.erase_range(self.shard_count + shard, &[], None);
+        store.delete_shard(self.shard_count + shard);
     }
 
     /// Starts the repair of `damage`, and returns the shards that have become unreadable.
@@ -172,80 +172,105 @@ impl ChunkJob {
 
     /// Adds the journal's erasures, and the current value of each key that it lists. Returns where
     /// the next chunk starts.
+    ///
+    /// Values are read in key order, which is several times faster than the journal's order. Their
+    /// sizes are unknown until then, so the changes are taken in groups of doubling length.
     fn read_changes(
         &self,
         start: JournalCursor,
         last_index: u64,
         batch: &mut WriteBatch,
     ) -> Result<Option<JournalCursor>, NodeError> {
-        let (mut byte_count, mut next_index) = (0, start.index);
+        let (mut byte_count, mut next, mut group_length) = (0, Some(start), 1);
+        let max_bytes = self.request.max_bytes;
         // The keys that `batch` has written since its last erasure.
         let mut written_keys = BTreeSet::new();
-        while let Some(entries) = self.read_record(next_index)? {
-            for (index, entry) in entries {
-                if index > last_index {
-                    return Ok(None);
-                }
-                next_index = index + 1;
-                let cursors = (0..).map(|operation| JournalCursor { index, operation });
-                for (cursor, operation) in cursors
-                    .zip(entry.operations)
-                    .filter(|(cursor, _)| *cursor >= start)
-                {
-                    if byte_count >= self.request.max_bytes {
-                        return Ok(Some(cursor));
-                    }
-                    byte_count +=
-                        self.add_change(operation, entry.purge, &mut written_keys, batch)?;
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns the number of bytes that count toward the chunk's limit.
-    fn add_change(
-        &self,
-        operation: WriteOperation,
-        is_purge: bool,
-        written_keys: &mut BTreeSet<Bytes>,
-        batch: &mut WriteBatch,
-    ) -> Result<usize, NodeError> {
-        let key = match operation {
-            WriteOperation::Put { key, .. } | WriteOperation::Delete { key } => key,
-            WriteOperation::DeleteRange { start, end } => {
-                let byte_count = start.len() + end.len();
+        while let Some(start) = next.filter(|_| byte_count < max_bytes) {
+            let mut group = self.read_group(start, last_index, group_length)?;
+            if !group.batch.operations.is_empty() {
                 written_keys.clear();
-                batch.delete_range(start, end);
-                return Ok(byte_count);
             }
-        };
-        if is_purge {
-            written_keys.remove(&key);
-            batch.delete_range(key.clone(), get_successor(&key));
-        }
-        let mut byte_count = key.len();
-        if written_keys.insert(key.clone()) {
-            match self.state.get(&key)? {
-                Some(value) => {
-                    byte_count += value.len();
-                    batch.put(key, value);
+            let keys = Vec::from_iter(group.keys.difference(&written_keys).cloned());
+            byte_count += group.key_bytes;
+            self.state.get_values(&keys, |key, value| {
+                byte_count += value.as_ref().map_or(0, Bytes::len);
+                match value {
+                    Some(value) => group.batch.put(key.clone(), value),
+                    None => group.batch.delete(key.clone()),
                 }
-                None => batch.delete(key),
+                byte_count < 2 * max_bytes
+            })?;
+            if group_length > 1 && byte_count >= 2 * max_bytes {
+                break;
             }
+            batch.operations.extend(group.batch.operations);
+            written_keys.append(&mut group.keys);
+            (next, group_length) = (group.next, 2 * group_length);
         }
-        Ok(byte_count)
+        Ok(next)
     }
 
-    /// Returns the entries of the first record that ends at or after `index`.
-    fn read_record(&self, index: u64) -> Result<Option<Vec<(u64, WriteBatch)>>, NodeError> {
-        let (shard, mut record) = (self.request.shard, None);
-        self.journal.scan(&index.to_be_bytes(), None, |_, value| {
-            record = Some(value);
-            false
-        })?;
-        let entries = record.as_ref().map(decode_record).transpose();
-        entries.map_err(|source| NodeError::InvalidBatch { shard, source })
+    /// Reads at most `max_count` operations of the journal.
+    fn read_group(
+        &self,
+        start: JournalCursor,
+        last_index: u64,
+        max_count: usize,
+    ) -> Result<ChangeGroup, NodeError> {
+        let mut group = ChangeGroup::default();
+        let mut add_record = |record: Bytes| {
+            for (index, entry) in decode_record(&record)? {
+                let cursors = (0..).map(|operation| JournalCursor { index, operation });
+                for (cursor, operation) in cursors.zip(entry.operations) {
+                    if index > last_index || group.operation_count == max_count {
+                        group.next = Some(cursor).filter(|_| index <= last_index);
+                        return Ok(false);
+                    } else if cursor >= start {
+                        group.add_operation(operation, entry.purge);
+                    }
+                }
+            }
+            Ok(true)
+        };
+        let (shard, mut result) = (self.request.shard, Ok(true));
+        self.journal
+            .scan(&start.index.to_be_bytes(), None, |_, record| {
+                result = add_record(record);
+                result == Ok(true)
+            })?;
+        result.map_err(|source| NodeError::InvalidBatch { shard, source })?;
+        Ok(group)
+    }
+}
+
+/// Consecutive operations of a journal.
+#[derive(Default)]
+struct ChangeGroup {
+    /// The erasures. Current values are right after any of them, so they follow all.
+    batch: WriteBatch,
+    keys: BTreeSet<Bytes>,
+    operation_count: usize,
+    key_bytes: usize,
+    /// The start of the next group.
+    next: Option<JournalCursor>,
+}
+
+impl ChangeGroup {
+    fn add_operation(&mut self, operation: WriteOperation, is_purge: bool) {
+        self.operation_count += 1;
+        match operation {
+            WriteOperation::Put { key, .. } | WriteOperation::Delete { key } => {
+                self.key_bytes += key.len();
+                if is_purge {
+                    self.batch.delete_range(key.clone(), get_successor(&key));
+                }
+                self.keys.insert(key);
+            }
+            WriteOperation::DeleteRange { start, end } => {
+                self.key_bytes += start.len() + end.len();
+                self.batch.delete_range(start, end);
+            }
+        }
     }
 }
 

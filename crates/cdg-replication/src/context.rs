@@ -1,6 +1,6 @@
 //! Node-wide state that every group reads or writes: outputs, peers and the shared log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -62,6 +62,10 @@ pub(crate) struct Context {
 
     /// Planned handovers that may still start before the next tick.
     pub handover_budget: usize,
+    /// The nodes that are catching up in some group that this node leads.
+    pub lagging_nodes: BTreeSet<NodeId>,
+    /// When the first transfer since the last checkpoint had all its chunks.
+    pub transfer_end_tick: Option<u64>,
     /// Only the counters are maintained here.
     pub metrics: Metrics,
     record: Vec<u8>,
@@ -93,6 +97,8 @@ impl Context {
             is_store_stalled: false,
             stalled_ticks: 0,
             handover_budget: usize::MAX,
+            lagging_nodes: BTreeSet::new(),
+            transfer_end_tick: None,
             metrics: Metrics::default(),
             record: Vec::new(),
             persisted_sequence: 0,

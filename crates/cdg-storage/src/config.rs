@@ -16,7 +16,7 @@ pub struct StorageConfig {
     pub block_bytes: usize,
     /// The size at which a compaction starts its next segment file.
     pub segment_bytes: usize,
-    /// A compaction moves values of at least this size to sealed files, which it never rewrites.
+    /// Values of at least this size move to sealed files, which compactions never rewrite.
     pub sealed_value_bytes: usize,
     /// The free space that is kept for erasures, compactions and administrative writes.
     pub reserve_bytes: usize,
@@ -36,7 +36,7 @@ impl Default for StorageConfig {
             log_extension_bytes: 512 * KIB,
             block_bytes: 8 * KIB,
             segment_bytes: 128 * MIB,
-            sealed_value_bytes: 16 * KIB,
+            sealed_value_bytes: 2560,
             reserve_bytes: 1024 * MIB,
             block_cache_bytes: 64 * MIB,
             scrub_bytes_per_tick: 64 * MIB,

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::disk::{Disk, DiskFile, DiskSpace};
 use crate::error::{Result, StorageError};
+use crate::pacing::WritePacer;
 
 const DIRECTORY_DESCRIPTION: &str = "the data directory";
 
@@ -51,19 +52,37 @@ impl FileName {
 }
 
 #[derive(Clone)]
-pub(crate) struct Directory(Arc<dyn Disk>);
+pub(crate) struct Directory {
+    disk: Arc<dyn Disk>,
+    pacer: WritePacer,
+}
 
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self(disk)
+        let pacer = WritePacer::default();
+        Self { disk, pacer }
+    }
+
+    pub fn with_pacer(&self, pacer: &WritePacer) -> Self {
+        Self {
+            disk: self.disk.clone(),
+            pacer: pacer.clone(),
+        }
+    }
+
+    pub fn pause_after_write(&self, byte_count: usize) {
+        self.disk.pause_job(self.pacer.get_delay(byte_count));
     }
 
     /// Returns the sorted names of this crate's files. Other files are ignored.
     pub fn list_files(&self) -> Result<Vec<FileName>> {
-        let names = self.0.list_files().map_err(|source| StorageError::Read {
-            file: DIRECTORY_DESCRIPTION.to_owned(),
-            source,
-        })?;
+        let names = self
+            .disk
+            .list_files()
+            .map_err(|source| StorageError::Read {
+                file: DIRECTORY_DESCRIPTION.to_owned(),
+                source,
+            })?;
         let mut names: Vec<_> = names
             .iter()
             .filter_map(|name| FileName::parse(name))
@@ -73,14 +92,14 @@ impl Directory {
     }
 
     pub fn create_file(&self, name: FileName) -> Result<File> {
-        match self.0.create_file(&name.to_string()) {
+        match self.disk.create_file(&name.to_string()) {
             Ok(handle) => Ok(File { name, handle }),
             Err(error) => Err(StorageError::from_write(name, error)),
         }
     }
 
     pub fn open_file(&self, name: FileName) -> Result<File> {
-        match self.0.open_file(&name.to_string()) {
+        match self.disk.open_file(&name.to_string()) {
             Ok(handle) => Ok(File { name, handle }),
             Err(error) => Err(StorageError::from_read(name, error)),
         }
@@ -88,20 +107,20 @@ impl Directory {
 
     /// As [`Self::open_file`], but a failure, such as a full descriptor table, can be retried.
     pub fn open_file_for_write(&self, name: FileName) -> Result<File> {
-        match self.0.open_file(&name.to_string()) {
+        match self.disk.open_file(&name.to_string()) {
             Ok(handle) => Ok(File { name, handle }),
             Err(error) => Err(StorageError::from_write(name, error)),
         }
     }
 
     pub fn rename_file(&self, from: &FileName, to: &FileName) -> Result<()> {
-        let result = self.0.rename_file(&from.to_string(), &to.to_string());
+        let result = self.disk.rename_file(&from.to_string(), &to.to_string());
         result.map_err(|error| StorageError::from_write(to, error))
     }
 
     /// Removes `name` if it exists.
     pub fn remove_file(&self, name: &FileName) -> Result<()> {
-        match self.0.remove_file(&name.to_string()) {
+        match self.disk.remove_file(&name.to_string()) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 Err(StorageError::from_write(name, error))
             }
@@ -111,11 +130,11 @@ impl Directory {
 
     /// If the query fails, only failed writes reveal a full disk.
     pub fn get_space(&self) -> DiskSpace {
-        self.0.get_space().unwrap_or(DiskSpace::UNLIMITED)
+        self.disk.get_space().unwrap_or(DiskSpace::UNLIMITED)
     }
 
     pub fn sync_names(&self) -> Result<()> {
-        let result = self.0.sync_directory();
+        let result = self.disk.sync_directory();
         result.map_err(|error| StorageError::from_sync(DIRECTORY_DESCRIPTION, error))
     }
 }

@@ -20,6 +20,7 @@ mod job;
 mod key;
 mod log;
 mod manifest;
+mod pacing;
 mod quarantine;
 mod segment;
 mod space;

@@ -21,6 +21,7 @@ use crate::job::{Job, JobKind, JobResult, Task};
 use crate::key::ShardRange;
 use crate::log::{NextFile, NodeLog};
 use crate::manifest::{Checkpoint, Manifest, ManifestJob};
+use crate::pacing::{LAYERS_PER_DOUBLING, WritePacer};
 use crate::segment::Segment;
 use crate::space::SpaceLevel;
 use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore};
@@ -28,6 +29,8 @@ use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, S
 /// Writes stall at this layer count, because the cost of a read is proportional to it.
 const MAX_LAYER_COUNT: usize = 64;
 const CONGESTED_LAYER_COUNT: usize = 40;
+/// Below this layer count, compactions run at their lowest rate during a checkpoint.
+const YIELDING_LAYER_COUNT: usize = 32;
 
 /// The durable state of one node. After any input, call [`Self::poll_job`] until it returns `None`.
 pub struct Storage {
@@ -37,6 +40,7 @@ pub struct Storage {
     log_salt: u64,
     store: SegmentStore,
     scrubber: Scrubber,
+    compaction_pacer: WritePacer,
     /// The checkpoint that the live segments correspond to.
     checkpoint: Checkpoint,
     pending_checkpoint: Option<PendingCheckpoint>,
@@ -155,7 +159,8 @@ impl Storage {
             log,
             log_salt,
             scrubber: Scrubber::new(config, &layout),
-            store: SegmentStore::new(layout, config.block_cache_bytes),
+            compaction_pacer: WritePacer::default(),
+            store: SegmentStore::new(layout, &config),
             checkpoint,
             pending_checkpoint: None,
             workers: Default::default(),
@@ -283,7 +288,10 @@ impl Storage {
             worker.delay_ticks = worker.delay_ticks.saturating_sub(1);
         }
         self.scrubber.handle_tick(&self.store.layout);
+        self.store.layout.handle_tick();
         self.measure_space();
+        self.compaction_pacer
+            .set_backlog(self.compute_compaction_backlog());
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -300,7 +308,10 @@ impl Storage {
             self.workers[kind as usize].is_running = true;
             Some(Job {
                 kind,
-                directory: self.directory.clone(),
+                directory: match kind {
+                    JobKind::Compaction => self.directory.with_pacer(&self.compaction_pacer),
+                    JobKind::Log | JobKind::Flush => self.directory.clone(),
+                },
                 task: Box::new(task),
             })
         })
@@ -340,6 +351,20 @@ impl Storage {
             self.handle_job_result(result)?;
         }
         Ok(())
+    }
+
+    /// Returns how urgent compactions and erasures are, in layers.
+    fn compute_compaction_backlog(&self) -> usize {
+        let layout = &self.store.layout;
+        let layer_count = layout.get_layer_count();
+        if self.space_level != SpaceLevel::Sufficient || layer_count >= CONGESTED_LAYER_COUNT {
+            usize::MAX
+        } else if self.is_checkpoint_running() && layer_count < YIELDING_LAYER_COUNT {
+            0
+        } else {
+            let erasure_backlog = usize::from(layout.has_due_tombstones()) * LAYERS_PER_DOUBLING;
+            layout.count_excess_layers() + erasure_backlog
+        }
     }
 
     fn measure_space(&mut self) {

@@ -293,7 +293,7 @@ fn write_scattered_entries(
 }
 
 #[test]
-fn compactions_write_a_large_value_once() {
+fn a_long_run_of_large_values_is_written_once() {
     let disk = SimulatedDisk::default();
     let (mut storage, _) = open_storage(&disk).unwrap();
     let mut file_sizes = std::collections::BTreeMap::new();
@@ -303,9 +303,9 @@ fn compactions_write_a_large_value_once() {
             file_sizes.entry(name).or_insert_with_key(get_length);
         }
     });
-    // Once by the flush and once by a compaction, although there are several tiers.
+    // Only the flush writes the values, although there are several tiers.
     let written_bytes: u64 = file_sizes.values().sum();
-    assert!(written_bytes < 2_500_000, "{written_bytes} bytes");
+    assert!(written_bytes < 1_500_000, "{written_bytes} bytes");
 }
 
 #[test]
@@ -412,4 +412,31 @@ fn every_flipped_segment_byte_affects_only_the_reported_keys() {
             }
         }
     }
+}
+
+#[test]
+fn deleted_shards_wait_for_one_erasure_but_delay_no_other() {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    let write_shard = |storage: &mut Storage, shard| {
+        let value = create_value(u64::from(shard));
+        storage.get_store().put(shard, create_key(0), value);
+        run_checkpoint(storage);
+    };
+    (0..3).for_each(|shard| write_shard(&mut storage, shard));
+    storage.get_store().delete_shard(0);
+    assert_eq!(storage.get_store().get(0, &create_key(0)).unwrap(), None);
+    assert!(!storage.is_checkpoint_required());
+    (0..100).for_each(|_| storage.handle_tick());
+    assert!(storage.is_checkpoint_required());
+    run_checkpoint(&mut storage);
+    assert!(!disk.contains_bytes(&create_value(0)));
+
+    storage.get_store().delete_shard(1);
+    storage.get_store().erase_key(2, &create_key(0));
+    storage.get_store().delete_shard(3);
+    assert!(storage.is_checkpoint_required());
+    assert_ne!(storage.get_metrics().pending_erasure_count, 0);
+    run_checkpoint(&mut storage);
+    assert!(!disk.contains_bytes(&create_value(2)));
 }

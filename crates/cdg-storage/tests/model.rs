@@ -4,7 +4,7 @@
 //! it. After a restart, the store must equal the model at that checkpoint, and the log must hold
 //! every later operation that was reported as persisted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -74,6 +74,7 @@ impl Operation {
         match self {
             Self::Put(shard, key, value) => store.put(*shard, key.clone(), value.clone()),
             Self::Delete(shard, key) => store.delete(*shard, key.clone()),
+            Self::EraseRange(shard, start, None) if start.is_empty() => store.delete_shard(*shard),
             Self::EraseRange(shard, start, end) => store.erase_range(*shard, start, end.as_deref()),
         }
     }
@@ -214,6 +215,25 @@ impl Simulation {
         let end = Some(generate_key(&mut self.random)).filter(|end| !end.is_empty());
         let max_count = self.random.random_range(1..40);
         self.check_scan(shard, start, end, max_count);
+        self.check_values(shard, max_count);
+    }
+
+    fn check_values(&mut self, shard: ShardId, max_count: usize) {
+        // A separate generator leaves the operations of each seed unchanged.
+        let mut random = StdRng::seed_from_u64(self.operations.len() as u64);
+        let keys = BTreeSet::from_iter((0..30).map(|_| generate_key(&mut random)));
+        let (keys, mut actual) = (Vec::from_iter(keys), Vec::new());
+        let visit = |key: &Bytes, value| {
+            actual.push((key.clone(), value));
+            actual.len() < max_count
+        };
+        let snapshot = self.storage.get_store().create_snapshot(shard);
+        snapshot.get_values(&keys, visit).unwrap();
+        let read_model = |key: Bytes| (key.clone(), self.model.get(&(shard, key)).cloned());
+        assert_eq!(
+            actual,
+            Vec::from_iter(keys.into_iter().map(read_model).take(max_count))
+        );
     }
 
     fn check_scan(&mut self, shard: ShardId, start: Bytes, end: Option<Bytes>, max_count: usize) {

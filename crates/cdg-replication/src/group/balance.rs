@@ -53,6 +53,12 @@ impl Group {
         self.leadership.is_some() && learners.any(|&node| context.peers.is_reachable(node))
     }
 
+    /// On a leader, lists the replicas that have not caught up.
+    pub fn list_lagging_nodes(&self, context: &Context) -> impl Iterator<Item = NodeId> {
+        let nodes = self.replicas.list_nodes();
+        nodes.filter(|&node| self.is_serving() && !self.is_caught_up(context, node))
+    }
+
     /// Whether this node leads the group although another voter could.
     pub fn can_hand_over(&self, context: &Context) -> bool {
         self.replicas
@@ -89,9 +95,13 @@ impl Group {
         let target = context.membership.get_target(self.id);
         let is_successor = |node: &NodeId| self.is_successor(context, *node);
         let successor = if target.contains(&self.raft.id) {
-            // Writes pause until the successor has the whole log, so its lag must be small.
+            // Writes pause until the successor has the whole log, so its lag must be small. A node
+            // that is copying other shards has no disk bandwidth to spare.
             let preferred = target.first().copied().filter(is_successor);
-            preferred.filter(|&node| self.get_matched_index(node) >= leadership.recent_commit_index)
+            preferred.filter(|node| {
+                self.get_matched_index(*node) >= leadership.recent_commit_index
+                    && !context.lagging_nodes.contains(node)
+            })
         } else {
             target.iter().copied().find(is_successor)
         };

@@ -455,7 +455,7 @@ impl Group {
                 checkpoint_id: None,
             };
             self.clear_journal(context);
-            context.outputs.push_back(Output::CheckpointRequired);
+            context.transfer_end_tick.get_or_insert(context.tick);
         } else {
             tracing::info!(group = self.id, "repaired a damaged key range");
             self.transfer = None;

@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 
 use super::Replication;
-use crate::Config;
 use crate::context::Context;
 use crate::group::Group;
+use crate::{Config, Output};
 
 const MAX_OUTSTANDING_CHUNKS: usize = 8;
+/// A finished transfer waits this long for others, so that they share the checkpoint that ends them.
+const MAX_CHECKPOINT_DELAY_TICKS: u64 = 10;
 /// Entries that a reachable replica needs may exceed the retention budget by this factor.
 const CATCH_UP_RETENTION_FACTOR: usize = 4;
 
@@ -39,23 +41,26 @@ impl TransferScheduler {
 
     /// Requests chunks in shard order, so that few shards are incomplete for long.
     pub fn request_chunks(&mut self, context: &mut Context, groups: &mut [Group]) {
-        if self.is_paused
-            || context.is_store_stalled
-            || context.metrics.transfer_bytes >= self.byte_limit
-        {
-            return;
-        }
+        let may_request = !self.is_paused
+            && !context.is_store_stalled
+            && context.metrics.transfer_bytes < self.byte_limit;
         let mut outstanding_count = groups
             .iter()
             .filter(|group| group.has_chunk_request())
             .count();
         for group in groups {
-            if outstanding_count < MAX_OUTSTANDING_CHUNKS
+            if may_request
+                && outstanding_count < MAX_OUTSTANDING_CHUNKS
                 && group.request_chunk(context, self.last_request_id + 1)
             {
                 outstanding_count += 1;
                 self.last_request_id += 1;
             }
+        }
+        let is_idle = may_request && outstanding_count == 0;
+        let is_due = |tick: &mut u64| is_idle || context.tick >= *tick + MAX_CHECKPOINT_DELAY_TICKS;
+        if context.transfer_end_tick.take_if(is_due).is_some() {
+            context.outputs.push_back(Output::CheckpointRequired);
         }
     }
 }

@@ -158,6 +158,11 @@ impl Replication {
         self.update_conditions();
 
         let context = &mut self.context;
+        let lagging_nodes = self
+            .groups
+            .iter()
+            .flat_map(|group| group.list_lagging_nodes(context));
+        context.lagging_nodes = lagging_nodes.collect();
         let moving_groups = self
             .groups
             .iter()
@@ -324,6 +329,7 @@ impl Replication {
             "create_checkpoint requires that poll_output has returned None"
         );
         self.last_checkpoint_id += 1;
+        self.context.transfer_end_tick = None;
         let (id, context) = (self.last_checkpoint_id, &self.context);
         let mut writer = CheckpointWriter::new(&context.config, context.peers.get_incarnations());
         let groups = self.groups.iter_mut();

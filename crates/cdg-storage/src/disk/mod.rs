@@ -8,6 +8,7 @@ mod real;
 mod simulated;
 
 use std::io;
+use std::time::Duration;
 
 pub use real::RealDisk;
 pub use simulated::SimulatedDisk;
@@ -39,6 +40,8 @@ pub trait Disk: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
     fn get_space(&self) -> io::Result<DiskSpace>;
+    /// Blocks a background job, so that it leaves the disk to others.
+    fn pause_job(&self, duration: Duration);
 }
 
 /// An open file with positional reads and writes.

@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::{Disk, DiskFile, DiskSpace};
 
@@ -66,6 +67,10 @@ impl Disk for RealDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn pause_job(&self, duration: Duration) {
+        std::thread::sleep(duration);
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {

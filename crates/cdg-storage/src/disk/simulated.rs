@@ -242,6 +242,8 @@ fn write_range(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 impl Disk for SimulatedDisk {
+    fn pause_job(&self, _: std::time::Duration) {}
+
     fn get_space(&self) -> io::Result<DiskSpace> {
         Ok(self.0.lock().get_space())
     }

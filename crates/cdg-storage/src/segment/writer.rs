@@ -13,6 +13,7 @@ const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 const ROOT_LEVEL: usize = TREE_HEIGHT - 1;
 
 pub(crate) struct SegmentWriter {
+    directory: Directory,
     file: File,
     number: u64,
     block_bytes: usize,
@@ -26,6 +27,7 @@ pub(crate) struct SegmentWriter {
 impl SegmentWriter {
     pub fn create(directory: &Directory, number: u64, block_bytes: usize) -> Result<Self> {
         Ok(Self {
+            directory: directory.clone(),
             file: directory.create_file(FileName::Segment(number))?,
             number,
             block_bytes,
@@ -97,6 +99,7 @@ impl SegmentWriter {
             self.buffer.extend_from_slice(part);
             if self.buffer.len() >= SYNC_INTERVAL_BYTES {
                 self.sync_buffer()?;
+                self.directory.pause_after_write(SYNC_INTERVAL_BYTES);
             }
         }
         Ok(location)

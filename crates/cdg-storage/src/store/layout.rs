@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::jobs::{CompactionJob, ErasureJob, SegmentOutput};
+use super::memtable::FrozenMemtable;
 use super::sealed::{SealedFile, SealedFiles};
 use super::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
@@ -24,6 +25,15 @@ use crate::segment::{Segment, SegmentMetadata};
 const TIER_FACTOR: u64 = 4;
 /// This many adjacent layers are merged even if no tier is full.
 const MAX_UNMERGED_LAYER_COUNT: usize = 24;
+/// Sealed files are never merged, so only a compaction of this many segments creates them. Each
+/// then holds long runs of few shards.
+const MIN_SEALING_SEGMENT_COUNT: u64 = 4;
+/// The large values of one shard are a long run if at most this many such runs fill a memtable.
+const MAX_SEALED_RUN_COUNT: usize = 64;
+/// Lazy tombstones are erased together, when there has been no new one for this long.
+const LAZY_ERASURE_DELAY_TICKS: u32 = 100;
+/// Every read visits all tombstones.
+const MAX_LAZY_TOMBSTONE_COUNT: usize = 512;
 
 /// Segments with ascending, disjoint key ranges.
 pub(super) type Layer = Vec<Segment>;
@@ -55,6 +65,8 @@ pub(crate) struct Layout {
     pub(super) layers: Arc<Vec<Layer>>,
     /// Includes the tombstones of memtables that are not flushed yet.
     pub(super) tombstones: Arc<Vec<RangeTombstone>>,
+    /// While this is above zero, all tombstones are lazy and none is erased.
+    erasure_delay_ticks: u32,
     /// The input layers of each unfinished compaction, oldest first. The next layer is its output.
     compactions: Vec<Range<usize>>,
     /// Replaced segments that the durable manifest may still refer to.
@@ -90,6 +102,7 @@ impl Layout {
             next_segment_number: metadata.next_segment_number,
             layers: Arc::new(layers.collect::<Result<_>>()?),
             tombstones: Arc::new(metadata.tombstones),
+            erasure_delay_ticks: 0,
             compactions: Vec::new(),
             obsolete_segments: Vec::new(),
             is_changed: false,
@@ -140,7 +153,7 @@ impl Layout {
             return false;
         };
         segment.lost_offsets.push(damage.offset);
-        self.damage_generation = generation;
+        (self.damage_generation, self.erasure_delay_ticks) = (generation, 0);
         true
     }
 
@@ -148,9 +161,34 @@ impl Layout {
         self.damage_generation
     }
 
-    /// Returns the number of range tombstones and replaced segments that still exist.
+    pub fn handle_tick(&mut self) {
+        self.erasure_delay_ticks = self.erasure_delay_ticks.saturating_sub(1);
+    }
+
+    pub(super) fn add_tombstone(&mut self, tombstone: RangeTombstone, is_lazy: bool) {
+        let is_delayed = is_lazy
+            && !self.has_due_tombstones()
+            && self.tombstones.len() < MAX_LAZY_TOMBSTONE_COUNT;
+        self.erasure_delay_ticks = u32::from(is_delayed) * LAZY_ERASURE_DELAY_TICKS;
+        Arc::make_mut(&mut self.tombstones).push(tombstone);
+    }
+
+    pub fn has_due_tombstones(&self) -> bool {
+        self.erasure_delay_ticks == 0 && !self.tombstones.is_empty()
+    }
+
+    /// Returns the number of due range tombstones, and of replaced segments that still exist.
     pub fn get_pending_erasure_count(&self) -> usize {
-        self.tombstones.len() + self.obsolete_segments.len()
+        usize::from(self.has_due_tombstones()) * self.tombstones.len()
+            + self.obsolete_segments.len()
+    }
+
+    /// Counts the layers by which the tiers exceed their size.
+    pub fn count_excess_layers(&self) -> usize {
+        let mut tiers = Vec::from_iter(self.layers.iter().map(|layer| self.compute_tier(layer)));
+        tiers.sort_unstable();
+        let count_excess = |tier: &[u32]| tier.len().saturating_sub(TIER_FACTOR as usize);
+        tiers.chunk_by(u32::eq).map(count_excess).sum()
     }
 
     /// Makes the next call of [`Self::take_changes`] return the metadata.
@@ -189,7 +227,20 @@ impl Layout {
         Some((metadata, mem::take(&mut self.obsolete_segments)))
     }
 
-    pub(super) fn create_output(&mut self, generation: u64) -> SegmentOutput {
+    /// A shard transfer or a storm fills the memtable with long runs of large values. Sealing those
+    /// at once saves all their rewrites.
+    pub(super) fn create_flush_output(&mut self, memtable: &FrozenMemtable) -> SegmentOutput {
+        let mut output = self.create_output(memtable.generation);
+        let min_run_bytes = self.config.memtable_bytes / MAX_SEALED_RUN_COUNT;
+        let run_sizes =
+            (memtable.large_value_bytes.iter()).filter(|&&bytes| bytes >= min_run_bytes);
+        if run_sizes.sum::<usize>() >= self.config.memtable_bytes / 2 {
+            output.sealed_value_bytes = self.config.sealed_value_bytes;
+        }
+        output
+    }
+
+    fn create_output(&mut self, generation: u64) -> SegmentOutput {
         self.next_segment_number += 2;
         SegmentOutput {
             number: self.next_segment_number - 2,
@@ -205,7 +256,8 @@ impl Layout {
         }
     }
 
-    pub(super) fn complete_flush(&mut self, output: SegmentOutput) {
+    pub(super) fn complete_flush(&mut self, mut output: SegmentOutput) {
+        self.update_sealed_files(&mut output);
         self.generation = output.generation;
         Arc::make_mut(&mut self.layers).extend(output.segment.map(|segment| vec![segment]));
         self.is_changed = true;
@@ -213,6 +265,9 @@ impl Layout {
 
     /// The layers come first, because their erasure shows which sealed files are affected.
     pub fn poll_erasure(&mut self) -> Option<ErasureJob> {
+        if self.erasure_delay_ticks > 0 {
+            return None;
+        }
         let in_layers = self.layers.iter().flatten().find_map(|segment| {
             let is_damaged = !segment.lost_offsets.is_empty();
             (is_damaged
@@ -277,9 +332,9 @@ impl Layout {
         }
         let inputs = self.compactions.last()?.clone();
         let max_bytes = self.config.segment_bytes as u64;
-        // Sealed files are never merged, so a small compaction creates none.
         let segments = self.layers[inputs.start..=inputs.end].iter().flatten();
-        let is_large = segments.map(Segment::get_byte_count).sum::<u64>() >= max_bytes / 2;
+        let is_large = segments.map(Segment::get_byte_count).sum::<u64>()
+            >= MIN_SEALING_SEGMENT_COUNT * max_bytes;
         Some(CompactionJob {
             tombstones: self.list_flushed_tombstones().cloned().collect(),
             output: SegmentOutput {

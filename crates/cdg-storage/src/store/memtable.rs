@@ -29,6 +29,8 @@ struct ShardTable {
     sorted: SortedEntries,
     /// Blocks of entries in write order, newer than `sorted`.
     unsorted: Vec<Vec<(Bytes, Option<Bytes>)>>,
+    /// The total size of the values that a sealed file could hold.
+    large_value_bytes: usize,
 }
 
 pub(super) struct Memtable {
@@ -36,12 +38,15 @@ pub(super) struct Memtable {
     pub generation: u64,
     /// Indexed by shard ID.
     shards: Vec<ShardTable>,
+    sealed_value_bytes: usize,
     byte_count: usize,
 }
 
 /// An immutable memtable that readers share with the flush job.
 pub(crate) struct FrozenMemtable {
     pub(super) generation: u64,
+    /// Indexed by shard ID.
+    pub(super) large_value_bytes: Vec<usize>,
     shards: Vec<LazyLock<SortedEntries, SortFunction>>,
     byte_count: usize,
 }
@@ -66,10 +71,11 @@ impl ShardTable {
 }
 
 impl Memtable {
-    pub fn new(generation: u64) -> Self {
+    pub fn new(generation: u64, sealed_value_bytes: usize) -> Self {
         Self {
             generation,
             shards: Vec::new(),
+            sealed_value_bytes,
             byte_count: 0,
         }
     }
@@ -80,10 +86,14 @@ impl Memtable {
     }
 
     pub fn insert(&mut self, shard: ShardId, key: Bytes, value: Option<Bytes>) {
-        self.byte_count += ENTRY_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+        let value_bytes = value.as_ref().map_or(0, Bytes::len);
+        self.byte_count += ENTRY_OVERHEAD_BYTES + key.len() + value_bytes;
         let index = shard as usize;
         if index >= self.shards.len() {
             self.shards.resize_with(index + 1, ShardTable::default);
+        }
+        if value_bytes >= self.sealed_value_bytes {
+            self.shards[index].large_value_bytes += value_bytes;
         }
         self.shards[index].append_entry(key, value);
     }
@@ -110,12 +120,20 @@ impl Memtable {
 
     /// Returns the current entries, and starts the next generation.
     pub fn freeze(&mut self) -> FrozenMemtable {
-        let memtable = mem::replace(self, Self::new(self.generation + 1));
+        let memtable = mem::replace(
+            self,
+            Self::new(self.generation + 1, self.sealed_value_bytes),
+        );
         let defer_sort = |mut table: ShardTable| {
             LazyLock::new(Box::new(move || mem::take(table.sort_entries())) as SortFunction)
         };
         FrozenMemtable {
             generation: memtable.generation,
+            large_value_bytes: memtable
+                .shards
+                .iter()
+                .map(|table| table.large_value_bytes)
+                .collect(),
             shards: memtable.shards.into_iter().map(defer_sort).collect(),
             byte_count: memtable.byte_count,
         }

@@ -25,6 +25,7 @@ pub(crate) use self::scrubber::Scrubber;
 pub(crate) use self::sealed::SealedFile;
 pub use self::snapshot::ShardSnapshot;
 pub(crate) use self::tombstone::RangeTombstone;
+use crate::config::StorageConfig;
 use crate::error::Result;
 use crate::key::{KeyRange, ShardId, get_successor};
 use crate::segment::BlockCache;
@@ -38,12 +39,12 @@ pub struct SegmentStore {
 }
 
 impl SegmentStore {
-    pub(crate) fn new(layout: Layout, block_cache_bytes: usize) -> Self {
+    pub(crate) fn new(layout: Layout, config: &StorageConfig) -> Self {
         Self {
-            memtable: Memtable::new(layout.get_generation() + 1),
+            memtable: Memtable::new(layout.get_generation() + 1, config.sealed_value_bytes),
             frozen_memtable: None,
             layout,
-            cache: Arc::new(BlockCache::new(block_cache_bytes)),
+            cache: Arc::new(BlockCache::new(config.block_cache_bytes)),
         }
     }
 
@@ -64,13 +65,22 @@ impl SegmentStore {
     /// Deletes the keys in `start..end` and schedules the physical erasure of their values.
     /// Without `end`, the range extends to the end of `shard`.
     pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
-        let range = KeyRange::new(shard, start, end);
+        self.add_tombstone(KeyRange::new(shard, start, end), false);
+    }
+
+    /// Deletes all keys of `shard`. Their erasure only frees space, so it may wait for others.
+    pub fn delete_shard(&mut self, shard: ShardId) {
+        self.add_tombstone(KeyRange::new(shard, &[], None), true);
+    }
+
+    fn add_tombstone(&mut self, range: KeyRange<'_>, is_lazy: bool) {
         self.memtable.remove_range(range);
-        Arc::make_mut(&mut self.layout.tombstones).push(RangeTombstone {
+        let tombstone = RangeTombstone {
             start: range.start.to_key(),
             end: range.end.to_key(),
             generation: self.memtable.generation,
-        });
+        };
+        self.layout.add_tombstone(tombstone, is_lazy);
     }
 
     /// Returns the current state of `shard`, without copying entries or reading the disk.
@@ -118,7 +128,8 @@ impl SegmentStore {
     /// Returns whether a range was erased since [`Self::freeze_memtable`].
     pub(crate) fn has_new_tombstones(&self) -> bool {
         let newest = self.layout.tombstones.last();
-        newest.is_some_and(|tombstone| tombstone.generation == self.memtable.generation)
+        self.layout.has_due_tombstones()
+            && newest.is_some_and(|tombstone| tombstone.generation == self.memtable.generation)
     }
 
     /// Starts a new memtable, and returns the job that flushes the current one.
@@ -126,7 +137,7 @@ impl SegmentStore {
         let memtable = Arc::new(self.memtable.freeze());
         let previous = self.frozen_memtable.replace(memtable.clone());
         assert!(previous.is_none(), "the previous memtable is not flushed");
-        let output = self.layout.create_output(memtable.generation);
+        let output = self.layout.create_flush_output(&memtable);
         FlushJob { memtable, output }
     }
 

@@ -6,11 +6,11 @@ use bytes::Bytes;
 
 use super::layout::Layer;
 use super::memtable::{FrozenMemtable, SortedEntries, iterate_shard};
-use super::merge::Merger;
+use super::merge::{Merger, Source};
 use super::sealed::{SealedFiles, read_sealed_value};
 use super::tombstone::RangeTombstone;
 use crate::error::Result;
-use crate::key::{KeyRange, ShardId, get_successor};
+use crate::key::{KeyRange, KeyRef, ShardId, get_successor};
 use crate::segment::{BlockCache, Value};
 
 /// Later writes, erasures and compactions do not change it. It keeps replaced memtables in memory
@@ -46,7 +46,42 @@ impl ShardSnapshot {
         end: Option<&[u8]>,
         mut visit: impl FnMut(&[u8], Bytes) -> bool,
     ) -> Result<()> {
-        let range = KeyRange::new(self.shard, start, end);
+        let merger = self.create_merger(KeyRange::new(self.shard, start, end))?;
+        let result = merger.visit_entries(|key, source| {
+            Ok((self.read_value(key, source)?).is_none_or(|value| visit(key.bytes, value)))
+        });
+        result.map(drop)
+    }
+
+    /// Calls `visit` with each of `keys`, which must be strictly ascending, and its value, until it
+    /// returns `false`. Keys that are adjacent in the shard share one search of the layers.
+    pub fn get_values(
+        &self,
+        keys: &[Bytes],
+        mut visit: impl FnMut(&Bytes, Option<Bytes>) -> bool,
+    ) -> Result<()> {
+        let end = keys.last().map(|key| get_successor(key));
+        let (mut keys, mut is_running) = (keys.iter().peekable(), true);
+        while let Some(&start) = keys.peek().filter(|_| is_running) {
+            let merger = self.create_merger(KeyRange::new(self.shard, start, end.as_deref()))?;
+            let mut has_gap = false;
+            merger.visit_entries(|key, source| {
+                has_gap = true;
+                while let Some(next) = keys.next_if(|&next| is_running && next <= key.bytes) {
+                    has_gap = next != key.bytes;
+                    let value = (!has_gap).then(|| self.read_value(key, source));
+                    is_running = visit(next, value.transpose()?.flatten());
+                }
+                Ok(is_running && !has_gap)
+            })?;
+            if !has_gap {
+                is_running = is_running && keys.all(|key| visit(key, None));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_merger<'a>(&'a self, range: KeyRange<'a>) -> Result<Merger<'a>> {
         let mut merger = Merger::new(range, &self.tombstones, &self.cache);
         let entries = iterate_shard(&self.entries, range.start);
         merger.add_memtable(self.generation, Box::new(entries));
@@ -54,16 +89,17 @@ impl ShardSnapshot {
             merger.add_memtable(frozen.generation, frozen.iterate_range(range));
         }
         merger.add_layers(&self.layers)?;
-        let result = merger.visit_entries(|key, source| {
-            Ok(match source.read_value()? {
-                Value::Inline(bytes) => visit(key.bytes, bytes),
-                Value::Sealed(reference) => visit(
-                    key.bytes,
-                    read_sealed_value(&self.sealed_files, reference.id, key, &self.cache)?,
-                ),
-                _ => true,
-            })
-        });
-        result.map(drop)
+        Ok(merger)
+    }
+
+    /// Returns `None` for a deletion.
+    fn read_value(&self, key: KeyRef<'_>, source: &Source<'_>) -> Result<Option<Bytes>> {
+        match source.read_value()? {
+            Value::Inline(bytes) => Ok(Some(bytes)),
+            Value::Sealed(reference) => {
+                read_sealed_value(&self.sealed_files, reference.id, key, &self.cache).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 }
