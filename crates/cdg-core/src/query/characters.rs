@@ -140,6 +140,35 @@ impl<S: Source> Document<S> {
         })
     }
 
+    /// Lists all characters of a file, deleted ones included, each span with the deltas that deleted
+    /// its first character. Its offset counts visible characters. Consecutive keystrokes are one span.
+    pub fn list_fragments(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+    ) -> Result<Vec<(CharacterSpan, Vec<DeltaId>)>> {
+        let (clock, state) = self.open_text_file(version, path)?;
+        self.map_weave(&state, &[clock], |index, weave, _| {
+            let mut fragments = Vec::new();
+            visit_indexed_fragments(weave, &index.graph, clock, |fragment, offset| {
+                let delta = fragment.span.origin.or(state.import);
+                let span = CharacterSpan {
+                    offset: fragment.offset.into(),
+                    length: fragment.span.length.into(),
+                    character: CharacterId {
+                        delta: delta.expect("only an imported file has base text"),
+                        offset,
+                    },
+                };
+                fragments.push((
+                    span,
+                    fragment.deleters.iter().map(|deleter| deleter.id).collect(),
+                ));
+            })?;
+            Ok(fragments)
+        })
+    }
+
     /// Returns the identity and the cause of the character at `offset`, in scalars.
     pub fn trace_character(
         &mut self,

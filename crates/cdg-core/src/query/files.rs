@@ -176,6 +176,41 @@ impl<S: Source> Document<S> {
         Ok(self.tree.get_file(path).ok().map(|state| state.entry))
     }
 
+    /// Returns `None` if `version` does not have `file`.
+    pub fn find_entry(
+        &mut self,
+        version: &[DeltaId],
+        file: cdg_delta::FileId,
+    ) -> Result<Option<FileEntry>> {
+        self.check_out(version)?;
+        Ok(self.tree.find_state(file).map(|state| state.entry))
+    }
+
+    /// Lists the paths that the file at `path` in `version` has had, on any branch.
+    pub fn list_file_paths(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+    ) -> Result<Vec<std::sync::Arc<str>>> {
+        self.check_out(version)?;
+        let state = self.tree.get_file(path)?;
+        let record = self.index.files.find_record(state.entry.file);
+        let mut paths = Vec::from_iter(
+            record
+                .iter()
+                .flat_map(|record| record.path.list_values())
+                .cloned(),
+        );
+        if let Some(import) = state.import.filter(|_| !paths.is_empty()) {
+            paths.extend(
+                self.find_entry(&[import], state.entry.file)?
+                    .map(|entry| entry.path),
+            );
+        }
+        paths.push(state.entry.path);
+        Ok(paths)
+    }
+
     pub fn get_file_length(&mut self, version: &[DeltaId], path: &str, unit: Unit) -> Result<u64> {
         self.map_file(version, path, |reader| {
             Ok(reader.build_offset_map(unit)?.get_unit_count())

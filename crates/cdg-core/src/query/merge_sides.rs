@@ -1,6 +1,12 @@
 //! The two versions of a merge, and the deltas that only one of them contains.
 
+use std::sync::Arc;
+
+use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Graph};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{Document, Result, Source};
 
 #[derive(Clone, Copy)]
 pub(super) struct MergeSides {
@@ -30,7 +36,7 @@ pub(super) fn has_common_descendant(
 }
 
 /// Returns the version of the deltas that all `clocks` contain.
-pub(super) fn intersect_clocks(graph: &mut Graph, clocks: &[Clock]) -> crate::Result<Clock> {
+pub(super) fn intersect_clocks(graph: &mut Graph, clocks: &[Clock]) -> Result<Clock> {
     let mut common = clocks.first().copied().unwrap_or_default();
     for &other in clocks.iter().skip(1) {
         let mut exclusive_ids = Vec::new();
@@ -62,4 +68,58 @@ pub(super) fn intersect_clocks(graph: &mut Graph, clocks: &[Clock]) -> crate::Re
         common = graph.join_clocks(parents, later);
     }
     Ok(common)
+}
+
+impl<S: Source> Document<S> {
+    /// Lists, for each of `sides`, the files that it has changed concurrently with the other.
+    fn list_side_files(&mut self, sides: [&[DeltaId]; 2]) -> Result<[FxHashSet<FileId>; 2]> {
+        let (first, second) = (self.get_clock(sides[0])?, self.get_clock(sides[1])?);
+        let numbers = self.index.diff_files(first, second);
+        Ok(numbers.map(|numbers| {
+            numbers
+                .into_iter()
+                .map(|number| self.index.files[number].id)
+                .collect()
+        }))
+    }
+
+    /// Lists the paths in `merged` of the text files that both `sides` have edited.
+    pub fn list_merged_paths(
+        &mut self,
+        merged: &[DeltaId],
+        sides: [&[DeltaId]; 2],
+    ) -> Result<Vec<Arc<str>>> {
+        let [first, second] = self.list_side_files(sides)?;
+        self.check_out(merged)?;
+        let mut states = self
+            .tree
+            .select_states(first.intersection(&second).copied());
+        states.retain(|state| self.may_have_overlaps(state));
+        Ok(states.into_iter().map(|state| state.entry.path).collect())
+    }
+
+    /// Lists the groups of two or more creations in `sides` that have one path, if one of `sides`
+    /// has changed a file of the group concurrently with the other.
+    pub fn list_repeated_creations(&mut self, sides: [&[DeltaId]; 2]) -> Result<Vec<Vec<DeltaId>>> {
+        let changed_files = self.list_side_files(sides)?;
+        let clock = self.get_clock(&sides.concat())?;
+        let mut groups = FxHashMap::<&str, Vec<DeltaId>>::default();
+        for record in self.index.files.list_records() {
+            if let FileId::Created(creation) = record.id
+                && self.index.graph.includes(clock, creation)
+                && let Some(path) = record.path.list_values().next()
+            {
+                groups.entry(path).or_default().push(creation);
+            }
+        }
+        let is_changed = |creation: &DeltaId| {
+            changed_files
+                .iter()
+                .any(|files| files.contains(&FileId::Created(*creation)))
+        };
+        let groups = groups.into_values();
+        Ok(groups
+            .filter(|group| group.len() > 1 && group.iter().any(is_changed))
+            .collect())
+    }
 }

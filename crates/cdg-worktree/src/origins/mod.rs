@@ -271,6 +271,7 @@ impl OriginFinder<'_> {
             self.import_depth += 1;
             let result = self.find_origins(Search {
                 path: &position.path,
+                earlier_paths: &[],
                 old: &Lines::new(""),
                 new,
                 statuses: vec![LineStatus::CheckedOut; new.lines.len()],

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
+use std::sync::Arc;
 
 use cdg_delta::Certainty;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -38,6 +39,8 @@ pub enum LineStatus {
 
 pub struct Search<'a> {
     pub path: &'a str,
+    /// The other paths that the file has had.
+    pub earlier_paths: &'a [Arc<str>],
     pub old: &'a Lines<'a>,
     pub new: &'a Lines<'a>,
     /// One for each line of `new`.
@@ -191,7 +194,7 @@ impl OriginFinder<'_> {
                     ..
                 } = &source.version;
                 let latest_text = match search.changed_texts.get(path.as_str()) {
-                    Some(text) if path != search.path => (*text).to_owned(),
+                    Some(text) if !search.is_same_file(&source.version) => (*text).to_owned(),
                     _ => self.read_later_text(id, path, search.end)?,
                 };
                 let runs = search.match_source(&source, &lines, &latest_text, &self.thread);
@@ -211,6 +214,10 @@ impl Search<'_> {
         self.statuses[index] != LineStatus::Settled
     }
 
+    fn is_same_file(&self, source: &FileVersion) -> bool {
+        source.path == self.path || self.earlier_paths.iter().any(|path| **path == source.path)
+    }
+
     fn measure_lines(&self, indexes: impl Iterator<Item = usize>) -> usize {
         indexes
             .map(|index| measure_line(self.new.lines[index]))
@@ -226,7 +233,7 @@ impl Search<'_> {
             }
             // A merge can reorder the lines that git took out of the file.
             (LineEvent::Shelved, LineStatus::Changed | LineStatus::CheckedOut)
-                if is_recent && source.path == self.path =>
+                if is_recent && self.is_same_file(source) =>
             {
                 MIN_MOVED_SIZE
             }
@@ -248,7 +255,7 @@ impl Search<'_> {
             .filter(|index| self.is_open(*index));
         let size = self.measure_lines(seeds.clone());
         seeds.any(|index| {
-            (source.version.path == self.path && self.statuses[index] != LineStatus::Explained)
+            (self.is_same_file(&source.version) && self.statuses[index] != LineStatus::Explained)
                 || size >= self.get_min_moved_size(&source.version, index, thread)
         })
     }
@@ -262,7 +269,7 @@ impl Search<'_> {
         thread: &str,
     ) -> Vec<(LineRun, Certainty)> {
         let mut runs = Vec::new();
-        if source.version.path == self.path {
+        if self.is_same_file(&source.version) {
             for run in self.find_restored_lines(source, lines) {
                 self.statuses[run.get_targets()].fill(LineStatus::Settled);
                 runs.push(run);

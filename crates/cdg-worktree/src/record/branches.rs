@@ -15,6 +15,7 @@ use cdg_delta::{GitRecord, Operation};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
+use super::duplicates::reconcile_changes;
 use super::{Cause, IMPORT_AUTHOR, Origin, Recorder, read_content};
 use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
@@ -22,8 +23,6 @@ use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::lineage::{is_intermediate, measure_distance};
-
-const MAX_SEPARATE_TIP_COUNT: usize = 8;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {
@@ -514,36 +513,15 @@ impl Recorder<'_> {
             .collect::<Result<Vec<_>>>()?;
         let local_version = self.join_versions(bases.iter().chain([&base]));
         let Some(pinned_version) = self.state.branches.pinned_version.clone() else {
-            return self.reconcile_changes(&head, &local_version).map(Some);
+            return reconcile_changes(self.replica, &local_version, &head).map(Some);
         };
         let version = self.join_versions([&pinned_version, &local_version]);
         if version == pinned_version || version == local_version {
             return Ok(Some(version));
         }
         self.create_deferred_branch()?;
-        self.reconcile_changes(&version, &local_version)?;
+        reconcile_changes(self.replica, &local_version, &version)?;
         Ok(Some(self.replica.get_head()?))
-    }
-
-    /// Deletes from `version` the second copy of a change that two directories made. The one that
-    /// uploaded it later may have left the branch, so a few received tips are merged one at a time.
-    fn reconcile_changes(
-        &mut self,
-        version: &Frontier,
-        local_version: &Frontier,
-    ) -> Result<Frontier> {
-        let mut merged = local_version.clone();
-        for tips in version.chunks(if version.len() <= MAX_SEPARATE_TIP_COUNT {
-            1
-        } else {
-            version.len()
-        }) {
-            let union = self.join_versions([&merged, &tips.iter().copied().collect()]);
-            (_, merged) = self.replica.write_at(Some(&union), |transaction| {
-                transaction.reconcile_changes(&merged)
-            })?;
-        }
-        Ok(merged)
     }
 
     /// If another directory's git has changed this branch, returns the version before that.

@@ -278,8 +278,13 @@ impl ChangeGroup<'_> {
             };
         }
         let (time_ms, end) = (self.time_ms, VersionId::MAX);
+        let earlier_paths = match &update.old {
+            Some((old_path, _)) => finder.document.list_file_paths(self.base, old_path)?,
+            None => Vec::new(),
+        };
         let spans = finder.find_origins(Search {
             path,
+            earlier_paths: &earlier_paths,
             old,
             new,
             statuses,

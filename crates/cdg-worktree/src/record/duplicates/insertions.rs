@@ -1,0 +1,216 @@
+//! Finds the text that a directory and its copy have both inserted.
+//!
+//! Two concurrent deltas record one edit if they have a source key in common, insert at one position
+//! and have mostly equal lines. Their equal lines count as one line of the merge base: one copy stays,
+//! and a deletion or an edit of either copy applies to it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_client::Document;
+use cdg_graph::{DeltaId, Graph};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::merged_file::{Fragment, MergedFile, are_concurrent, join_ranges};
+use super::source_keys::SourceKeys;
+use crate::diff::{Replacement, diff_lines, is_word_character};
+use crate::error::Result;
+
+/// Bounds the deltas of one source at one position that are compared pairwise.
+const MAX_COMPARED_DELTA_COUNT: usize = 256;
+
+#[derive(Default)]
+pub struct DuplicateInsertions {
+    /// The sorted ranges to delete from the merged text.
+    pub deletions: Vec<Range<u64>>,
+    /// The deltas that have a duplicate, visible or not.
+    pub deltas: FxHashSet<DeltaId>,
+}
+
+/// A delta, and the start and the end of one line in its text.
+type LineId = (DeltaId, u64, u64);
+type FragmentsByDelta<'a> = BTreeMap<DeltaId, Vec<&'a Fragment>>;
+
+pub fn find_duplicates(
+    document: &mut Document,
+    file: &MergedFile,
+    keys: &mut SourceKeys,
+) -> Result<DuplicateInsertions> {
+    let mut duplicates = DuplicateInsertions::default();
+    let is_unchanged =
+        |fragment: &Fragment| fragment.is_visible() && fragment.is_inserted == [true; 2];
+    let positions = file.fragments.split(is_unchanged);
+    for position in positions.filter(|position| position.iter().any(Fragment::is_visible)) {
+        let mut fragments = FragmentsByDelta::new();
+        for fragment in position {
+            fragments.entry(fragment.delta).or_default().push(fragment);
+        }
+        let mut deltas_by_key = BTreeMap::<Arc<str>, Vec<DeltaId>>::new();
+        let (graph, mut deltas) = (
+            document.get_graph(),
+            Vec::from_iter(fragments.keys().copied()),
+        );
+        deltas.sort_by_cached_key(|delta| graph.get_depth(*delta));
+        if is_linear(graph, &deltas) {
+            continue;
+        }
+        for delta in deltas {
+            for key in keys.list_keys(document, delta)? {
+                deltas_by_key.entry(key).or_default().push(delta);
+            }
+        }
+        let mut classes = LineClasses::default();
+        for deltas in deltas_by_key.into_values() {
+            classes.add_deltas(document, deltas)?;
+        }
+        for lines in &classes.classes {
+            duplicates.deltas.extend(lines.iter().map(|line| line.0));
+            let ranges = select_deletions(document.get_graph(), file, &fragments, lines);
+            duplicates.deletions.extend(ranges);
+        }
+    }
+    duplicates.deletions = join_ranges(duplicates.deletions);
+    Ok(duplicates)
+}
+
+/// Returns whether no two of `deltas`, which are sorted by causal depth, are concurrent.
+fn is_linear(graph: &Graph, deltas: &[DeltaId]) -> bool {
+    deltas.is_sorted_by(|left, right| graph.is_ancestor(*left, *right))
+}
+
+/// Each class holds the pairwise concurrent copies of one line.
+#[derive(Default)]
+struct LineClasses {
+    classes: Vec<Vec<LineId>>,
+    class_indexes: FxHashMap<LineId, usize>,
+}
+
+impl LineClasses {
+    /// `deltas` have one source and one position, and are sorted by causal depth.
+    fn add_deltas(&mut self, document: &mut Document, mut deltas: Vec<DeltaId>) -> Result<()> {
+        deltas.drain(..deltas.len().saturating_sub(MAX_COMPARED_DELTA_COUNT));
+        if is_linear(document.get_graph(), &deltas) {
+            return Ok(());
+        }
+        let texts = deltas
+            .iter()
+            .map(|delta| Ok((*delta, read_text(document, *delta)?)));
+        let texts: Vec<_> = texts.collect::<Result<_>>()?;
+        let graph = document.get_graph();
+        for (index, later) in texts.iter().enumerate() {
+            let earlier_texts = texts[..index].iter();
+            for earlier in earlier_texts.filter(|earlier| are_concurrent(graph, earlier.0, later.0))
+            {
+                for [earlier_line, line] in match_lines([earlier, later]) {
+                    self.add_copy(graph, earlier_line, line);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_copy(&mut self, graph: &Graph, original: LineId, copy: LineId) {
+        if self.class_indexes.contains_key(&copy) {
+            return;
+        }
+        let index = *self.class_indexes.entry(original).or_insert_with(|| {
+            self.classes.push(vec![original]);
+            self.classes.len() - 1
+        });
+        let class = &mut self.classes[index];
+        // One directory may insert equal lines twice, and each has its own copy.
+        if class
+            .iter()
+            .all(|line| are_concurrent(graph, line.0, copy.0))
+        {
+            class.push(copy);
+            self.class_indexes.insert(copy, index);
+        }
+    }
+}
+
+fn read_text(document: &mut Document, delta: DeltaId) -> Result<String> {
+    let run = document.get_run(delta)?;
+    let index = delta.sequence - run.header.id.sequence;
+    let content = run.list_deltas().nth(index as usize);
+    Ok(content.map_or("", |content| content.splice.text).to_owned())
+}
+
+/// Pairs the equal lines of the texts of two deltas, if they are at least half of the shorter text.
+fn match_lines(texts: [&(DeltaId, String); 2]) -> Vec<[LineId; 2]> {
+    let [left, right] = texts.map(|(_, text)| Vec::from_iter(text.split_inclusive('\n')));
+    let end = Replacement {
+        old: left.len()..left.len(),
+        new: right.len()..right.len(),
+    };
+    let (mut pairs, mut left_start, mut right_start) = (Vec::new(), 0, 0);
+    for gap in diff_lines(&left, &right).into_iter().chain([end]) {
+        let indexes = left_start..gap.old.start;
+        // Braces and blank lines alone are equal by coincidence.
+        if left == right
+            || left[indexes.clone()]
+                .iter()
+                .any(|line| line.contains(is_word_character))
+        {
+            pairs.extend(indexes.zip(right_start..));
+        }
+        (left_start, right_start) = (gap.old.end, gap.new.end);
+    }
+    if 2 * pairs.len() < left.len().min(right.len()) {
+        return Vec::new();
+    }
+    let [left_ids, right_ids] = [(texts[0].0, left), (texts[1].0, right)].map(|(delta, lines)| {
+        Vec::from_iter(lines.iter().scan(0, |end, line| {
+            let start = std::mem::replace(end, *end + line.chars().count() as u64);
+            Some((delta, start, *end))
+        }))
+    });
+    let pairs = pairs.into_iter();
+    pairs
+        .map(|(left, right)| [left_ids[left], right_ids[right]])
+        .collect()
+}
+
+/// Lists the ranges of the merged text at which the redundant ones of the copies `lines` are.
+fn select_deletions(
+    graph: &Graph,
+    file: &MergedFile,
+    fragments: &FragmentsByDelta<'_>,
+    lines: &[LineId],
+) -> Vec<Range<u64>> {
+    let (mut intact_copies, mut is_edited) = (BTreeMap::new(), false);
+    let (mut is_inserted, mut is_visible) = ([false; 2], [false; 2]);
+    for &(delta, start, end) in lines {
+        let parts = &fragments[&delta];
+        let parts = &parts[parts.partition_point(|part| part.delta_range.end <= start)..];
+        let parts = &parts[..parts.partition_point(|part| part.delta_range.start < end)];
+        let (Some(first), Some(last)) = (parts.first(), parts.last()) else {
+            continue;
+        };
+        for side in 0..2 {
+            is_inserted[side] |= first.is_inserted[side];
+            is_visible[side] |= parts.iter().any(|part| part.is_visible_in(side));
+        }
+        let range = (first.offset + start).saturating_sub(first.delta_range.start)
+            ..last.offset + end - last.delta_range.start;
+        let has_later_prefix = || {
+            file.is_line_boundary(range.end)
+                && !file.is_line_boundary(range.start)
+                && graph.is_ancestor(delta, file.get_delta_at(range.start - 1))
+        };
+        let is_complete = first.delta_range.start <= start && end <= last.delta_range.end;
+        if is_complete
+            && parts.iter().all(|part| part.is_visible())
+            && range.end - range.start == end - start
+            && !has_later_prefix()
+        {
+            intact_copies.insert(delta, range);
+        } else {
+            is_edited |= parts.iter().any(|part| part.is_visible());
+        }
+    }
+    // As in the engine, the copy with the lowest delta stays.
+    let kept_count = usize::from(!is_edited && is_inserted == is_visible);
+    intact_copies.into_values().skip(kept_count).collect()
+}

@@ -1,0 +1,97 @@
+//! Removes the duplicates that a merge of received changes would leave.
+//!
+//! The engine compares text, so it finds a duplicate only while both copies are visible at one
+//! position. The recorder also knows that two insertions are the same text after one of them has
+//! been deleted, edited or moved:
+//!
+//! | Module | Duplicate | Evidence |
+//! | --- | --- | --- |
+//! | `insertions` | A directory and its copy have both recorded a pending edit | Equal [`SourceKeys`] |
+//! | `files` | The same for a pending creation | Equal [`SourceKeys`] |
+//! | `moves` | Concurrent saves have moved, or moved and deleted, a line | Equal origins |
+//!
+//! Each deletion is written at a version that has the copy which stays, and a fixed order selects
+//! that copy, so any number of directories may do this concurrently.
+
+mod files;
+mod insertions;
+mod merged_file;
+mod moves;
+mod source_keys;
+
+use cdg_client::Replica;
+use cdg_core::Unit;
+use cdg_delta::Certainty;
+use cdg_graph::{DeltaId, Frontier};
+
+use crate::error::{Error, Result};
+use merged_file::MergedFile;
+use source_keys::SourceKeys;
+
+const MAX_SEPARATE_TIP_COUNT: usize = 8;
+
+/// Returns the union of `local_version` and `received`, followed by the deletion of duplicates.
+///
+/// The directory that uploaded a duplicate may have left the branch without deleting it, so a few
+/// received tips are merged one at a time.
+pub fn reconcile_changes(
+    replica: &mut Replica,
+    local_version: &Frontier,
+    received: &[DeltaId],
+) -> Result<Frontier> {
+    let group_length = match received.len() {
+        ..=MAX_SEPARATE_TIP_COUNT => 1,
+        tip_count => tip_count,
+    };
+    let mut groups = received.chunks(group_length);
+    groups.try_fold(local_version.clone(), |merged, tips| {
+        merge_sides(replica, [&merged, tips])
+    })
+}
+
+fn merge_sides(replica: &mut Replica, sides: [&[DeltaId]; 2]) -> Result<Frontier> {
+    let graph = replica.get_document().get_graph();
+    let union = graph.reduce_frontier(&sides.concat());
+    if sides.contains(&&union[..]) {
+        return Ok(union);
+    }
+    let (_, mut merged) = replica.write_at(Some(&union), |transaction| {
+        transaction.reconcile_changes(sides[0])
+    })?;
+    match remove_duplicates(replica, sides, &mut merged) {
+        // The evidence is in transcripts, which can lag only behind a bulk download.
+        Ok(()) | Err(Error::Document(cdg_core::Error::MissingTranscript(_))) => Ok(merged),
+        Err(error) => Err(error),
+    }
+}
+
+/// Advances `merged`, which contains both `sides`, past each write.
+fn remove_duplicates(
+    replica: &mut Replica,
+    sides: [&[DeltaId]; 2],
+    merged: &mut Frontier,
+) -> Result<()> {
+    let mut keys = SourceKeys::default();
+    for path in replica.get_document().list_merged_paths(merged, sides)? {
+        let document = replica.get_document();
+        let file = MergedFile::read(document, merged, &path, sides)?;
+        let mut ranges = insertions::find_duplicates(document, &file, &mut keys)?;
+        let moved_ranges = moves::find_duplicates(document, &file, &ranges)?;
+        ranges.deletions.extend(moved_ranges);
+        let deletions = merged_file::join_ranges(ranges.deletions);
+        let Some(first) = deletions.first() else {
+            continue;
+        };
+        let (cause, ..) = document.get_cause(file.get_delta_at(first.start))?;
+        let splices = deletions.iter().rev();
+        let splices =
+            Vec::from_iter(splices.map(|range| (range.start, range.end - range.start, "")));
+        (_, *merged) = replica.write_at(Some(merged), |transaction| {
+            transaction.set_attributed_cause(Some(cause), Certainty::Inferred, &[])?;
+            transaction.edit_file(&path, &splices, Unit::Scalar)
+        })?;
+    }
+    let tips = files::remove_duplicates(replica, sides, merged, &mut keys)?;
+    *merged = reconcile_changes(replica, merged, &tips)?;
+    Ok(())
+}
