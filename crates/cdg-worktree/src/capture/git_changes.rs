@@ -33,12 +33,27 @@ pub struct GitChange {
     pub matches_commit: bool,
     /// The files that no movement of `HEAD` explains, and that have an edit in the next spool entry.
     /// Git has written one only if that edit starts from its content here, not from the recorded one.
+    /// It has removed one only if that entry does not move it.
     pub edited_paths: BTreeSet<String>,
     /// Whether a command that discards or replaces changes is known to have run.
     pub has_reset: bool,
+    /// By path, the lines of edits that git stashed, or committed and replaced, before a scan saw them.
+    pub unscanned_edits: BTreeMap<String, Vec<String>>,
 }
 
 impl GitChange {
+    /// Describes a change that wrote no file.
+    pub fn new(old: &GitState, new: &GitState) -> Self {
+        Self {
+            commit: new.head.clone().unwrap_or_default(),
+            previous_commit: old.head.clone(),
+            git_branch: new.branch.clone(),
+            left_git_branch: old.branch.clone().filter(|_| old.branch != new.branch),
+            matches_commit: true,
+            ..Self::default()
+        }
+    }
+
     pub fn create_record(&self) -> GitRecord {
         GitRecord {
             commit: self.commit.as_str().into(),
@@ -72,7 +87,7 @@ pub fn extract_git_change(
     else {
         return Ok(None);
     };
-    let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
+    let change = GitChange::new(old, new);
     let is_candidate = |change: &&FileChange| match change.content {
         Some(_) if reconverted_paths.contains(&change.path) => false,
         Some(_) => {
@@ -100,32 +115,36 @@ pub fn extract_git_change(
             (removals.cloned().collect(), false)
         }
     };
-    if files.is_empty() && left_git_branch.is_none() {
+    if files.is_empty() && change.left_git_branch.is_none() {
         return Ok(None);
     }
     let contents: HashMap<_, _> = files
         .iter()
         .map(|file| (&file.path, &file.content))
         .collect();
-    changes.retain(|change| contents.get(&change.path) != Some(&&change.content));
+    let may_be_moved = |change: &FileChange| {
+        change.content.is_none() && !checked_out_entries.contains_key(&change.path)
+    };
+    let has_creation = created_paths
+        .iter()
+        .any(|path| !contents.contains_key(path));
+    changes.retain(|change| {
+        contents.get(&change.path) != Some(&&change.content)
+            || (has_creation && may_be_moved(change))
+    });
     let edits = changes.iter().filter(|change| {
-        let source = contents
-            .get(&change.path)
-            .and_then(|source| source.as_ref());
         !checked_out_entries.contains_key(&change.path)
-            && source
-                .zip(change.content.as_ref())
-                .is_some_and(|(source, saved)| !is_unrelated(source, saved))
+            && match (contents.get(&change.path), &change.content) {
+                (Some(Some(source)), Some(saved)) => !is_unrelated(source, saved),
+                (source, _) => source == Some(&&change.content),
+            }
     });
     let edited_paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
     let change = GitChange {
-        commit: new.head.clone().unwrap_or_default(),
-        previous_commit: old.head.clone(),
-        git_branch: new.branch.clone(),
-        left_git_branch,
         matches_commit,
         edited_paths,
         has_reset,
+        ..change
     };
     Ok(Some((change, files)))
 }
@@ -152,6 +171,7 @@ struct Evidence<'a> {
     checked_out_entries: Entries,
     /// What the commits since the last scan changed.
     committed_entries: Entries,
+    new_commits: Vec<String>,
     /// Whether a command ran that can remove files which no commit has, such as a stash or a reset.
     has_reset: bool,
 }
@@ -176,6 +196,7 @@ impl<'a> Evidence<'a> {
             merged_entries: index_entries(merged_entries.transpose()?.unwrap_or_default()),
             checked_out_entries: Entries::new(),
             committed_entries: Entries::new(),
+            new_commits: Vec::new(),
             has_reset: new
                 .stashes
                 .first()
@@ -187,7 +208,10 @@ impl<'a> Evidence<'a> {
             evidence.has_reset |= movement.writes_files;
             match movement.writes_files {
                 true => evidence.checked_out_entries.append(&mut entries),
-                false => evidence.committed_entries.append(&mut entries),
+                false => {
+                    evidence.committed_entries.append(&mut entries);
+                    evidence.new_commits.extend(movement.new_commits);
+                }
             }
         }
         Ok(evidence)
@@ -236,7 +260,7 @@ impl<'a> Evidence<'a> {
             .iter()
             .map(|(change, _)| change.path.as_str())
             .filter(|path| !created_files.is_empty() && !created_paths.contains(*path));
-        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths))?;
+        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths), &[])?;
         let find_moved_file = |path: &String| {
             let trees = [&self.head_entries, &self.merged_entries].into_iter();
             let objects = trees
@@ -302,7 +326,7 @@ impl<'a> Evidence<'a> {
                 .unwrap_or_default(),
         );
 
-        let mut recent_objects = self.list_recent_objects(&paths)?;
+        let mut recent_objects = self.list_recent_objects(&paths, &self.new_commits)?;
         let mut sources = Vec::new();
         for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
             let (mut entries, mut saved_contents) = (Vec::new(), Vec::new());
@@ -324,10 +348,7 @@ impl<'a> Evidence<'a> {
                         .into_iter()
                         .filter_map(|tree| get_object(tree.get(path)?).cloned()),
                 );
-                if !is_checked_out
-                    && !self.committed_entries.contains_key(path)
-                    && saved.as_text().is_some()
-                {
+                if !is_checked_out && saved.as_text().is_some() {
                     objects.extend(recent_objects.remove(path).unwrap_or_default());
                 }
                 let mut seen = HashSet::new();
@@ -388,17 +409,23 @@ impl<'a> Evidence<'a> {
             }
         }
 
-        let mut objects = self.list_recent_objects(&other_paths)?;
-        objects.extend(
-            self.repository
-                .list_recent_objects(&["--not", self.head], &committed_paths)?,
-        );
+        let mut objects = self.list_recent_objects(&other_paths, &[])?;
+        objects.extend(self.repository.list_recent_objects(
+            &["--not", self.head],
+            &[],
+            &committed_paths,
+        )?);
         Ok(objects)
     }
 
-    fn list_recent_objects(&self, paths: &[&str]) -> Result<HashMap<String, Vec<String>>> {
+    fn list_recent_objects(
+        &self,
+        paths: &[&str],
+        excluded_commits: &[String],
+    ) -> Result<HashMap<String, Vec<String>>> {
         let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
-        self.repository.list_recent_objects(&stashes, paths)
+        self.repository
+            .list_recent_objects(&stashes, excluded_commits, paths)
     }
 
     fn compute_object(&self, change: &FileChange) -> Option<String> {

@@ -15,6 +15,7 @@ mod migration;
 pub mod scanning;
 pub mod spool;
 mod unrecorded_writes;
+mod unscanned_edits;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -18,7 +18,7 @@ use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::git::{Conversion, GitState, RemovalTimes, Repository};
+use crate::git::{AccessTimes, Conversion, GitState, RemovalTime, Repository};
 use crate::lineage::is_unrelated;
 use crate::watch::change_log::query_changed_paths;
 
@@ -53,7 +53,7 @@ pub struct DiskState {
     /// The hash of each changed file's content at the previous scan.
     pub(super) old_blobs: BTreeMap<String, BlobId>,
     /// Set if git read its ignore rules before the last removal.
-    removal_times: Option<RemovalTimes>,
+    removal_times: Option<(AccessTimes, RemovalTime)>,
     records: HashMap<String, DirectoryRecord>,
     skipped: Vec<(String, String)>,
     /// Whether the scan covered every changed file.
@@ -178,9 +178,7 @@ impl Capture {
             })?;
         }
         let old_git: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
-        let listing_time_ms = self
-            .get_checkout()
-            .and_then(Repository::get_listing_time_ms);
+        let access_times = self.get_checkout().and_then(Repository::read_access_times);
         let known_git = old_git.clone().unwrap_or_default();
         let mut new_git = self.refresh_git_state(&known_git)?;
         let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
@@ -221,11 +219,11 @@ impl Capture {
                     MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
                 ));
             }
-            let removal_times = listing_time_ms.and_then(|listing_time_ms| {
-                Some(RemovalTimes {
-                    listing_time_ms,
-                    delay_ms: scan.rename_time_ms.checked_sub(listing_time_ms)?,
-                })
+            let removal_times = access_times.and_then(|times| {
+                Some((
+                    times,
+                    self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
+                ))
             });
             let state = self.select_changes(scan, &rules, written_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
@@ -244,6 +242,31 @@ impl Capture {
             (new_git, is_complete) = (latest_git, true);
         }
         unreachable!("the last attempt returns")
+    }
+
+    /// Returns `None` unless the removals of `scan` may be those of a `git clean` at `listing_time_ms`.
+    fn find_removal_time(
+        &self,
+        scan: &Scan,
+        listing_time_ms: u64,
+        written_paths: &[String],
+    ) -> Option<RemovalTime> {
+        let (removals, writes): (Vec<_>, Vec<_>) = scan
+            .changes
+            .iter()
+            .partition(|change| change.file.is_none());
+        let repository = self.get_checkout()?;
+        let is_possible = listing_time_ms <= scan.rename_time_ms
+            && removals
+                .iter()
+                .any(|change| !written_paths.contains(&change.path));
+        is_possible.then(|| RemovalTime {
+            latest_ms: scan.rename_time_ms,
+            is_exact: !writes.iter().any(|change| {
+                change.old_entry.is_none()
+                    || repository.is_created_after(&change.path, listing_time_ms)
+            }),
+        })
     }
 
     /// Returns a scope that has `scope` and every changed file.
@@ -476,6 +499,14 @@ impl Capture {
         for file in extracted.iter().flat_map(|(_, files)| files) {
             state.old_blobs.remove(&file.path);
         }
+        if let Some(old) = state.old_git.as_ref().filter(|old| **old != state.new_git) {
+            let edits = self.list_unscanned_edits(repository, old, &state.new_git)?;
+            if !edits.is_empty() {
+                let (change, _) = extracted
+                    .get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
+                change.unscanned_edits = edits;
+            }
+        }
         Ok(extracted)
     }
 
@@ -486,7 +517,7 @@ impl Capture {
             .iter()
             .filter(|change| change.content.is_none());
         let paths = Vec::from_iter(removals.map(|change| change.path.as_str()));
-        let Some(times) = state.removal_times.filter(|_| !paths.is_empty()) else {
+        let Some((times, removal)) = state.removal_times.filter(|_| !paths.is_empty()) else {
             return Ok(false);
         };
         let commands = self.database.list_running_commands()?;
@@ -502,23 +533,9 @@ impl Capture {
         if has_words(&["rm"]) {
             return Ok(false);
         }
-        let old_paths: HashMap<_, _> = state
-            .old_blobs
-            .iter()
-            .map(|(path, blob)| (*blob, path.as_str()))
-            .collect();
-        let creations = state
-            .changes
-            .iter()
-            .filter(|change| state.created_paths.contains(&change.path));
-        let moves = creations.map(|change| {
-            let old_path = old_paths.get(&IndexEntry::new(change.content.as_ref()?).blob)?;
-            Some((change.path.as_str(), *old_path))
-        });
-        // A creation with an unknown source may be the edited half of a move of a removed file.
-        moves.collect::<Option<_>>().map_or(Ok(false), |moves| {
-            repository.was_cleaned(&paths, &moves, times)
-        })
+        let is_new =
+            |path: &str| state.created_paths.contains(path) || state.unsettled_paths.contains(path);
+        repository.was_cleaned(&paths, is_new, times, removal)
     }
 
     /// Call this inside the database transaction that spools the changes of `state`.

@@ -3,32 +3,78 @@
 //! `git clean` writes nothing in the git directory, but it reads `info/exclude` just before it
 //! removes files. The access time of that file shows this, if it was reset beforehand: by default,
 //! file systems update only an access time that is older than the last modification.
+//! That gives the first listing. The last git command of any kind is the access time of `config`,
+//! whose modification time is kept in the future for the same reason.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{File, FileTimes};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::{Repository, split_fields};
 use crate::disk::handle::Metadata;
 use crate::error::Result;
 
-/// `git status` reads the file too, so for a single removal the two must be this close in time.
+/// `git clean` removes its files within this time after it has started.
 const MAX_REMOVAL_DELAY_MS: u64 = 1_000;
+/// How far the modification time of `config` is at least ahead of the clock after a scan.
+const CONFIG_TIME_OFFSET: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy)]
-pub struct RemovalTimes {
-    /// When git read its ignore rules.
+pub struct AccessTimes {
+    /// When git first read its ignore rules after the last scan.
     pub listing_time_ms: u64,
-    /// The time from then to the last removal.
-    pub delay_ms: u64,
+    /// When the last git command started.
+    command_time_ms: Option<u64>,
+}
+
+/// When a scan's removals were made.
+#[derive(Clone, Copy)]
+pub struct RemovalTime {
+    /// When a name last changed in their directories.
+    pub latest_ms: u64,
+    /// `false` if other names changed too, so that the removals may be older than `latest_ms`.
+    pub is_exact: bool,
+}
+
+fn convert_to_ms(time: SystemTime) -> Option<u64> {
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 impl Repository {
     /// Returns when git first read its ignore rules after [`Self::reset_listing_time`].
     pub(crate) fn get_listing_time_ms(&self) -> Option<u64> {
         let time = self.get_exclude_path().metadata().ok()?.accessed().ok()?;
-        Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
-            .filter(|time_ms| *time_ms > 0)
+        convert_to_ms(time).filter(|time_ms| *time_ms > 0)
+    }
+
+    /// Returns `None` if git has not listed the untracked files. Call it before running git.
+    pub(crate) fn read_access_times(&self) -> Option<AccessTimes> {
+        let read_command_time = || {
+            let metadata = self.get_common_directory().join("config").metadata().ok()?;
+            let time = metadata.accessed().ok()?;
+            convert_to_ms(time).filter(|_| metadata.modified().is_ok_and(|limit| time < limit))
+        };
+        Some(AccessTimes {
+            listing_time_ms: self.get_listing_time_ms()?,
+            command_time_ms: read_command_time(),
+        })
+    }
+
+    /// Makes the file system record the time of each git command. After a failure it is unknown.
+    pub(crate) fn track_command_time(&self) {
+        let (path, min_time) = (
+            self.get_common_directory().join("config"),
+            SystemTime::now() + CONFIG_TIME_OFFSET,
+        );
+        if path
+            .metadata()
+            .and_then(|metadata| metadata.modified())
+            .is_ok_and(|time| time < min_time)
+        {
+            File::open(path)
+                .and_then(|file| file.set_modified(min_time + CONFIG_TIME_OFFSET))
+                .ok();
+        }
     }
 
     pub(crate) fn reset_listing_time(&self) {
@@ -41,34 +87,44 @@ impl Repository {
     }
 
     /// Returns whether `git clean` explains the removal of those of `paths` that are not in `HEAD`.
-    /// `moves` maps each path that the same scan found created to its old path.
+    /// `is_new` accepts the files that have appeared since the last scan.
+    ///
+    /// Where the times allow both, the answer is `git clean` if it would have left the same files.
     pub(crate) fn was_cleaned(
         &self,
         paths: &[&str],
-        moves: &HashMap<&str, &str>,
-        times: RemovalTimes,
+        is_new: impl Fn(&str) -> bool,
+        times: AccessTimes,
+        removal: RemovalTime,
     ) -> Result<bool> {
-        let old_paths = Vec::from_iter(paths.iter().chain(moves.values()).copied());
-        let entries = self.list_tree("HEAD", &old_paths).unwrap_or_default();
+        let entries = self.list_tree("HEAD", paths).unwrap_or_default();
         let committed_paths: HashSet<_> = entries.iter().map(|entry| entry.path.as_str()).collect();
-        // The removal of a moved file must not be attributed to git.
-        if moves.values().any(|path| !committed_paths.contains(path)) {
-            return Ok(false);
-        }
         let file_count = paths
             .iter()
             .filter(|path| !committed_paths.contains(*path))
             .count();
-        let is_immediate = times.delay_ms <= MAX_REMOVAL_DELAY_MS;
-        if file_count == 0 || (file_count == 1 && !is_immediate) {
+        if file_count == 0 {
             return Ok(false);
         }
         // Other commands that read the rules lock the index, which modifies the git directory.
-        if is_immediate
-            && Metadata::read(&self.git_directory)
-                .is_ok_and(|metadata| metadata.get_change_time_ms() < times.listing_time_ms)
+        let lock_time_ms = Metadata::read(&self.git_directory)
+            .map_or(u64::MAX, |metadata| metadata.get_change_time_ms());
+        let is_immediate = |time_ms: u64| removal.latest_ms <= time_ms + MAX_REMOVAL_DELAY_MS;
+        if lock_time_ms < times.listing_time_ms
+            && (is_immediate(times.listing_time_ms) || !removal.is_exact)
         {
             return Ok(true);
+        }
+        if let Some(time_ms) = times.command_time_ms
+            && removal.is_exact
+            && time_ms <= removal.latest_ms
+            && time_ms != lock_time_ms
+        {
+            let is_last_removal_cleaned = lock_time_ms < time_ms && is_immediate(time_ms);
+            // Within one timer tick, a command that locked the index may have followed the removal.
+            if is_last_removal_cleaned || (paths.len() == 1 && time_ms < removal.latest_ms) {
+                return Ok(is_last_removal_cleaned);
+            }
         }
         // Without `-d`, it leaves untracked directories.
         let output = self.run(
@@ -84,6 +140,6 @@ impl Repository {
         Ok(split_fields(&output)
             .into_iter()
             .flatten()
-            .all(|path| path.ends_with('/') || moves.contains_key(path)))
+            .all(|path| path.ends_with('/') || is_new(path)))
     }
 }

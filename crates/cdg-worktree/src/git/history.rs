@@ -62,6 +62,8 @@ pub struct Movement {
     pub to: String,
     /// `false` for commits, `true` for checkouts, pulls, merges, rebases and resets.
     pub writes_files: bool,
+    /// The commits that the movements created, oldest first.
+    pub new_commits: Vec<String>,
 }
 
 impl Repository {
@@ -149,14 +151,19 @@ impl Repository {
 
     /// Git replaces a file instead of writing into it, so it has not written one that is older than `state`.
     pub(crate) fn is_created_since(&self, path: &str, state: &GitState) -> bool {
+        self.is_created_after(path, state.time_ms)
+    }
+
+    /// Returns `true` if the file system does not record creation times.
+    pub(crate) fn is_created_after(&self, path: &str, time_ms: u64) -> bool {
         let creation_time = self
             .root
             .join(path)
             .symlink_metadata()
             .and_then(|metadata| metadata.created());
-        creation_time.ok().is_none_or(|time| {
-            time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(state.time_ms)
-        })
+        creation_time
+            .ok()
+            .is_none_or(|time| time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(time_ms))
     }
 
     /// Git holds `index.lock` while it writes files, and releasing it modifies the git directory.
@@ -193,10 +200,11 @@ impl Repository {
     }
 
     /// Lists the objects that each of `paths` has, before or after a change, in the latest commits
-    /// of all references and of `revisions`, newest first.
+    /// of all references and of `revisions`, other than `excluded_commits`, newest first.
     pub(crate) fn list_recent_objects(
         &self,
         revisions: &[&str],
+        excluded_commits: &[String],
         paths: &[&str],
     ) -> Result<HashMap<String, Vec<String>>> {
         let mut objects = HashMap::<_, Vec<_>>::new();
@@ -210,6 +218,17 @@ impl Repository {
             MAX_RECENT_COMMITS_OPTION,
         ];
         let commits = self.run(&[&arguments, revisions, &["--"]].concat(), b"")?;
+        let is_included = |line: &&[u8]| {
+            !excluded_commits
+                .iter()
+                .any(|commit| line.starts_with(commit.as_bytes()))
+        };
+        let commits = Vec::from_iter(
+            commits
+                .split_inclusive(|byte| *byte == b'\n')
+                .filter(is_included),
+        )
+        .concat();
         let mut arguments = vec![
             "diff-tree",
             "--stdin",
@@ -243,6 +262,15 @@ impl Repository {
     /// or `git stash apply` wrote.
     pub(crate) fn get_merge_tree(&self) -> Result<Option<String>> {
         self.query(&["rev-parse", "--quiet", "--verify", "AUTO_MERGE^{tree}"])
+    }
+
+    pub(crate) fn list_parents(&self, commit: &str) -> Result<Vec<String>> {
+        let output = self.query(&["rev-parse", &format!("{commit}^@")])?;
+        Ok(output
+            .iter()
+            .flat_map(|text| text.lines())
+            .map(str::to_owned)
+            .collect())
     }
 
     pub(crate) fn is_unmerged(&self, path: &str) -> Result<bool> {
@@ -316,7 +344,20 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
                 from: previous.map(str::to_owned),
                 to: commit.to_owned(),
                 writes_files,
+                new_commits: Vec::new(),
             }),
+        }
+        let (action, description) = subject.split_once(": ").unwrap_or(("checkout", ""));
+        let is_known = [
+            "checkout", "reset", "clone", "(start)", "(finish)", "(abort)",
+        ]
+        .iter()
+        .any(|name| action.ends_with(name));
+        if let Some(last) = movements
+            .last_mut()
+            .filter(|_| !is_known && !description.starts_with("Fast-forward"))
+        {
+            last.new_commits.push(commit.to_owned());
         }
         previous = Some(commit);
     }

@@ -14,7 +14,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
-pub(crate) use clean::RemovalTimes;
+pub(crate) use clean::{AccessTimes, RemovalTime};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
 pub(crate) use history::{DETACHED_HEAD, GitState};

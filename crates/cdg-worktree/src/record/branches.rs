@@ -11,11 +11,12 @@ use std::sync::Arc;
 
 use cdg_client::{Document, Transaction};
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::{GitRecord, Operation};
+use cdg_delta::{Certainty, GitRecord, Operation};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::duplicates::reconcile_changes;
+use super::renames::match_renames;
 use super::{Cause, IMPORT_AUTHOR, Origin, Recorder, read_content};
 use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
@@ -128,13 +129,14 @@ pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) ->
     Cause::begin_system_change(transaction, IMPORT_AUTHOR, &text)
 }
 
-/// Writes `record`, which precedes the changes that it describes.
+/// Writes `record`, which precedes the changes that it describes. Returns their cause.
 pub(super) fn begin_git_change(
     transaction: &mut Transaction<'_>,
     record: &GitRecord,
-) -> Result<DeltaId> {
+) -> Result<Cause> {
     let message = append_import_message(transaction, &record.commit)?;
-    Ok(transaction.add_git_record(record.clone(), Some(message))?)
+    transaction.add_git_record(record.clone(), Some(message))?;
+    Ok(Cause::new(message, Certainty::Exact, IMPORT_AUTHOR))
 }
 
 /// Returns the import that starts the thread with all files of a commit, and that commit.
@@ -346,19 +348,25 @@ impl Recorder<'_> {
             return Ok(());
         }
         let deferred_paths = BTreeSet::from_iter(self.state.branches.list_deferred_paths());
+        let (mut removed, mut created) = (Vec::new(), Vec::new());
         for FileChange { path, content } in self
             .capture
             .get_database()
             .read_changes(entry.sequence + 1)?
         {
-            let (Some(Some(source)), Some(saved)) = (files.get(&path), &content) else {
-                continue;
-            };
             let recorded = read_content(
                 self.replica.get_document(),
                 self.state.get_base(&path),
                 &path,
             )?;
+            let (Some(Some(source)), Some(saved)) = (files.get(&path), &content) else {
+                match (recorded, content) {
+                    (Some(old), None) => removed.push((path, old)),
+                    (None, Some(new)) => created.push((path, new)),
+                    _ => {}
+                }
+                continue;
+            };
             let is_written = match change.has_reset {
                 true => {
                     deferred_paths.contains(&path)
@@ -371,6 +379,11 @@ impl Recorder<'_> {
             };
             if !is_written && change.edited_paths.contains(&path) {
                 files.remove(&path);
+            }
+        }
+        for (index, _) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {
+            if files.get(&removed[index].0) == Some(&None) {
+                files.remove(&removed[index].0);
             }
         }
         Ok(())

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use cdg_client::Transaction;
 use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
+use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum CauseMessage {
     Stored(DeltaId),
     /// A `system` message, which is written when a change first needs it.
@@ -18,7 +19,7 @@ enum CauseMessage {
     },
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cause {
     message: CauseMessage,
     certainty: Certainty,

@@ -43,6 +43,7 @@ impl From<Replacement> for Hunk {
 }
 
 /// One file before and after a change, as `(path, content)`. At least one side is present.
+#[derive(Default)]
 pub struct FileUpdate {
     pub old: Option<(String, FileContent)>,
     pub new: Option<(String, FileContent)>,

@@ -19,6 +19,7 @@ mod redactions;
 mod renames;
 mod sessions;
 pub mod state;
+mod unscanned_edits;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -175,7 +176,10 @@ impl<'a> Recorder<'a> {
         let age_ms = get_time_ms().abs_diff(entry.time_ms);
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
-            Observation::Git(change) => self.record_git_change(entry, change)?,
+            Observation::Git(change) => {
+                self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
+                self.record_git_change(entry, change)?
+            }
             Observation::Changes {
                 precedes_hook,
                 old_blobs,
@@ -279,6 +283,8 @@ impl<'a> Recorder<'a> {
                 time_ms,
                 &mut updates,
             );
+        } else {
+            self.assign_unscanned_causes(&mut updates)?;
         }
         let group = ChangeGroup {
             base: &base,
@@ -293,7 +299,10 @@ impl<'a> Recorder<'a> {
             self.replica
                 .write_batch_at(Some(&base), time_ms, |transaction, batch| {
                     if let Origin::Git(record) = origin {
-                        branches::begin_git_change(transaction, record)?;
+                        let cause = branches::begin_git_change(transaction, record)?;
+                        updates
+                            .iter_mut()
+                            .for_each(|update| update.cause = Some(cause.clone()));
                     }
                     let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                     let version = transaction.get_version();

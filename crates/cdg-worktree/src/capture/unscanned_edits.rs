@@ -1,0 +1,144 @@
+//! Finds the edits that git stashed, or committed and then replaced, between two scans.
+//!
+//! They are no longer on disk, so they are not recorded. But git has not written them, and the
+//! recorder keeps their causes for the time when git brings them back.
+
+use std::collections::{BTreeMap, HashSet};
+
+use super::Capture;
+use super::index_editor::IndexEditor;
+use crate::diff::diff_lines;
+use crate::disk::content::FileContent;
+use crate::disk::index::IndexEntry;
+use crate::error::Result;
+use crate::git::{GitState, Repository, TreeEntry};
+
+/// How many of git's other contents for a path are searched for the lines.
+const MAX_SOURCE_COUNT: usize = 12;
+
+/// The commits in which git has saved the working tree, each after the commit that it started from.
+#[derive(Default)]
+struct SavedTrees {
+    ranges: Vec<(Option<String>, String)>,
+    /// These commits, and all others that git created from them.
+    new_commits: Vec<String>,
+}
+
+impl SavedTrees {
+    fn read(repository: &Repository, old: &GitState, new: &GitState) -> Result<Self> {
+        let (mut trees, movements) = (Self::default(), repository.list_movements(old, new)?);
+        // Dropping a stash can uncover an older one at the end of the list.
+        for stash in new
+            .stashes
+            .iter()
+            .take_while(|stash| !old.stashes.contains(stash))
+        {
+            // The parents are `HEAD`, the index and the untracked files.
+            let parents = repository.list_parents(stash)?;
+            trees.ranges.push((parents.first().cloned(), stash.clone()));
+            trees
+                .ranges
+                .extend(parents.get(2).map(|commit| (None, commit.clone())));
+            trees
+                .new_commits
+                .extend(parents.into_iter().chain([stash.clone()]));
+        }
+        let last_write = movements.iter().rposition(|movement| movement.writes_files);
+        for (index, movement) in movements.into_iter().enumerate() {
+            if !movement.writes_files && Some(index) < last_write {
+                trees.ranges.push((movement.from, movement.to));
+            }
+            trees.new_commits.extend(movement.new_commits);
+        }
+        Ok(trees)
+    }
+}
+
+fn list_lines(content: Option<&FileContent>) -> Vec<&str> {
+    let text = content.and_then(FileContent::as_text).unwrap_or_default();
+    text.split_inclusive('\n').collect()
+}
+
+impl Capture {
+    /// Lists, by path, the lines that were inserted after `old` and that git has saved before `new`.
+    /// The file index must still be that of `old`.
+    pub(super) fn list_unscanned_edits(
+        &self,
+        repository: &Repository,
+        old: &GitState,
+        new: &GitState,
+    ) -> Result<BTreeMap<String, Vec<String>>> {
+        let (mut edits, mut index) = (
+            BTreeMap::<_, Vec<_>>::new(),
+            IndexEditor::new(&self.database),
+        );
+        if old.branch.is_none() {
+            return Ok(edits);
+        }
+        let trees = SavedTrees::read(repository, old, new)?;
+        let stashes = Vec::from_iter(old.stashes.iter().map(String::as_str));
+        for (parent, commit) in &trees.ranges {
+            let (entries, mut files) = (
+                repository.diff_commits(parent.as_deref(), commit)?,
+                BTreeMap::new(),
+            );
+            for (entry, content) in entries.iter().zip(repository.read_files(&entries)?) {
+                if let Some(content) = content.filter(|content| content.as_text().is_some())
+                    && index.get_entry(&entry.path)?.map(|known| known.blob)
+                        != Some(IndexEntry::new(&content).blob)
+                    && !self.is_ignored(&entry.path)?
+                {
+                    files.insert(entry.path.clone(), (entry, content));
+                }
+            }
+            let paths = Vec::from_iter(files.keys().map(String::as_str));
+            let old_files = match parent.as_ref().filter(|_| !paths.is_empty()) {
+                // The parent may have been garbage collected.
+                Some(parent) => repository
+                    .read_paths(parent, &files.keys().cloned().collect())
+                    .unwrap_or_default(),
+                None => BTreeMap::new(),
+            };
+            let mut objects =
+                repository.list_recent_objects(&stashes, &trees.new_commits, &paths)?;
+            for (path, (entry, content)) in &files {
+                let objects = objects
+                    .remove(path)
+                    .unwrap_or_default()
+                    .into_iter()
+                    .take(MAX_SOURCE_COUNT);
+                let sources = Vec::from_iter(objects.map(|object| TreeEntry {
+                    object,
+                    ..(*entry).clone()
+                }));
+                let old_content = old_files.get(path).and_then(Option::as_ref);
+                let lines = list_new_lines(old_content, content, &repository.read_files(&sources)?);
+                edits.entry(path.clone()).or_default().extend(lines);
+            }
+        }
+        edits.retain(|_, lines| !lines.is_empty());
+        Ok(edits)
+    }
+}
+
+/// Lists the lines that `new` inserts into `old`, apart from those that git may have taken from `sources`.
+fn list_new_lines(
+    old: Option<&FileContent>,
+    new: &FileContent,
+    sources: &[Option<FileContent>],
+) -> Vec<String> {
+    let (old_lines, new_lines) = (list_lines(old), list_lines(Some(new)));
+    let mut source_lines: HashSet<_> = sources
+        .iter()
+        .flat_map(|source| list_lines(source.as_ref()))
+        .collect();
+    old_lines
+        .iter()
+        .for_each(|line| _ = source_lines.remove(line));
+    let blocks = diff_lines(&old_lines, &new_lines).into_iter();
+    let lines = blocks.flat_map(|block| &new_lines[block.new]);
+    lines
+        .filter(|line| !source_lines.contains(*line))
+        .map(|line| (*line).to_owned())
+        .collect()
+}

@@ -1,0 +1,145 @@
+//! Keeps the cause of each line that git took from the disk before a scan saw it, and gives the
+//! line that cause when git writes it again.
+
+use std::collections::{BTreeMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::files::{FileUpdate, Hunk};
+use super::{Cause, Recorder, read_content};
+use crate::capture::spool::SpoolEntry;
+use crate::diff::{Replacement, hash_line, is_word_character, list_line_ranges};
+use crate::disk::content::FileContent;
+use crate::error::Result;
+
+const CAUSES_KEY: &str = "unscanned_edits";
+/// As long as the origin index keeps the lines of recorded edits.
+const RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
+
+#[derive(Serialize, Deserialize)]
+struct UnscannedEdit {
+    time_ms: u64,
+    cause: Cause,
+    line_hashes: HashSet<u64>,
+}
+
+/// By path, oldest first.
+type UnscannedEdits = BTreeMap<String, Vec<UnscannedEdit>>;
+
+impl Recorder<'_> {
+    fn load_unscanned_edits(&self) -> Result<UnscannedEdits> {
+        Ok(self
+            .capture
+            .get_database()
+            .get_value(CAUSES_KEY)?
+            .unwrap_or_default())
+    }
+
+    /// Saves the causes of `lines_by_path`, which the scan of `entry` found in git.
+    pub(super) fn note_unscanned_edits(
+        &mut self,
+        entry: &SpoolEntry,
+        lines_by_path: &BTreeMap<String, Vec<String>>,
+        later: &[SpoolEntry],
+    ) -> Result<()> {
+        if lines_by_path.is_empty() {
+            return Ok(());
+        }
+        let (attribution, mut edits) = (
+            self.prepare_attribution(entry, false, later)?,
+            self.load_unscanned_edits()?,
+        );
+        for (path, lines) in lines_by_path {
+            let recorded =
+                read_content(self.replica.get_document(), self.state.get_base(path), path)?;
+            let recorded_text = recorded
+                .as_ref()
+                .and_then(FileContent::as_text)
+                .unwrap_or_default();
+            let recorded_lines = HashSet::<_>::from_iter(recorded_text.lines().map(str::trim));
+            let new_lines = lines
+                .iter()
+                .map(|line| line.trim())
+                .filter(|line| !recorded_lines.contains(line));
+            let text = String::from_iter(new_lines.flat_map(|line| [line, "\n"]));
+            let content = FileContent {
+                mode: Default::default(),
+                bytes: text.clone().into(),
+            };
+            let mut updates = [FileUpdate {
+                new: Some((path.clone(), content)),
+                ..FileUpdate::default()
+            }];
+            attribution.assign_causes(&mut updates);
+            let hunks = updates[0].hunks.take().unwrap_or_default().into_iter();
+            edits
+                .entry(path.clone())
+                .or_default()
+                .extend(hunks.filter_map(|hunk| {
+                    Some(UnscannedEdit {
+                        time_ms: entry.time_ms,
+                        cause: hunk.cause?,
+                        line_hashes: text[hunk.change.new].lines().map(hash_line).collect(),
+                    })
+                }));
+        }
+        edits.retain(|_, edits| {
+            edits.retain(|edit| edit.time_ms + RETENTION_MS > entry.time_ms);
+            !edits.is_empty()
+        });
+        self.capture.get_database().set_value(CAUSES_KEY, &edits)
+    }
+
+    /// Sets the causes of the lines in `updates`, which git wrote, that restore an unscanned edit.
+    pub(super) fn assign_unscanned_causes(&self, updates: &mut [FileUpdate]) -> Result<()> {
+        let edits_by_path = self.load_unscanned_edits()?;
+        for update in updates {
+            let Some(edits) = update.list_paths().find_map(|path| edits_by_path.get(path)) else {
+                continue;
+            };
+            let (text, mut cause) = (update.get_texts().1, None);
+            // The end of each run of lines with one cause. A line without words has that of the line before it.
+            let mut runs = Vec::<(usize, Option<&Cause>)>::new();
+            for range in list_line_ranges(text) {
+                if text[range.clone()].contains(is_word_character) {
+                    let hash = hash_line(&text[range.clone()]);
+                    cause = edits
+                        .iter()
+                        .rfind(|edit| edit.line_hashes.contains(&hash))
+                        .map(|edit| &edit.cause);
+                }
+                runs.pop_if(|run| run.1 == cause);
+                runs.push((range.end, cause));
+            }
+            let hunks = Vec::from_iter(
+                update
+                    .get_hunks()
+                    .iter()
+                    .flat_map(|hunk| split_hunk(hunk, &runs)),
+            );
+            update.hunks = Some(hunks);
+        }
+        Ok(())
+    }
+}
+
+fn split_hunk(hunk: &Hunk, runs: &[(usize, Option<&Cause>)]) -> Vec<Hunk> {
+    let Replacement { mut old, mut new } = hunk.change.clone();
+    if new.is_empty() {
+        return vec![hunk.clone()];
+    }
+    let mut hunks = Vec::new();
+    while !new.is_empty() {
+        let (run_end, cause) = runs[runs.partition_point(|run| run.0 <= new.start)];
+        let (old_end, new_end) = (old.end, run_end.min(new.end));
+        hunks.push(Hunk {
+            cause: cause.cloned(),
+            ..Hunk::from(Replacement {
+                old,
+                new: new.start..new_end,
+            })
+        });
+        (old, new.start) = (old_end..old_end, new_end);
+    }
+    hunks
+}
