@@ -243,6 +243,16 @@ impl Drop for EditorBuffer {
     }
 }
 
+fn read_evidence(layout: &Layout, path: &str) -> Option<Evidence> {
+    serde_json::from_slice(&fs::read(get_evidence_path(layout, path)).ok()?).ok()
+}
+
+/// Returns the digest of the text from which an editor's buffer for `path` reached `saved`.
+pub(crate) fn find_source_digest(layout: &Layout, path: &str, saved: &str) -> Option<String> {
+    let [old, new] = read_evidence(layout, path)?.digests;
+    (new == compute_digest(saved)).then_some(old)
+}
+
 /// Credits `author` with each of `updates` that equals an editor's change and that no call states.
 pub(crate) fn apply_evidence(
     layout: &Layout,
@@ -253,12 +263,11 @@ pub(crate) fn apply_evidence(
     for update in updates {
         let (old, new) = update.get_texts();
         if let Some((path, _)) = &update.new
-            && let Ok(bytes) = fs::read(get_evidence_path(layout, path))
-            && let Ok(Evidence {
+            && let Some(Evidence {
                 editor,
                 digests,
                 changes,
-            }) = serde_json::from_slice(&bytes)
+            }) = read_evidence(layout, path)
             && digests == compute_digests(old, new)
             && old != new
             && changes.iter().all(|change| {

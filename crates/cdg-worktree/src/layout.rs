@@ -81,6 +81,8 @@ pub(crate) struct Membership {
     pub first_branch: String,
     /// For a nested git worktree, the ID of the directory around it.
     pub parent_id: Option<String>,
+    /// For a copy of a fork or worktree, the `id` of the original.
+    pub original_id: Option<String>,
 }
 
 /// A working directory, whichever thread it is on.
@@ -251,6 +253,7 @@ impl Directory {
             thread_key: thread.get_key().to_owned(),
             first_branch: branch.to_owned(),
             parent_id: parent.map(|parent| parent.directory.id.clone()),
+            original_id: None,
         };
         let layout = self.create_layout(thread, membership);
         let directory = layout.get_thread_directory();
@@ -304,8 +307,13 @@ impl Layout {
                 let copy = Directory { id, ..directory };
                 let _lock = acquire_setup_lock(&copy.repository_directory)?;
                 copy.save_links(&root.join(STATE_DIRECTORY_NAME))?;
-                let layout =
-                    copy.join_thread(layout.thread, &layout.membership.first_branch, None)?;
+                let original = layout.membership;
+                let mut layout = copy.join_thread(layout.thread, &original.first_branch, None)?;
+                layout.membership.original_id = Some(original.id);
+                write_json_file(
+                    &layout.get_thread_directory().join(MEMBERSHIP_FILE_NAME),
+                    &layout.membership,
+                )?;
                 layout.activate()?;
                 return Ok(Some(layout));
             }
@@ -431,6 +439,10 @@ impl Layout {
 
     pub(crate) fn get_id(&self) -> &str {
         &self.membership.id
+    }
+
+    pub(crate) fn get_original_id(&self) -> Option<&str> {
+        self.membership.original_id.as_deref()
     }
 
     pub fn get_store_directory(&self) -> PathBuf {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::diff::diff_lines;
+use crate::diff::{Replacement, diff_lines, diff_text};
 use crate::disk::content::FileContent;
 
 /// Bounds the lines of each hunk that [`Hunk::revises`] compares pairwise.
@@ -59,6 +59,31 @@ pub fn is_intermediate([recorded, source, saved]: [&FileContent; 3]) -> bool {
     has_absent_hunk || !has_revised_hunk
 }
 
+/// As [`is_intermediate`], but also where both changes are in the same lines: by token, `saved` is
+/// closer to `source`, and has its own changes only apart from those to `recorded`.
+pub fn is_stale_save(contents: [&FileContent; 3]) -> bool {
+    let [recorded, source, saved] = contents.map(decode_text);
+    is_intermediate(contents) || {
+        let (missing, own) = (diff_text(&source, &recorded), diff_text(&source, &saved));
+        let is_absent = |change: &Replacement| {
+            let next = own.get(own.partition_point(|other| other.old.end < change.old.start));
+            next.is_none_or(|other| change.old.end < other.old.start)
+        };
+        let measure_changes = |changes: &[Replacement]| {
+            changes
+                .iter()
+                .map(|change| change.old.len() + change.new.len())
+                .sum::<usize>()
+        };
+        // A move of inserted text is not an edit of other tokens.
+        !own.is_empty()
+            && missing
+                .iter()
+                .all(|change| is_absent(change) && !recorded[change.new.clone()].contains('\n'))
+            && measure_changes(&own) < measure_changes(&diff_text(&recorded, &saved))
+    }
+}
+
 /// Returns whether the lines that both have are at most a tenth of the shorter content.
 pub fn is_unrelated(old: &FileContent, new: &FileContent) -> bool {
     let (old_lines, new_lines) = (list_content_lines(old), list_content_lines(new));
@@ -86,7 +111,7 @@ fn split_lines(text: &str) -> Vec<&str> {
 }
 
 /// Returns whether some line occurs more often, or less often, in the last of `texts` than in both others.
-fn has_own_line_count(texts: [&str; 3]) -> bool {
+pub fn has_own_line_count(texts: [&str; 3]) -> bool {
     let mut counts = FxHashMap::<&str, [usize; 3]>::default();
     for (index, text) in texts.into_iter().enumerate() {
         for line in split_lines(text) {
@@ -202,7 +227,7 @@ mod tests {
             mode: FileMode::Regular,
             bytes: (words.replace(' ', "\n") + "\n").into(),
         });
-        is_intermediate(contents.each_ref())
+        is_stale_save(contents.each_ref())
     }
 
     #[test]
@@ -248,6 +273,22 @@ mod tests {
             ("b c a d remote", "b own c d"),
         ] {
             assert!(is_stale("a b c d", recorded, saved), "saved: {saved}");
+        }
+    }
+
+    #[test]
+    fn a_save_is_stale_if_it_edits_only_other_tokens_of_a_changed_line() {
+        for (saved, expected) in [
+            ("f(peer,80)", true),
+            ("f(peer,443)", false),
+            ("f(host,8080)", false),
+            ("f(host,80)", false),
+        ] {
+            assert_eq!(
+                is_stale("f(host,80)", "f(host,443)", saved),
+                expected,
+                "saved: {saved}"
+            );
         }
     }
 

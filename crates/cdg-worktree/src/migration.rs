@@ -91,6 +91,7 @@ impl Config {
 
     fn create_membership(&self, store: &StoreLocation, parent: Option<&Directory>) -> Membership {
         Membership {
+            original_id: None,
             id: self.id.clone(),
             thread_key: store.key.clone(),
             first_branch: self.branch.clone(),

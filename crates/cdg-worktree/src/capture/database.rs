@@ -143,6 +143,10 @@ impl Database {
         self.execute(sql, params![key, append_checksum(key, encode_json(value))])
     }
 
+    pub fn remove_value(&self, key: &str) -> Result<()> {
+        self.execute("DELETE FROM properties WHERE key = ?", [key])
+    }
+
     pub fn read_directory(&self, path: &str) -> Result<Option<Vec<u8>>> {
         self.query_blob("SELECT record FROM directories WHERE path = ?", path)
     }

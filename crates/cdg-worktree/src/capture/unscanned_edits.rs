@@ -11,10 +11,11 @@ use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::disk::index::IndexEntry;
 use crate::error::Result;
-use crate::git::{GitState, Repository, TreeEntry};
+use crate::git::{GitState, Movement, Repository, TreeEntry};
 
 /// How many of git's other contents for a path are searched for the lines.
 const MAX_SOURCE_COUNT: usize = 12;
+const CONFLICT_MARKERS: [&str; 4] = ["<<<<<<<", "|||||||", "=======", ">>>>>>>"];
 
 /// The commits in which git has saved the working tree, each after the commit that it started from.
 #[derive(Default)]
@@ -42,6 +43,17 @@ impl SavedTrees {
             trees
                 .new_commits
                 .extend(parents.into_iter().chain([stash.clone()]));
+        }
+        // A stash resets `HEAD` to itself. If it has been popped since, only the tree of that merge remains.
+        let is_reset = |movement: &&Movement| {
+            movement.writes_files && movement.from.as_ref() == Some(&movement.to)
+        };
+        if let Some(reset) = movements.last().filter(is_reset) {
+            trees.ranges.extend(
+                repository
+                    .get_merge_tree()?
+                    .map(|tree| (reset.from.clone(), tree)),
+            );
         }
         let last_write = movements.iter().rposition(|movement| movement.writes_files);
         for (index, movement) in movements.into_iter().enumerate() {
@@ -138,7 +150,12 @@ fn list_new_lines(
     let blocks = diff_lines(&old_lines, &new_lines).into_iter();
     let lines = blocks.flat_map(|block| &new_lines[block.new]);
     lines
-        .filter(|line| !source_lines.contains(*line))
+        .filter(|line| {
+            !source_lines.contains(*line)
+                && !CONFLICT_MARKERS
+                    .iter()
+                    .any(|marker| line.starts_with(marker))
+        })
         .map(|line| (*line).to_owned())
         .collect()
 }

@@ -368,11 +368,12 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
 mod tests {
     use super::*;
 
-    fn create_movement(from: &str, to: &str, writes_files: bool) -> Movement {
+    fn create_movement(from: &str, to: &str, writes_files: bool, new_commits: &[&str]) -> Movement {
         Movement {
             from: Some(from.to_owned()),
             to: to.to_owned(),
             writes_files,
+            new_commits: new_commits.iter().map(ToString::to_string).collect(),
         }
     }
 
@@ -382,14 +383,14 @@ mod tests {
             "e rebase (finish)\nd rebase (start)\nc commit: fix\nb pull: Fast-forward\na clone\n";
         let old = GitState::from_commit(Some("a"));
         let expected = [
-            create_movement("a", "b", true),
-            create_movement("b", "c", false),
-            create_movement("c", "e", true),
+            create_movement("a", "b", true, &[]),
+            create_movement("b", "c", false, &["c"]),
+            create_movement("c", "e", true, &[]),
         ];
         assert_eq!(parse_movements(reflog, &old, "e"), expected);
         assert_eq!(
             parse_movements("", &old, "e"),
-            [create_movement("a", "e", true)]
+            [create_movement("a", "e", true, &[])]
         );
     }
 
@@ -402,7 +403,7 @@ mod tests {
         assert_eq!(parse_movements("a reset\na clone", &old, "a"), []);
         assert_eq!(
             parse_movements("a reset\na reset\na clone", &old, "a"),
-            [create_movement("a", "a", true)]
+            [create_movement("a", "a", true, &[])]
         );
     }
 }

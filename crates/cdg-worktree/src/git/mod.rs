@@ -17,7 +17,7 @@ use std::process::{Command, Output, Stdio};
 pub(crate) use clean::{AccessTimes, RemovalTime};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
-pub(crate) use history::{DETACHED_HEAD, GitState};
+pub(crate) use history::{DETACHED_HEAD, GitState, Movement};
 pub(crate) use objects::{TreeEntry, compute_object_id};
 pub(crate) use settings::Settings;
 

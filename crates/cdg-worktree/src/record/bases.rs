@@ -1,7 +1,5 @@
-//! Finds the version that a saved file was based on, where that may not be the version on record.
-//!
-//! - An editor or a tool can save text that it read before a remote change reached the disk.
-//! - A directory, its state or its store can be copied, or restored from a backup.
+//! Finds the version that a saved file was based on, where that may not be the version on record:
+//! after a stale save, or after a directory, its state or its store was copied or restored.
 
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
@@ -14,23 +12,19 @@ use cdg_delta::Operation;
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
+use super::attribution::Attribution;
+use super::duplicates::SourceKeys;
 use super::renames::match_renames;
-use super::state::BulkCheckout;
 use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
-use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
 use crate::layout::STATE_DIRECTORY_NAME;
-use crate::lineage::{is_intermediate, is_unrelated, measure_distance};
+use crate::lineage::{has_own_line_count, is_unrelated, measure_distance};
 
 const CHECKPOINT_KEY: &str = "checkpoint";
-/// For this long after a remote change, the next save may be based on the text before it.
-const MAX_STALE_SAVE_DELAY_MS: u64 = 60 * 60 * 1000;
-const MAX_OLDER_BASE_COUNT: usize = 8;
-const MAX_OLDER_PATH_COUNT: usize = 64;
 /// How many of a file's latest versions are compared with the disk of a copy.
 const MAX_CANDIDATE_COUNT: usize = 200;
 
@@ -156,6 +150,7 @@ impl Recorder<'_> {
         }
         if is_copy {
             self.state.branches.owned.clear();
+            self.state.is_source_name_shared = true;
         }
         let head = self.replica.get_head()?;
         let paths = self.list_outdated_paths(&head)?;
@@ -179,6 +174,8 @@ impl Recorder<'_> {
             return Err(Error::EmptyStore(layout.get_thread().to_owned()));
         }
         if self.state.base.is_empty() {
+            self.state.source_name = layout.get_original_id().map(str::to_owned);
+            self.state.is_source_name_shared = self.state.source_name.is_some();
             let import = find_first_import(document, &head)?;
             return self.join_branch(
                 branch,
@@ -252,72 +249,24 @@ impl Recorder<'_> {
         })
     }
 
-    /// Remembers the versions that `paths` showed before a checkout, unless the user requested it.
-    pub(super) fn note_older_bases(
-        &mut self,
-        paths: &[String],
-        target: &Frontier,
-        is_requested: bool,
-    ) {
-        let time_ms = get_time_ms();
-        let bulk_checkouts = &mut self.state.bulk_checkouts;
-        if !is_requested && paths.len() > MAX_OLDER_PATH_COUNT && !self.state.base.is_empty() {
-            bulk_checkouts.push(BulkCheckout {
-                time_ms,
-                base: self.state.base.clone(),
-                target: target.clone(),
-            });
-            if bulk_checkouts.len() > MAX_OLDER_BASE_COUNT {
-                bulk_checkouts.remove(0);
-            }
-        }
-        for path in paths {
-            if is_requested {
-                self.state.older_bases.remove(path);
-            } else if paths.len() <= MAX_OLDER_PATH_COUNT {
-                let base = self.state.get_base(path).clone();
-                let bases = self.state.older_bases.entry(path.clone()).or_default();
-                bases.push((time_ms, base));
-                if bases.len() > MAX_OLDER_BASE_COUNT {
-                    // The first is the text of the last save here, which an editor still has.
-                    bases.remove(1);
-                }
-            }
-        }
-        let get_age_ms = |bases: &Vec<(u64, Frontier)>| {
-            bases
-                .last()
-                .map_or(u64::MAX, |last| time_ms.abs_diff(last.0))
-        };
-        let mut ages_ms = Vec::from_iter(self.state.older_bases.values().map(get_age_ms));
-        ages_ms.sort_unstable();
-        let max_age_ms = ages_ms
-            .get(MAX_OLDER_PATH_COUNT)
-            .map_or(MAX_STALE_SAVE_DELAY_MS, |age_ms| {
-                MAX_STALE_SAVE_DELAY_MS.min(*age_ms)
-            });
-        self.state
-            .older_bases
-            .retain(|_, bases| get_age_ms(bases) <= max_age_ms);
-    }
-
     /// Prepares to record the edits in `changes`: gives a file its own base, if it shows another
     /// version than the one on record. Returns the paths of those files.
     pub(super) fn select_bases<'c>(
         &mut self,
         changes: &'c [FileChange],
+        attribution: &Attribution,
     ) -> Result<Vec<&'c String>> {
         let mut paths = Vec::new();
         self.create_deferred_branch()?;
-        let time_ms = get_time_ms();
-        self.state
-            .bulk_checkouts
-            .retain(|checkout| time_ms.abs_diff(checkout.time_ms) <= MAX_STALE_SAVE_DELAY_MS);
         let moves = self.find_moves(changes)?;
+        let moved_paths: HashSet<&String> = moves.iter().flatten().copied().collect();
         for FileChange { path, content } in changes {
-            let older_bases = self.state.older_bases.remove(path).unwrap_or_default();
+            let is_moved = moved_paths.contains(path);
+            if is_moved || content.is_none() {
+                self.saved_paths.insert(path.clone());
+            }
             let base = match content {
-                _ if moves.iter().any(|paths| paths.contains(&path)) => None,
+                _ if is_moved => None,
                 Some(content) if self.state.unverified_paths.contains(path) => {
                     self.find_closest_version(path, content)?
                 }
@@ -330,12 +279,8 @@ impl Recorder<'_> {
                         .is_none()
                         .then_some(head)
                 }
-                Some(content)
-                    if !older_bases.is_empty() || !self.state.bulk_checkouts.is_empty() =>
-                {
-                    self.find_stale_base(path, content, older_bases)?
-                }
-                _ => None,
+                Some(content) => self.find_stale_base(path, content, attribution)?,
+                None => None,
             };
             if let Some(base) = base {
                 self.state.path_bases.insert(path.clone(), base);
@@ -353,15 +298,15 @@ impl Recorder<'_> {
 
     /// Lists the old and the new path of each moved file that may not show the directory's base.
     fn find_moves<'c>(&mut self, changes: &'c [FileChange]) -> Result<Vec<[&'c String; 2]>> {
+        let mut sources = Vec::new();
+        for change in changes.iter().filter(|_| changes.len() > 1) {
+            let has_own_base = self.state.path_bases.contains_key(&change.path)
+                || !self.load_older_bases(&change.path)?.is_empty();
+            sources.extend(has_own_base.then_some(change));
+        }
         let (state, document) = (&self.state, self.replica.get_document());
-        let has_own_base = |change: &&FileChange| {
-            state.older_bases.contains_key(&change.path)
-                || state.path_bases.contains_key(&change.path)
-                || !(state.bulk_checkouts.is_empty()
-                    || state.unverified_paths.contains(&change.path))
-        };
         let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
-        for FileChange { path, content } in changes.iter().filter(has_own_base) {
+        for FileChange { path, content } in sources {
             let old = read_content(document, state.get_base(path), path)?;
             let old = old.filter(|old| content.as_ref().is_none_or(|new| is_unrelated(old, new)));
             removed.extend(old.map(|old| (path, (path.clone(), old))));
@@ -400,61 +345,28 @@ impl Recorder<'_> {
             let content = read_content(self.replica.get_document(), &version, path)?;
             let size = measure_distance(content.as_ref(), saved);
             if size < closest.0 {
-                closest = (size, Some(version));
+                closest = (size, content.map(|content| (delta, version, content)));
             }
         }
-        Ok(closest.1)
-    }
-
-    /// Returns the version closest to `saved`, of `older_bases` and the bases of bulk checkouts,
-    /// if `saved` is an edit of it rather than of the file's current base.
-    fn find_stale_base(
-        &mut self,
-        path: &str,
-        saved: &FileContent,
-        older_bases: Vec<(u64, Frontier)>,
-    ) -> Result<Option<Frontier>> {
-        let (document, time_ms) = (self.replica.get_document(), get_time_ms());
-        let current = read_content(document, self.state.get_base(path), path)?;
-        let is_recent = older_bases
-            .last()
-            .is_some_and(|last| time_ms.abs_diff(last.0) <= MAX_STALE_SAVE_DELAY_MS);
-        // No remote change is written under an open call, so such a call has read the current text.
-        let is_named = self
-            .state
-            .list_open_call_paths(time_ms)
-            .any(|named| named == path);
-        let Some(current) = current.filter(|current| !is_named && current.as_text().is_some())
-        else {
+        let Some((delta, version, content)) = closest.1 else {
             return Ok(None);
         };
-
-        // Newest first.
-        let mut candidates = Vec::new();
-        for (_, base) in older_bases.iter().rev().filter(|_| is_recent) {
-            candidates.extend(read_content(document, base, path)?.map(|older| (base, older)));
-        }
-        for BulkCheckout { base, target, .. } in self.state.bulk_checkouts.iter().rev() {
-            // Other content at `target` means that the file has been saved since.
-            if let Some(written) = read_content(document, target, path)?
-                && (written == current || candidates.iter().any(|(_, older)| *older == written))
-            {
-                let older = read_content(document, base, path)?.filter(|older| *older != written);
-                candidates.extend(older.map(|older| (base, older)));
+        // The original may have recorded the pending edits together with later ones, which this
+        // directory has not deleted. Recording the pending edits again only gives duplicates.
+        let (name, document) = (self.get_source_name().into(), self.replica.get_document());
+        if SourceKeys::default()
+            .list_keys(document, delta)
+            .is_ok_and(|keys| keys.contains(&name))
+        {
+            let parents = document.get_run_structure(delta)?.parents;
+            let earlier = self.join_versions([&base, &parents]);
+            let earlier_content = read_content(self.replica.get_document(), &earlier, path)?;
+            let texts = [earlier_content.as_ref(), Some(saved), Some(&content)]
+                .map(|content| content.and_then(FileContent::as_text).unwrap_or_default());
+            if has_own_line_count(texts) {
+                return Ok(Some(earlier));
             }
         }
-        let closest = candidates
-            .into_iter()
-            .min_by_key(|(_, older)| measure_distance(Some(older), saved));
-        let Some((base, _)) =
-            closest.filter(|(_, older)| is_intermediate([&current, older, saved]))
-        else {
-            return Ok(None);
-        };
-        let message = format!(
-            "{path} was saved without a remote change, which is kept; delete it again if that was intended"
-        );
-        self.capture.get_database().add_warning(&message, 1)?;
-        Ok(Some(base.clone()))
+        Ok(Some(version))
     }
 }

@@ -23,6 +23,7 @@ use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::layout::generate_id;
 use crate::lineage::{is_intermediate, measure_distance};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -404,7 +405,6 @@ impl Recorder<'_> {
             });
             (branches.departure, branches.pinned_version) = (None, None);
         }
-        self.state.clear_older_bases();
     }
 
     /// Continues `left`, and adds to `files` where the disk may differ from it, such
@@ -478,10 +478,10 @@ impl Recorder<'_> {
                 &path,
             )? != content
             {
-                self.state.older_bases.remove(&path);
                 changes.push(FileChange { path, content });
             }
         }
+        self.remove_older_bases(changes.iter().map(|change| &change.path))?;
         if !changes.is_empty() && !self.is_owner() {
             self.leave_branch(&Frontier::default(), true)?;
         }
@@ -492,6 +492,9 @@ impl Recorder<'_> {
 
     /// Returns the version that the disk should show, or `None` if it follows no branch.
     pub(super) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
+        if std::mem::take(&mut self.state.is_source_name_shared) {
+            self.update_state(|state| state.source_name = Some(generate_id()))?;
+        }
         if self.state.branches.deferred.is_some() {
             if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
                 return Ok(None);
@@ -588,7 +591,6 @@ impl Recorder<'_> {
             let base = self.state.get_base(&path).clone();
             self.state.path_bases.insert(path, base);
         }
-        self.state.clear_older_bases();
         let branches = &mut self.state.branches;
         (
             branches.deferred,

@@ -201,7 +201,10 @@ impl Recorder<'_> {
             report.conflicted_paths =
                 self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
         }
-        self.note_older_bases(&report.updated_paths, &checkout.target, is_requested);
+        if is_requested {
+            // The resolution of a conflict may take one side, as a stale save does.
+            self.remove_older_bases(&report.conflicted_paths)?;
+        }
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
         Ok(report)
@@ -489,7 +492,11 @@ impl Recorder<'_> {
                 .collect(),
             swaps: files.iter().map(|file| file.swap.clone()).collect(),
         });
-        self.save_journal(&progress.journal)?;
+        self.capture.get_database().run_transaction(|| {
+            let mut replaced = files.iter().filter(|file| file.swap.old_digest.is_some());
+            replaced.try_for_each(|file| self.add_older_base(&file.swap.path))?;
+            self.save_journal(&progress.journal)
+        })?;
 
         let results: Vec<_> = files.par_iter().map(StagedFile::install).collect();
         let batch = progress.journal.last_mut().expect("pushed above");

@@ -58,19 +58,6 @@ impl Recorder<'_> {
         DisplacedFiles::open(self.capture.open_root()?, &path).add_context("open", &path)
     }
 
-    /// Remembers the versions that the files of an interrupted checkout showed before it.
-    pub(super) fn recover_older_bases(&mut self) -> Result<()> {
-        let Some(checkout) = self.state.pending_checkout.clone() else {
-            return Ok(());
-        };
-        let mut batches = self.load_journal()?;
-        batches.retain(|batch| batch.checkout_nonce == checkout.nonce);
-        let swaps = batches.into_iter().flat_map(|batch| batch.swaps);
-        let paths = Vec::from_iter(swaps.map(|swap| swap.path));
-        self.note_older_bases(&paths, &checkout.target, false);
-        Ok(())
-    }
-
     /// Gives each file that an interrupted checkout replaced that checkout's target as its base.
     pub(super) fn recover_checkout(&mut self) -> Result<()> {
         let has_root = |_: &_| self.capture.get_layout().get_root().exists();

@@ -18,10 +18,11 @@ mod origins;
 mod redactions;
 mod renames;
 mod sessions;
+mod stale_saves;
 pub mod state;
 mod unscanned_edits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
@@ -91,6 +92,8 @@ pub struct Recorder<'a> {
     author: &'a str,
     state: RecorderState,
     origin_sources: Option<OriginSources>,
+    /// The paths whose older bases are obsolete once the recorded changes are durable.
+    saved_paths: BTreeSet<String>,
     _lock: File,
 }
 
@@ -106,10 +109,10 @@ impl<'a> Recorder<'a> {
             author,
             state,
             origin_sources: None,
+            saved_paths: BTreeSet::new(),
             _lock: lock,
         };
         recorder.select_branch()?;
-        recorder.recover_older_bases()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
         Ok(recorder)
@@ -117,6 +120,10 @@ impl<'a> Recorder<'a> {
 
     pub fn get_state(&self) -> &RecorderState {
         &self.state
+    }
+
+    fn get_source_name(&self) -> &str {
+        (self.state.source_name.as_deref()).unwrap_or(self.capture.get_layout().get_id())
     }
 
     /// Records spool entries in order, up to the first that must wait. Returns the changed paths.
@@ -159,6 +166,8 @@ impl<'a> Recorder<'a> {
         if last.is_some() {
             self.replica.get_store().flush()?;
         }
+        self.remove_older_bases(&self.saved_paths)?;
+        self.saved_paths.clear();
         let retained_nonces = self.state.sessions.list_retained_nonces();
         database.remove_entries(last.map_or(0, |entry| entry.sequence), &retained_nonces)?;
         paths.sort_unstable();
@@ -196,7 +205,7 @@ impl<'a> Recorder<'a> {
                 let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 let changes = self.capture.get_database().read_changes(entry.sequence)?;
                 let mut old_blobs = old_blobs.clone();
-                for path in self.select_bases(&changes)? {
+                for path in self.select_bases(&changes, &attribution)? {
                     old_blobs.remove(path);
                 }
                 self.record_changes(

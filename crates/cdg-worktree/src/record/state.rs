@@ -24,10 +24,10 @@ pub struct RecorderState {
     pub base: Frontier,
     /// The version of each path that a checkout could not update.
     pub path_bases: BTreeMap<String, Frontier>,
-    /// The versions that each file showed before recent remote changes, with the time of each change.
-    pub older_bases: BTreeMap<String, Vec<(u64, Frontier)>>,
-    /// The recent checkouts that changed too many files for `older_bases`, oldest first.
-    pub bulk_checkouts: Vec<BulkCheckout>,
+    /// Names the directory in the messages for its people's edits. `None` stands for its ID.
+    pub source_name: Option<String>,
+    /// A copy keeps the name of its original until it has recorded the edits that were pending there.
+    pub is_source_name_shared: bool,
     /// The files of a copied or rolled-back directory that may show a version after `base`.
     pub unverified_paths: BTreeSet<String>,
     /// The version of each displaced file that has a recorded edit, by the ID of its swap.
@@ -45,13 +45,6 @@ pub struct RecorderState {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct PendingCheckout {
     pub nonce: u64,
-    pub target: Frontier,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct BulkCheckout {
-    pub time_ms: u64,
-    pub base: Frontier,
     pub target: Frontier,
 }
 
@@ -86,11 +79,6 @@ impl RecorderState {
     /// Returns the version that the file at `path` shows.
     pub fn get_base(&self, path: &str) -> &Frontier {
         self.path_bases.get(path).unwrap_or(&self.base)
-    }
-
-    pub fn clear_older_bases(&mut self) {
-        self.older_bases.clear();
-        self.bulk_checkouts.clear();
     }
 
     pub fn add_to_batch(&self, layout: &Layout, batch: &mut Batch) {

@@ -60,7 +60,7 @@ impl Recorder<'_> {
             let new_lines = lines
                 .iter()
                 .map(|line| line.trim())
-                .filter(|line| !recorded_lines.contains(line));
+                .filter(|line| !recorded_lines.contains(line) || !line.contains(is_word_character));
             let text = String::from_iter(new_lines.flat_map(|line| [line, "\n"]));
             let content = FileContent {
                 mode: Default::default(),
@@ -98,16 +98,15 @@ impl Recorder<'_> {
                 continue;
             };
             let (text, mut cause) = (update.get_texts().1, None);
-            // The end of each run of lines with one cause. A line without words has that of the line before it.
+            // The end of each run of lines with one cause. A line without words only continues a run.
             let mut runs = Vec::<(usize, Option<&Cause>)>::new();
             for range in list_line_ranges(text) {
-                if text[range.clone()].contains(is_word_character) {
-                    let hash = hash_line(&text[range.clone()]);
-                    cause = edits
-                        .iter()
-                        .rfind(|edit| edit.line_hashes.contains(&hash))
-                        .map(|edit| &edit.cause);
-                }
+                let (line, previous_cause) = (&text[range.clone()], cause);
+                let (hash, has_word) = (hash_line(line), line.contains(is_word_character));
+                let matches = edits.iter().filter(|edit| edit.line_hashes.contains(&hash));
+                cause = matches
+                    .map(|edit| &edit.cause)
+                    .rfind(|found| has_word || previous_cause == Some(*found));
                 runs.pop_if(|run| run.1 == cause);
                 runs.push((range.end, cause));
             }

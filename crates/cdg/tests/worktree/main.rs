@@ -6,6 +6,7 @@ mod commands;
 mod hook_faults;
 mod origins;
 
+mod duplicates;
 mod editing;
 mod editors;
 mod files_first;

@@ -29,7 +29,7 @@ const GIT_COMMANDS: [&str; 19] = [
     "git commit -qam edit; ! git rebase -q origin/conflicting",
 ];
 
-fn create_origin() -> (Cluster, Checkout) {
+pub fn create_origin() -> (Cluster, Checkout) {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let mut origin = Checkout::create_repository();
     origin.endpoint = Some(cluster.get_endpoint());
@@ -42,7 +42,7 @@ fn create_origin() -> (Cluster, Checkout) {
 }
 
 /// Returns an owner with uncommitted work, and a guest that has received it.
-fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
+pub fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
     let [owner, guest] =
         ["owner", "guest"].map(|role| origin.clone_repository(&format!("{role}-{name}"), ""));
     owner.run_cdg(&format!("init --thread shop/{name}"));
@@ -53,11 +53,11 @@ fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
     [owner, guest]
 }
 
-fn read_files(checkout: &Checkout) -> String {
+pub fn read_files(checkout: &Checkout) -> String {
     checkout.run_shell("grep '' *.*")
 }
 
-fn sync_all(checkouts: &[Checkout]) {
+pub fn sync_all(checkouts: &[Checkout]) {
     checkouts
         .iter()
         .chain(checkouts)
@@ -529,4 +529,87 @@ fn a_file_that_is_open_at_the_first_scan_after_git_wrote_it_stays_gits() {
     assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
     assert_eq!(checkouts[1].get_blame("notes.txt:2:1")["author"], "git");
     checkouts[1].assert_unexplained("notes.txt:3:1");
+}
+
+#[test]
+fn git_clean_is_told_from_a_removal_whatever_follows_it() {
+    let (_cluster, origin) = create_origin();
+    // The delay separates the file system's timestamps.
+    for (index, (script, expected)) in [
+        ("git clean -qf; echo other > other.py", "new.py tax.py"),
+        (
+            "git clean -qf new.py; sleep 1.1; echo other > other.py",
+            "new.py tax.py",
+        ),
+        (
+            "git status; git clean -qf; git status; echo other > other.py",
+            "new.py tax.py",
+        ),
+        (
+            "git status; sleep 0.02; git clean -qf new.py",
+            "new.py tax.py",
+        ),
+        ("git status; sleep 0.02; rm new.py", "tax.py"),
+        (
+            "git clean -n; mv new.py moved.py; echo 1 >> moved.py",
+            "moved.py tax.py",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1].write_file("second.txt", "text\n");
+        sync_all(&checkouts);
+        checkouts[1].run_shell(script);
+        sync_all(&checkouts);
+        assert_eq!(
+            checkouts[0].run_shell("echo *.py").trim(),
+            expected,
+            "{script}"
+        );
+    }
+}
+
+#[test]
+fn a_commit_does_not_hide_that_git_wrote_an_edited_file() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_shell("git checkout -q origin/topic -- notes.txt; sed -i '1i zero' notes.txt; git commit -qam edit");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
+}
+
+#[test]
+fn an_edit_that_git_saves_before_any_scan_keeps_its_cause() {
+    let (_cluster, origin) = create_origin();
+    for (index, (path, saving_command, restoring_command)) in [
+        ("notes.txt", "git stash -q", "git stash pop -q"),
+        ("added.txt", "git stash -qu", "git stash pop -q"),
+        ("notes.txt", "git stash -q; git stash pop -q", ":"),
+        (
+            "notes.txt",
+            "git commit -qam edit; git switch -q topic",
+            "git switch -q main",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let [person, agent] = create_pair(&origin, &index.to_string());
+        let script = format!("echo unscanned >> {path}; {saving_command}");
+        person.run_shell(&script);
+        agent.start_agent("claude").run_shell("t1", &script);
+        for (checkout, author) in [(person, "joelle"), (agent, "claude")] {
+            checkout.run_cdg("status");
+            checkout.run_shell(restoring_command);
+            let line_number = checkout.read_file(path).lines().count();
+            assert_eq!(
+                checkout.get_blame(&format!("{path}:{line_number}:1"))["author"],
+                author,
+                "{script}"
+            );
+            assert_eq!(checkout.get_blame("notes.txt:1:1")["author"], "git");
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 
-use crate::fixture::{BINARY, Checkout};
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
 use crate::syncing::start_host;
 
 const PATH: &str = "files/0";
@@ -88,4 +88,70 @@ fn a_stale_save_keeps_a_remote_change_that_a_killed_sync_wrote() {
         process.wait().unwrap();
         local.run_cdg("status");
     });
+}
+
+#[test]
+fn a_stale_save_keeps_a_remote_change_after_later_checkouts_of_other_files() {
+    check_save(APPENDED_TEXTS, 1, |local| {
+        let remote = local.get_sibling("shop");
+        for round in 0..10 {
+            run_sync(local);
+            (0..70)
+                .for_each(|index| remote.write_file(&format!("others/{index}"), round.to_string()));
+            run_sync(&remote);
+        }
+        run_sync(local);
+    });
+}
+
+#[test]
+fn a_stale_save_keeps_a_remote_change_that_an_agent_has_edited_beside() {
+    check_save(
+        [
+            "first",
+            "first remote",
+            "own first",
+            "own first remote agent",
+        ],
+        1,
+        |local| {
+            run_sync(local);
+            let agent = local.start_agent("claude");
+            agent.run_edit("t1", PATH, "remote", "remote\nagent");
+            // This call waits for permission during the save.
+            agent
+                .with_edit("t2", PATH, "first", "denied")
+                .send_event("PreToolUse");
+            local.write_file(PATH, "own\nfirst\n");
+            agent.send_event("Stop");
+        },
+    );
+}
+
+#[test]
+fn a_shell_call_that_names_a_remote_line_deletes_it_together_with_another_edit() {
+    check_save(
+        ["first", "first remote", "own first", "own first"],
+        1,
+        |local| {
+            run_sync(local);
+            local
+                .start_agent("claude")
+                .run_shell("t1", &format!("sed -i -e /remote/d -e '1i own' {PATH}"));
+        },
+    );
+}
+
+#[test]
+fn a_stale_save_keeps_a_merged_change_and_follows_a_rename() {
+    let checkout = Checkout::create_thread();
+    let fork = checkout.create_fork("fork");
+    fork.run_shell("echo '# end' >> tax.py; mv tax.py moved.py");
+    checkout.run_cdg("merge fork");
+    checkout.write_file("tax.py", format!("# start\n{TAX_SOURCE}"));
+    assert_eq!(
+        checkout.run_cdg("show HEAD:moved.py"),
+        format!("# start\n{TAX_SOURCE}# end\n")
+    );
+    checkout.run_failing("show HEAD:tax.py");
 }

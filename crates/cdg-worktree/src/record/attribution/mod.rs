@@ -61,7 +61,7 @@ struct FileEvidence<'a> {
 impl Recorder<'_> {
     /// Returns an attribution without candidates.
     pub(super) fn create_attribution(&self, time_ms: u64) -> Attribution {
-        let (user, directory) = (self.author, self.capture.get_layout().get_id());
+        let (user, directory) = (self.author, self.get_source_name());
         let create_cause = |author: &str, reason: &str| {
             let text = format!("Changed on disk in the working directory of {user}, {reason}.");
             let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
@@ -96,6 +96,29 @@ impl Recorder<'_> {
 }
 
 impl Attribution {
+    /// Returns whether a call turned `current` into `saved`, knowing how it differs from `older`: an
+    /// edit call states the change, or a shell call names the file and a new word that it deletes.
+    pub fn has_informed_call(&self, path: &str, [older, current, saved]: [&str; 3]) -> bool {
+        let texts = LazyCell::new(|| (IndexedText::new(current), IndexedText::new(saved)));
+        let deleted_words = LazyCell::new(|| {
+            let other_words = FxHashSet::from_iter(list_words(older).chain(list_words(saved)));
+            FxHashSet::from_iter(list_words(current).filter(|word| !other_words.contains(word)))
+        });
+        self.candidates.iter().any(|candidate| {
+            let input = &candidate.input;
+            let edits = Vec::from_iter(input.edits.iter().filter(|edit| edit.path == path));
+            match candidate.execution {
+                Execution::Doubtful | Execution::Finished => false,
+                _ if !edits.is_empty() => Statement::locate(&edits, &texts.0, &texts.1).is_some(),
+                _ if !candidate.is_shell => candidate.paths.iter().any(|named| named == path),
+                _ => {
+                    mentions_name(&input.text, split_path(path).1)
+                        && list_input_words(&input.text).any(|word| deleted_words.contains(word))
+                }
+            }
+        })
+    }
+
     /// Sets the hunks of `updates`, and the cause of each update and hunk.
     pub fn assign_causes(&self, updates: &mut [FileUpdate]) {
         let inputs = self.candidates.iter().map(|candidate| {

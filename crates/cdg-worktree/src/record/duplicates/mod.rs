@@ -26,7 +26,7 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::{Error, Result};
 use merged_file::MergedFile;
-use source_keys::SourceKeys;
+pub use source_keys::SourceKeys;
 
 const MAX_SEPARATE_TIP_COUNT: usize = 8;
 

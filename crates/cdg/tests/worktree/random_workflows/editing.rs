@@ -122,17 +122,22 @@ impl Workflow {
         let ((path, text), line) = (self.choose_file(index), self.ledger.create_line("person"));
         self.log_step(index, format!("open {path}"));
         self.check_sync(index);
-        if !self.ledger.changed_items.contains(&path) {
-            self.save_insertion(index, &path, &text, &line);
-            self.check_sync(index);
+        self.save_insertion(index, &path, &text, &line);
+        self.check_sync(index);
+    }
+
+    /// The deletion of a line that may be a remote change is a save of its own. Together with another
+    /// edit, it gives the same bytes as a stale buffer.
+    fn separate_deletion(&self, index: usize, line: &str) {
+        if !line.starts_with("base") {
+            self.checkouts[index].run_cdg("status");
         }
     }
 
-    /// The deletion is a save of its own. With another edit, that of a remote line is a stale buffer.
     fn cut_line(&mut self, index: usize) -> Option<String> {
-        self.checkouts[index].run_cdg("status");
         let (path, text) = self.choose_file(index);
         let line = text.split_inclusive('\n').choose(&mut self.random)?;
+        self.separate_deletion(index, line);
         let files = read_files(&self.checkouts[index]);
         let is_unique = files
             .values()
@@ -152,9 +157,10 @@ impl Workflow {
     }
 
     pub(super) fn delete_line(&mut self, index: usize) {
-        let line = self.cut_line(index);
-        self.ledger.deleted_lines.extend(line);
-        self.checkouts[index].run_cdg("status");
+        if let Some(line) = self.cut_line(index) {
+            self.separate_deletion(index, &line);
+            self.ledger.deleted_lines.insert(line);
+        }
     }
 
     pub(super) fn move_line(&mut self, index: usize) {
@@ -183,8 +189,7 @@ impl Workflow {
             self.checkouts[index].write_file(&path, format!("{line}\n"));
             self.expectations[index].add_line(&line);
         }
-        // If git restored the old path before a scan, the new file would rightly be a copy.
-        self.checkouts[index].run_cdg("status");
+        self.expectations[index].has_unsynced_rename = true;
     }
 
     pub(super) fn write_secret(&mut self, index: usize) {

@@ -8,6 +8,8 @@ use super::Workflow;
 use super::ledger::{is_conflict_marker, read_files};
 
 const STAGE_COMMAND: &str = "git add -A -- '*.txt*'";
+/// This many of the first [`GIT_COMMANDS`] write no file.
+const READING_COMMAND_COUNT: usize = 6;
 const GIT_COMMANDS: [&str; 25] = [
     "git add -A -- '*.txt*'; git commit -qm work",
     "git commit -qam work",
@@ -63,6 +65,12 @@ impl Workflow {
         if (command.contains("revert") || command.contains("amend")) && !is_on_own_commit() {
             return;
         }
+        let may_write = !GIT_COMMANDS[..READING_COMMAND_COUNT].contains(&command);
+        self.may_git_have_written |= may_write;
+        if may_write && self.expectations[index].has_unsynced_rename {
+            // If git restored the old path before a scan, the new file would rightly be a copy.
+            checkout.run_cdg("status");
+        }
         // Git may refuse the command, or stop at a conflict.
         let run_script = |script: &str| {
             drop(checkout.run_shell(&format!("export GIT_EDITOR=true; ({script}) || true")))
@@ -75,8 +83,13 @@ impl Workflow {
                 .run_call(|| run_script(command));
         } else {
             self.log_step(index, command);
-            if command.contains("clean") {
-                // Only the first git command after a scan leaves an access time.
+            let access_time = checkout
+                .root
+                .join(".git/info/exclude")
+                .metadata()
+                .and_then(|metadata| metadata.accessed());
+            if command.contains("clean") && access_time.unwrap() > std::time::UNIX_EPOCH {
+                // Between two other git commands, a partial `git clean` leaves the same state as `rm`.
                 checkout.run_cdg("status");
             }
             run_script(command);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use rand::prelude::*;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::fixture::{BINARY, Checkout};
 
@@ -22,8 +22,6 @@ pub struct Ledger {
     pub changed_items: BTreeSet<String>,
     /// The lines that a person saved during a shell call, which may be their inferred cause.
     pub ambiguous_lines: BTreeSet<String>,
-    /// The lines that a checkout and its copy may both have recorded. A conflict may keep both.
-    pub copied_lines: BTreeSet<String>,
 }
 
 /// What cdg must preserve in one checkout.
@@ -33,8 +31,7 @@ pub struct Expectation {
     counts: BTreeMap<String, usize>,
     /// The lines of files that git has removed here. A concurrent edit brings such a file back.
     removed_lines: BTreeSet<String>,
-    /// The lines that were written here since the last sync.
-    pub unsynced_lines: Vec<String>,
+    pub has_unsynced_rename: bool,
 }
 
 /// Repeats until two reads agree, because a watcher may be writing.
@@ -74,7 +71,7 @@ impl Expectation {
         Self {
             counts,
             removed_lines: BTreeSet::new(),
-            unsynced_lines: Vec::new(),
+            has_unsynced_rename: false,
         }
     }
 
@@ -96,7 +93,6 @@ impl Expectation {
 
     pub fn add_line(&mut self, line: &str) {
         self.counts.insert(line.to_owned(), 1);
-        self.unsynced_lines.push(line.to_owned());
     }
 
     pub fn remove_line(&mut self, line: &str) {
@@ -113,7 +109,6 @@ impl Ledger {
             deleted_lines: BTreeSet::new(),
             changed_items: BTreeSet::new(),
             ambiguous_lines: BTreeSet::new(),
-            copied_lines: BTreeSet::new(),
         }
     }
 
@@ -139,9 +134,6 @@ impl Ledger {
             let count = count - usize::from(expectation.removed_lines.contains(line));
             match expectation.counts.get(line) {
                 _ if count == 0 => {}
-                _ if count == 2
-                    && self.copied_lines.contains(line)
-                    && checkout.run_cdg("conflicts").contains(line) => {}
                 Some(0) => panic!("deletion lost: {line}"),
                 Some(&expected_count) => assert!(count <= expected_count, "doubled: {line}"),
                 None if !line.starts_with("upstream") && !is_conflict_marker(line) => {
@@ -157,7 +149,7 @@ impl Ledger {
             );
         }
         expectation.counts.extend(actual);
-        expectation.unsynced_lines.clear();
+        expectation.has_unsynced_rename = false;
     }
 
     /// Checks that the thread holds the files on disk, and that each line leads to its own prompt.
@@ -194,6 +186,35 @@ impl Ledger {
                     );
                 }
             }
+        }
+    }
+}
+
+/// Checks that nothing is left to upload or write, and that the checkouts of one branch are equal.
+pub fn check_convergence(checkouts: &[Checkout]) {
+    let mut files_by_branch = BTreeMap::new();
+    for checkout in checkouts {
+        let (status, mut files) = (checkout.run_json("status"), read_files(checkout));
+        let lists = ["blocked_files", "outdated_paths", "pending_paths"];
+        assert!(
+            status["unacknowledged_count"] == 0 && lists.iter().all(|key| status[key] == json!([])),
+            "not synced: {status}"
+        );
+        files
+            .values_mut()
+            .for_each(|text| text.retain(|character| character != '\r'));
+        // A branch that a directory has not created yet has no files to compare.
+        let branch = status["branch"].as_str().unwrap().to_owned();
+        if checkout
+            .open_replica()
+            .get_document()
+            .get_head(&branch)
+            .is_ok()
+        {
+            let expected = files_by_branch
+                .entry(branch)
+                .or_insert_with(|| files.clone());
+            assert_eq!(files, *expected, "diverged");
         }
     }
 }

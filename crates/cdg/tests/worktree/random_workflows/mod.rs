@@ -64,6 +64,7 @@ struct Workflow {
     expectations: Vec<Expectation>,
     /// Git's first write separates the checkouts, so some seeds postpone it.
     is_git_enabled: bool,
+    may_git_have_written: bool,
     log: Vec<String>,
 }
 
@@ -110,6 +111,7 @@ impl Workflow {
             upstream,
             checkouts,
             is_git_enabled: false,
+            may_git_have_written: false,
             log: Vec::new(),
         }
     }
@@ -135,6 +137,24 @@ impl Workflow {
             self.ledger.check_history(&self.checkouts[index]);
         }
         ledger::check_secrets(&self.checkouts[0]);
+        self.check_convergence();
+    }
+
+    /// Checks the branches as they are, and then all checkouts and a new clone on `main`.
+    fn check_convergence(&mut self) {
+        self.log_step(0, "convergence check");
+        ledger::check_convergence(&self.checkouts);
+        self.log_step(0, "all switch to main");
+        for command in ["switch main", "sync", "sync"] {
+            self.checkouts
+                .iter()
+                .for_each(|checkout| drop(checkout.run_cdg(command)));
+        }
+        let thread = self.checkouts[0].run_json("status")["thread"].take();
+        self.upstream
+            .run_cdg(&format!("clone {} ../reader", thread.as_str().unwrap()));
+        self.checkouts.push(self.upstream.get_sibling("reader"));
+        ledger::check_convergence(&self.checkouts);
     }
 
     fn log_step(&mut self, index: usize, description: impl std::fmt::Display) {
@@ -144,7 +164,11 @@ impl Workflow {
     fn check_sync(&mut self, index: usize) {
         self.network.set_state(LinkState::Connected);
         self.log_step(index, "sync");
-        self.checkouts[index].run_cdg("sync");
+        let result = self.checkouts[index].run_json("sync");
+        assert!(
+            self.may_git_have_written || result["branch"] == "main",
+            "left the branch without a git command: {result}"
+        );
         self.check_files(index);
     }
 
@@ -188,9 +212,6 @@ impl Workflow {
             self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
             self.checkouts
                 .push(self.checkouts[index].get_sibling(&name));
-            self.ledger
-                .copied_lines
-                .extend(self.expectations[index].unsynced_lines.clone());
             self.expectations.push(self.expectations[index].clone());
         }
     }

@@ -1,0 +1,151 @@
+//! Recognizes a save of text that an editor or a tool read before a checkout replaced the file.
+//!
+//! For each path, the capture database lists the versions that checkouts have replaced since a
+//! person last saved it. A stale save is recorded at one of those, and so deletes no later change.
+
+use cdg_graph::Frontier;
+
+use super::attribution::Attribution;
+use super::renames::match_renames;
+use super::{Recorder, read_content};
+use crate::digest::compute_digest;
+use crate::disk::content::FileContent;
+use crate::editor::find_source_digest;
+use crate::error::Result;
+use crate::lineage::{is_stale_save, measure_distance};
+
+/// Bounds the tips of all older bases of one path.
+const MAX_TIP_COUNT: usize = 512;
+/// The search ends after this many consecutive versions that are farther from the saved text than a later one.
+const MAX_FARTHER_COUNT: usize = 8;
+
+fn format_key(path: &str) -> String {
+    format!("older_bases/{path}")
+}
+
+impl Recorder<'_> {
+    /// Oldest first.
+    pub(super) fn load_older_bases(&self, path: &str) -> Result<Vec<Frontier>> {
+        let bases = self.capture.get_database().get_value(&format_key(path))?;
+        Ok(bases
+            .filter(|_| !self.saved_paths.contains(path))
+            .unwrap_or_default())
+    }
+
+    /// Call this before a checkout replaces or removes the file at `path`.
+    pub(super) fn add_older_base(&self, path: &str) -> Result<()> {
+        let mut bases = self.load_older_bases(path)?;
+        bases.push(self.state.get_base(path).clone());
+        bases.dedup();
+        while bases.len() > 2 && bases.iter().map(|base| base.len()).sum::<usize>() > MAX_TIP_COUNT
+        {
+            // The first is the text of the last save here, which an editor may still have.
+            bases.remove(1);
+        }
+        self.capture
+            .get_database()
+            .set_value(&format_key(path), &bases)
+    }
+
+    pub(super) fn remove_older_bases<'p>(
+        &self,
+        paths: impl IntoIterator<Item = &'p String>,
+    ) -> Result<()> {
+        let (database, mut paths) = (self.capture.get_database(), paths.into_iter().peekable());
+        if paths.peek().is_none() {
+            return Ok(());
+        }
+        database
+            .run_transaction(|| paths.try_for_each(|path| database.remove_value(&format_key(path))))
+    }
+
+    /// Returns the older base of which `saved` is an edit, unless it is one of the file's current base.
+    pub(super) fn find_stale_base(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+        attribution: &Attribution,
+    ) -> Result<Option<Frontier>> {
+        let bases = self.load_older_bases(path)?;
+        let Some(saved_text) = saved.as_text().filter(|_| !bases.is_empty()) else {
+            return Ok(None);
+        };
+        let current = read_content(self.replica.get_document(), self.state.get_base(path), path)?;
+        let current_text = current
+            .as_ref()
+            .and_then(FileContent::as_text)
+            .unwrap_or_default();
+        let source_digest = find_source_digest(self.capture.get_layout(), path, saved_text);
+        let is_source = |content: &FileContent| {
+            source_digest.is_some() && content.as_text().map(compute_digest) == source_digest
+        };
+        let closest = match &current {
+            Some(current) if is_source(current) || current.as_text().is_none() => None,
+            _ => self.find_closest_base(path, bases, current.as_ref(), saved, is_source)?,
+        };
+        let older_text = closest
+            .as_ref()
+            .and_then(|(_, older)| older.as_text())
+            .unwrap_or_default();
+        if attribution.has_informed_call(path, [older_text, current_text, saved_text]) {
+            // An editor may still have an older text.
+            return Ok(None);
+        }
+        self.saved_paths.insert(path.to_owned());
+        let is_stale = |older: &FileContent| match &current {
+            _ if is_source(older) => true,
+            Some(current) => is_stale_save([current, older, saved]),
+            // The file has been moved or removed. Without an edit, this is a deliberate copy.
+            None => {
+                let [older_file, saved_file] = [("older", older), ("saved", saved)]
+                    .map(|(name, content)| (name.to_owned(), content.clone()));
+                older != saved && !match_renames(&[&older_file], &[&saved_file]).is_empty()
+            }
+        };
+        let Some((base, _)) = closest.filter(|(_, older)| is_stale(older)) else {
+            return Ok(None);
+        };
+        let message = format!(
+            "{path} was saved without a remote change, which is kept; delete it again if that was intended"
+        );
+        self.capture.get_database().add_warning(&message, 1)?;
+        Ok(Some(base))
+    }
+
+    /// Returns the one of `bases` whose content `is_source`, or else is closest to `saved`.
+    fn find_closest_base(
+        &mut self,
+        path: &str,
+        bases: Vec<Frontier>,
+        current: Option<&FileContent>,
+        saved: &FileContent,
+        is_source: impl Fn(&FileContent) -> bool,
+    ) -> Result<Option<(Frontier, FileContent)>> {
+        let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
+        let (mut closest, mut min_distance, mut farther_count) = (None, usize::MAX, 0);
+        for (index, base) in bases.into_iter().enumerate().rev() {
+            // The directory may have left the branch of `base`, or its store may have been rolled back.
+            if (farther_count < MAX_FARTHER_COUNT || index == 0)
+                && document
+                    .contains_version(current_base, &base)
+                    .unwrap_or(false)
+                && let Some(older) =
+                    read_content(document, &base, path)?.filter(|older| Some(older) != current)
+            {
+                if is_source(&older) {
+                    return Ok(Some((base, older)));
+                }
+                let distance = measure_distance(Some(&older), saved);
+                farther_count = if distance > min_distance {
+                    farther_count + 1
+                } else {
+                    0
+                };
+                if distance < min_distance {
+                    (closest, min_distance) = (Some((base, older)), distance);
+                }
+            }
+        }
+        Ok(closest)
+    }
+}
