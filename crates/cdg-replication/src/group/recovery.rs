@@ -272,6 +272,18 @@ impl Group {
             .collect()
     }
 
+    /// Whether a majority of the voters, this one included, have started on empty disks. Committed
+    /// entries may then be lost, and a new epoch tells the clients so.
+    fn has_empty_majority(&self) -> bool {
+        let voters = &self.replicas.voters;
+        let empty_peers = self
+            .list_usable_reports()
+            .filter(|(node, report)| voters.contains(node) && report.term == 0);
+        self.raft.term == 0
+            && voters.contains(&self.raft.id)
+            && empty_peers.count() + 1 >= raft::majority(voters.len())
+    }
+
     fn try_finish_recovery(&mut self, context: &mut Context) {
         if !self.recovery.is_querying()
             || self.discard_overruled_history(context)
@@ -315,7 +327,9 @@ impl Group {
             .map(|(_, report)| report.term)
             .fold(self.raft.term.max(self.replicas.position.term), u64::max);
         let is_absent = |&node: &NodeId| context.peers.get_silent_ticks(node) >= ELECTION_TICKS;
-        if is_complete {
+        if is_complete && self.has_empty_majority() {
+            self.finish_recovery(context, get_next_epoch_term(term), floor);
+        } else if is_complete {
             self.finish_recovery(context, term, floor);
         } else if let Some(forced) = context.forced_recovery
             && !self

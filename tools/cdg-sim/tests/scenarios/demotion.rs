@@ -147,9 +147,16 @@ fn ignored_voter_may_return_with_a_demotion_at_any_time_of_a_forced_recovery() {
         cluster.run_for(SECOND / 1000 * delay_ms);
         // The new leader then reaches the returning voter before it learns of its demotion.
         cluster.set_links(demoted, &[emptied], LinkState::Cut);
+        cluster.run_for(SECOND / 10);
+        // Until the new leader has a follower, the complete log must win.
+        let key_count = if cluster.read_shard(emptied, 0).is_some() {
+            1
+        } else {
+            2
+        };
         cluster.start_node(stopped);
         cluster.run_for(SECOND);
-        assert_recovers_with_keys(&mut cluster, &[KEY]);
+        assert_recovers_with_keys(&mut cluster, &[KEY, "after demotion"][..key_count]);
     }
 }
 

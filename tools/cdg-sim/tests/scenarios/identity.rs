@@ -149,3 +149,18 @@ fn restore_keeps_the_cluster_id_and_refuses_a_disk_from_before_it() {
     restart_with_disk(&mut cluster, 1, old_disk);
     assert!(cluster.get_node(1).is_none());
 }
+
+#[test]
+fn loss_of_two_disks_starts_a_timeline() {
+    for emptied_count in [1, 2] {
+        let (mut cluster, nodes) = start_group();
+        assert!(write_key(&mut cluster, nodes[0], KEY));
+        cluster.run_for(SECOND);
+        for &node in &nodes[..emptied_count] {
+            restart_with_disk(&mut cluster, node, SimulatedDisk::default());
+        }
+        assert_recovers_with_keys(&mut cluster, &[KEY]);
+        let timeline = get_status(&mut cluster, nodes[0]).timeline.unwrap();
+        assert_eq!(timeline != 0, emptied_count == 2);
+    }
+}
