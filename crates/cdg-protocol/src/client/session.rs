@@ -148,8 +148,13 @@ impl Session {
                 .take_if(|_| self.inbox.stored.timeline == timeline);
         }
         let stored = &self.inbox.stored;
-        let is_stream_finished = stored.transcript_offset >= stored.downloaded.offset
-            || requests.has_passed_barrier(stored.transcript_offset);
+        let has_passed_barrier = requests.has_passed_barrier(stored.transcript_offset);
+        let is_stream_finished =
+            has_passed_barrier || stored.transcript_offset >= stored.downloaded.offset;
+        if has_passed_barrier {
+            // Another process may have stored chunks without their transcripts.
+            self.transcripts.invalidate_listing();
+        }
         let urgent_deltas = requests.list_requested_deltas();
         if self.is_open {
             self.transcripts.send_request(

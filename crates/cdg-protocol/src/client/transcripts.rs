@@ -38,6 +38,11 @@ impl TranscriptFetcher {
         self.requested_ids.clear();
     }
 
+    /// Makes the next request list the store again.
+    pub fn invalidate_listing(&mut self) {
+        self.pending = None;
+    }
+
     pub fn handle_commit(&mut self, commit: &Commit) {
         self.is_waiting &= !commit.has_finished_read;
         if commit.has_changed_transcripts || commit.has_finished_read {
