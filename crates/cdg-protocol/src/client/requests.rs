@@ -27,8 +27,9 @@ struct SyncRequest {
     start_status: SyncStatus,
     /// The deltas that must still be acknowledged. `None` until they are first listed.
     unacknowledged: Option<Vec<DeltaRange>>,
-    /// Whether another session has uploaded some of them, so that only the log names their uploader.
-    lacks_uploaders: bool,
+    /// Whether the barrier must follow them: one is a redaction, whose blobs the host erases before it
+    /// answers, or another session has uploaded some, so that only the log names their uploader.
+    needs_later_barrier: bool,
     is_barrier_sent: bool,
     barrier_offset: Option<u64>,
     connected_ms: Option<u64>,
@@ -131,7 +132,7 @@ impl SyncRequests {
             timeout,
             start_status,
             unacknowledged: None,
-            lacks_uploaders: false,
+            needs_later_barrier: false,
             is_barrier_sent: false,
             barrier_offset: None,
             connected_ms: None,
@@ -196,6 +197,10 @@ impl SyncRequests {
             .collect();
         let now_ms = transport.now_ms;
         for request in &mut self.pending {
+            if request.unacknowledged.is_none() && !ranges.is_empty() {
+                request.needs_later_barrier |=
+                    !store.read_unacknowledged_redactions(&|_| 0)?.is_empty();
+            }
             let unacknowledged = request.unacknowledged.get_or_insert_with(|| ranges.clone());
             let is_acknowledged = |range: &mut DeltaRange| {
                 starts
@@ -205,14 +210,14 @@ impl SyncRequests {
             for range in unacknowledged.extract_if(.., is_acknowledged) {
                 let spans = store.list_uploaders(range)?.into_iter();
                 let known_count: u64 = spans.map(|(span, _)| span.get_delta_count()).sum();
-                request.lacks_uploaders |= known_count < range.get_delta_count();
+                request.needs_later_barrier |= known_count < range.get_delta_count();
             }
             let is_early = |offset: &mut u64| *offset < state.acknowledged.offset;
-            if request.lacks_uploaders
+            if request.needs_later_barrier
                 && unacknowledged.is_empty()
                 && request.barrier_offset.take_if(is_early).is_some()
             {
-                (request.lacks_uploaders, request.is_barrier_sent) = (false, false);
+                (request.needs_later_barrier, request.is_barrier_sent) = (false, false);
             }
         }
         self.pending.retain_mut(|request| {

@@ -259,11 +259,7 @@ impl UploadQueue {
             }
             return Ok(());
         }
-        for header in summary
-            .blob_headers
-            .iter()
-            .chain(summary.redactions.iter().map(|run| &run.header))
-        {
+        for header in &summary.blob_headers {
             blobs.add_header(header);
         }
         let mut records = Vec::new();

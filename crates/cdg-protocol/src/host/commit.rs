@@ -129,6 +129,7 @@ impl Host {
         }
         if is_redaction {
             self.invalidate_cache(id);
+            self.start_blob_erasure(id, entry.start.offset);
         }
         if let Some(context) = append
             .connection

@@ -40,8 +40,10 @@ impl Host {
         let offset = context.thread.index.committed.offset;
         context.session.download.requested_offset = offset;
         context.send_restore_records();
-        self.outbox
-            .send_frame(connection, ServerFrame::Barrier { id, offset });
+        if !self.defer_barrier(connection, id) {
+            self.outbox
+                .send_frame(connection, ServerFrame::Barrier { id, offset });
+        }
         self.schedule_download(connection);
         Ok(())
     }

@@ -57,6 +57,8 @@ pub enum ThreadKey {
     Restoration = b't',
     /// The state of an item's pieces, by its number.
     Item = b'u',
+    /// Only a work key: the entry of redactions at this offset names blobs that may not be erased yet.
+    BlobErasure = b'v',
 }
 
 impl ThreadKey {

@@ -10,10 +10,9 @@ use super::loading::read_records;
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
 use super::pieces::{ItemState, write_item_erasure};
-use super::redaction::write_redaction_record;
+use super::redaction::{erases_blob, write_redaction_record};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::{RunSummary, ShardId, ThreadName};
-use cdg_delta::{Operation, Run};
 
 /// Returns the thread of `key` if it is the record of an entry of redactions.
 pub fn find_redacted_thread(key: &[u8]) -> Option<ThreadName> {
@@ -61,8 +60,4 @@ pub fn append_late_redactions(
         }
     }
     Ok(batch)
-}
-
-fn erases_blob(run: &Run) -> bool {
-    matches!(&run.header.operation, Operation::Redact { blobs, blob_ranges, .. } if !(blobs.is_empty() && blob_ranges.is_empty()))
 }

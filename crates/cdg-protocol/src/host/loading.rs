@@ -32,6 +32,7 @@ pub(super) struct Records {
     restorations: BTreeMap<u64, Restoration>,
     state_hashes: BTreeMap<u8, StateHashReport>,
     summary: Option<ThreadSummary>,
+    blob_erasure_offsets: Vec<u64>,
 }
 
 impl Records {
@@ -81,6 +82,9 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
             .then(|| log.read_redacted_ranges(offset))
             .transpose()?;
         records.redactions.add_entry(offset, ranges);
+        let key = ThreadKey::BlobErasure.build_work_key(&log.name, offset);
+        let work = log.reader.get(log.shard, &key)?;
+        records.blob_erasure_offsets.extend(work.and(Some(offset)));
     }
     Ok(records)
 }
@@ -169,6 +173,9 @@ impl Host {
                 self.propose_write(id, cleanup, None);
             }
             self.start_next_rewrite(id);
+            for offset in records.blob_erasure_offsets {
+                self.start_blob_erasure(id, offset);
+            }
         }
         for continuation in continuations.into_iter().flatten() {
             continuation(self);

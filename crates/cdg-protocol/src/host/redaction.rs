@@ -23,6 +23,7 @@ use super::migration::write_format_1_erasure;
 use super::rewrite::LogWriter;
 use super::thread_table::ThreadId;
 use crate::store::{ReadError, WriteBatch};
+use crate::wire::BlobRedaction;
 use crate::{DeltaRange, ThreadName};
 
 /// The most deltas that one step looks for.
@@ -169,7 +170,17 @@ pub(super) fn write_redaction_record(
             Bytes::new(),
         );
     }
+    if redactions.iter().any(erases_blob) {
+        batch.put(
+            ThreadKey::BlobErasure.build_work_key(thread, offset),
+            Bytes::new(),
+        );
+    }
     Some(ranges)
+}
+
+pub(super) fn erases_blob(run: &Run) -> bool {
+    !BlobRedaction::from_header(&run.header).is_empty()
 }
 
 impl Host {

@@ -9,7 +9,7 @@ use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
 use cdg_delta::binary::{Reader, write_bytes, write_compressed, write_varint};
 use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_REDACTED_RANGE_COUNT, check_limit};
-use cdg_delta::{BlobId, BlobRange, DecodeError};
+use cdg_delta::{BlobId, BlobRange, DecodeError, Operation, RunHeader};
 
 use super::framing::{read_bool, write_list, write_str};
 use super::{BlobKind, BlobReceipt, MAX_ITEM_COUNT, MAX_PIECE_BYTES};
@@ -200,6 +200,18 @@ impl BlobRedaction {
             blob,
             ranges: Arc::default(),
         }
+    }
+
+    /// Lists what the run of `header` erases.
+    pub(crate) fn from_header(header: &RunHeader) -> Vec<Self> {
+        let Operation::Redact {
+            blobs, blob_ranges, ..
+        } = &header.operation
+        else {
+            return Vec::new();
+        };
+        let erasures = blobs.iter().copied().map(Self::new_erasure);
+        erasures.chain(Self::from_ranges(blob_ranges)).collect()
     }
 
     /// Groups `ranges` by blob.

@@ -274,6 +274,33 @@ fn download_blob(world: &mut World, id: BlobId) -> Option<Bytes> {
 }
 
 #[test]
+fn blob_is_erased_exactly_if_its_redaction_commits_wherever_the_client_and_the_host_fail() {
+    let mut outcomes = Vec::new();
+    for delay_ms in 0..12 {
+        let (mut world, content) = (World::new(), generate_bytes(100));
+        let (redactor, id) = (
+            add_file(&mut world, THREAD, &content),
+            BlobId::compute(&content),
+        );
+        world.sync_replica(redactor).unwrap();
+        world.job_duration_ms = 2;
+        world.save_run(redactor, Writer::new(9).write_redaction(&[], &[id]));
+        world.start_sync(redactor);
+        world.advance_time(delay_ms);
+        let backup = world.nodes[world.leader].shards.clone();
+
+        let mut world = World::new();
+        world.restore_backup(&backup);
+        world.advance_time(500);
+        let has_delta = (world.list_host_runs().iter()).any(|run| run.header.is_redaction());
+        let is_erased = read_stored_blob(&mut world, id).is_none();
+        assert_eq!(is_erased, has_delta, "delay_ms is {delay_ms}");
+        outcomes.push(is_erased);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
 fn upload_resumes_after_its_stored_pieces_and_replaces_wrong_ones() {
     let content = generate_bytes(40 * BLOB_PIECE_BYTES + 1);
     let id = BlobId::compute(&content);

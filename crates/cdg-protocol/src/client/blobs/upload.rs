@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Operation, RunHeader};
+use cdg_delta::{BlobId, RunHeader};
 use rustc_hash::FxHashMap;
 
 use super::{create_result_error, read_manifest_part};
@@ -65,13 +65,7 @@ pub struct BlobUpload {
 
 impl BlobUpload {
     pub fn add_header(&mut self, header: &RunHeader) {
-        if let Operation::Redact {
-            blobs, blob_ranges, ..
-        } = &header.operation
-        {
-            self.add_redactions(blobs.iter().copied().map(BlobRedaction::new_erasure));
-            self.add_redactions(BlobRedaction::from_ranges(blob_ranges));
-        }
+        self.add_redactions(BlobRedaction::from_header(header));
         let kind = BlobKind::from_header(header);
         for &id in header.list_blobs() {
             let is_probably_new =

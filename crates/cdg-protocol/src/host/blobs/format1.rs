@@ -152,7 +152,7 @@ impl Host {
                 return self.start_blob_request(Requester::Migration, project, operations);
             }
             if let (shard, Some(cleanup)) = (step.shard, step.cleanup.take()) {
-                return self.propose_migration_batch(shard, cleanup);
+                return self.propose_maintenance_batch(shard, cleanup);
             }
         }
         migration

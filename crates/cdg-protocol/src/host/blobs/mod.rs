@@ -3,6 +3,7 @@
 //! each other leader. It answers when all have ended, with a result for each operation, so an
 //! unavailable shard fails only its own.
 
+mod erasures;
 mod expiry;
 mod format1;
 mod storage;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use cdg_delta::BlobId;
 use rustc_hash::FxHashMap;
 
+use self::erasures::Erasures;
 use self::expiry::UnfinishedBlobs;
 use self::format1::Migration;
 use self::storage::BlobScope;
@@ -39,6 +41,7 @@ enum Requester {
     },
     Migration,
     Expiry,
+    Erasure(u64),
 }
 
 struct PendingRequest {
@@ -88,6 +91,7 @@ pub(super) struct BlobService {
     tasks: BTreeMap<u64, Task>,
     last_id: u64,
     migration: Migration,
+    erasures: Erasures,
     last_scan_ms: u64,
 }
 
@@ -382,7 +386,7 @@ impl Host {
         });
     }
 
-    fn propose_migration_batch(&mut self, shard: ShardId, batch: WriteBatch) {
+    fn propose_maintenance_batch(&mut self, shard: ShardId, batch: WriteBatch) {
         let request = self.blobs.add_request(Requester::Migration, 0);
         let id = self.blobs.add_task(Task {
             request,
@@ -427,6 +431,7 @@ impl Host {
             }
             Requester::Migration => self.handle_migration_results(&request.results),
             Requester::Expiry => {}
+            Requester::Erasure(id) => self.handle_erasure_results(id, &request.results),
         }
     }
 
@@ -437,6 +442,7 @@ impl Host {
     pub(super) fn run_blob_maintenance(&mut self) {
         self.continue_blob_migration();
         self.expire_unfinished_blobs();
+        self.retry_erasures();
     }
 
     /// Ends the tasks of a shard that this node no longer leads.
