@@ -32,6 +32,11 @@ pub(super) enum JobClass {
     Large,
 }
 
+/// Returns an ID that no thread has, which gives the requests of `connection` their own turn.
+pub(super) fn get_request_queue(connection: ConnectionId) -> ThreadId {
+    ThreadId::MAX - connection
+}
+
 #[derive(Default)]
 pub(super) struct JobQueues([FairQueue<HostJob>; 3]);
 

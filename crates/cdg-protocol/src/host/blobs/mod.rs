@@ -20,7 +20,7 @@ use self::expiry::UnfinishedBlobs;
 use self::format1::Migration;
 use self::storage::BlobScope;
 pub use self::storage::is_blob_erasure_key;
-use super::jobs::JobClass;
+use super::jobs::{JobClass, get_request_queue};
 use super::shards::Completion;
 use super::{ConnectionId, Host, HostOutput};
 use crate::store::{ShardReader, WriteBatch};
@@ -345,6 +345,10 @@ impl Host {
     fn run_blob_task(&mut self, shard: ShardId, id: u64) {
         let task = self.blobs.tasks.get_mut(&id).expect("the task is pending");
         let (operations, project) = (mem::take(&mut task.operations), task.project.clone());
+        let queue = match self.blobs.requests[&task.request].requester {
+            Requester::Client { connection, .. } => Some(get_request_queue(connection)),
+            _ => None,
+        };
         let class = if task.access == Access::Read {
             JobClass::Read
         } else {
@@ -363,7 +367,7 @@ impl Host {
         let run = move |reader: &mut dyn ShardReader| {
             Ok::<_, Refusal>(scope?.execute_operations(reader, operations)?)
         };
-        self.spawn_job(shard, None, class, run, move |host, outcome| {
+        self.spawn_job(shard, queue, class, run, move |host, outcome| {
             let admission = if is_upload {
                 host.check_bulk_capacity()
             } else {
