@@ -1,18 +1,29 @@
 //! Detects that this node is much slower than its peers, so that it stops leading.
 //!
-//! A commit costs a log sync and a round trip to the nearest follower. Each node measures both and
-//! tells its peers. The comparison is relative, so nodes that are equally slow change nothing.
+//! A commit costs a log sync, a round trip to the nearest follower, and any pause of the process. Each
+//! node measures these and tells its peers. The comparison is relative, so nodes that are equally slow change nothing.
 
 use std::collections::VecDeque;
 
 use crate::{Condition, Conditions};
 
 const WINDOW_LENGTH: usize = 5;
-/// A latency is excessive above this multiple of the peers' median, plus the margin.
+/// A latency is *severe* above this multiple of the peers' median, plus the larger margin. It is
+/// *moderate* above this multiple of their maximum, plus the smaller one: a busy shard loads three
+/// nodes, so load alone does not make one node that much slower than all others.
 const EXCESS_FACTOR: u64 = 4;
-const EXCESS_MARGIN_MS: u64 = 100;
-/// Longer than one pause of any length stays in a window.
-const DETECTION_MS: u64 = 1200;
+const SEVERE_MARGIN_MS: u64 = 100;
+const MODERATE_MARGIN_MS: u64 = 20;
+/// The time with a moderate latency, less the time with a normal one, at which a node is slow.
+const DETECTION_MS: u64 = 3600;
+/// Time with a severe latency counts this many times. One pause of any length leaves a window sooner.
+const SEVERE_WEIGHT: u64 = 3;
+/// The most time that one sample stands for, so that a single pause is not slowness.
+const MAX_SAMPLE_MS: u64 = 400;
+/// An idle driver runs at least this often, so only the rest of a longer gap is a pause.
+const MAX_IDLE_MS: u64 = 10;
+/// The pause that a node reports loses this fraction in each tick.
+const PAUSE_DECAY_DIVISOR: u64 = 8;
 /// A node may look fast only because it no longer leads, so it stays slow for a hold-down time,
 /// which doubles each time that it is slow again soon afterwards.
 const MIN_HOLD_DOWN_TICKS: u64 = 300;
@@ -39,15 +50,19 @@ impl LatencyWindow {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct NodeLatency {
     pub sync_ms: Option<u64>,
-    /// The round trip to the nearest peer.
+    /// The round trip to the nearest peer. A node reports its recent pause instead, if that is longer.
     pub round_trip_ms: Option<u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct SlownessDetector {
     sync_window: LatencyWindow,
-    /// For each cause, how long its latency has been excessive; `None` while it is not.
-    excess_ms: [Option<u64>; 2],
+    /// For the disk and for responses: the weighted time that counts toward [`DETECTION_MS`].
+    excess_ms: [u64; 2],
+    last_turn_ms: Option<u64>,
+    /// The longest pause since the last tick.
+    pause_ms: u64,
+    recent_pause_ms: u64,
     last_tick_ms: u64,
     conditions: Conditions,
     hold_down_ticks: u64,
@@ -56,8 +71,20 @@ pub(crate) struct SlownessDetector {
 }
 
 impl SlownessDetector {
-    pub fn get_sync_ms(&self) -> Option<u64> {
-        self.sync_window.get_median()
+    /// Call in each turn of the driver.
+    pub fn record_turn(&mut self, now_ms: u64) {
+        let gap_ms = now_ms.saturating_sub(self.last_turn_ms.replace(now_ms).unwrap_or(now_ms));
+        self.pause_ms = self.pause_ms.max(gap_ms.saturating_sub(MAX_IDLE_MS));
+    }
+
+    /// Returns what to tell the peers after the tick of `sample`.
+    pub fn create_report(&self, sample: NodeLatency) -> NodeLatency {
+        NodeLatency {
+            sync_ms: self.sync_window.get_median(),
+            round_trip_ms: sample
+                .round_trip_ms
+                .map(|time_ms| time_ms.max(self.recent_pause_ms)),
+        }
     }
 
     /// Returns the subset of [`Condition::SLOW`] that applies. `sample.sync_ms` is `None` if the
@@ -68,14 +95,17 @@ impl SlownessDetector {
         sample: NodeLatency,
         peers: &[(NodeLatency, Conditions)],
     ) -> Conditions {
-        let elapsed_ms = now_ms.saturating_sub(self.last_tick_ms);
+        let elapsed_ms = now_ms.saturating_sub(self.last_tick_ms).min(MAX_SAMPLE_MS);
         self.last_tick_ms = now_ms;
         self.fast_ticks += 1;
         let mut causes = Conditions::empty();
-        let mut update_excess = |index: usize, cause, is_excessive: bool| {
+        let mut update_excess = |index: usize, cause, weight: u64| {
             let excess_ms = &mut self.excess_ms[index];
-            *excess_ms = is_excessive.then(|| excess_ms.map_or(0, |total| total + elapsed_ms));
-            if *excess_ms >= Some(DETECTION_MS) {
+            *excess_ms = match weight {
+                0 => excess_ms.saturating_sub(elapsed_ms),
+                _ => DETECTION_MS.min(*excess_ms + weight * elapsed_ms),
+            };
+            if *excess_ms == DETECTION_MS {
                 causes.insert(cause);
             }
         };
@@ -85,15 +115,23 @@ impl SlownessDetector {
             update_excess(
                 0,
                 Condition::SlowDisk,
-                is_excessive(self.sync_window.get_median(), others),
+                weigh_excess(self.sync_window.get_median(), others),
             );
         }
+        let pause_ms = std::mem::take(&mut self.pause_ms);
+        self.recent_pause_ms -= self.recent_pause_ms.div_ceil(PAUSE_DECAY_DIVISOR);
+        // The round trips of the next second include a long pause, which must not count twice.
+        let round_trip_ms = sample
+            .round_trip_ms
+            .map(|time_ms| time_ms.saturating_sub(4 * self.recent_pause_ms));
+        self.recent_pause_ms = self.recent_pause_ms.max(pause_ms);
         let others = peers.iter().map(|(latency, _)| latency.round_trip_ms);
-        update_excess(
-            1,
-            Condition::SlowResponses,
-            is_excessive(sample.round_trip_ms, others),
-        );
+        // A moderate round trip may only be the distance to a nearby region.
+        let weight = match weigh_excess(round_trip_ms, others.clone()) {
+            SEVERE_WEIGHT => SEVERE_WEIGHT,
+            _ => weigh_excess(Some(pause_ms), others),
+        };
+        update_excess(1, Condition::SlowResponses, weight);
 
         // Under overload, each handover would make the next node slow.
         let slow_peers = peers
@@ -114,11 +152,25 @@ impl SlownessDetector {
     }
 }
 
-fn is_excessive(latency_ms: Option<u64>, others: impl Iterator<Item = Option<u64>>) -> bool {
+/// Returns 0 for a normal latency, 1 for a moderate one, and [`SEVERE_WEIGHT`] for a severe one.
+fn weigh_excess(latency_ms: Option<u64>, others: impl Iterator<Item = Option<u64>>) -> u64 {
     let mut others = Vec::from_iter(others.flatten());
     others.sort_unstable();
-    let median = others.get(others.len() / 2);
-    median.is_some_and(|median| latency_ms > Some(median * EXCESS_FACTOR + EXCESS_MARGIN_MS))
+    let exceeds = |other_ms: Option<&u64>, margin_ms| {
+        other_ms.is_some_and(|other_ms| {
+            latency_ms
+                > Some(
+                    other_ms
+                        .saturating_mul(EXCESS_FACTOR)
+                        .saturating_add(margin_ms),
+                )
+        })
+    };
+    if exceeds(others.get(others.len() / 2), SEVERE_MARGIN_MS) {
+        SEVERE_WEIGHT
+    } else {
+        exceeds(others.last(), MODERATE_MARGIN_MS).into()
+    }
 }
 
 #[cfg(test)]
@@ -145,7 +197,7 @@ mod tests {
     fn hold_down_doubles_while_the_node_is_slow_under_load() {
         assert_eq!(
             list_detection_ticks(Conditions::empty()),
-            [12, 325, 938, 2151, 4564]
+            [12, 324, 936, 2148, 4560]
         );
     }
 

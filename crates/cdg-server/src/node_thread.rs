@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use cdg_node::{Job, JobKind, MAX_ADVANCE_INTERVAL, Node, NodeError, NodeOutput};
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::ServerFrame;
+use cdg_replication::Condition;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -40,6 +41,7 @@ struct NodeThread {
     start_time: Instant,
     bulk_pacer: BulkPacer,
     routes: RoutePublisher,
+    is_slow: bool,
     /// The key `None` has this node's token.
     forwarders: FxHashMap<Option<ConnectionId>, Arc<RequestForwarder>>,
 }
@@ -77,6 +79,7 @@ pub(crate) fn spawn_node_thread(
         start_time: Instant::now(),
         bulk_pacer,
         routes,
+        is_slow: false,
         forwarders: FxHashMap::from_iter([(None, forwarder.into())]),
     };
     let (sender, result) = oneshot::channel();
@@ -139,6 +142,7 @@ impl NodeThread {
             } else {
                 MAX_ADVANCE_INTERVAL
             };
+            self.disconnect_clients_if_slow();
             while let Some(output) = self.node.poll_output() {
                 self.handle_output(output)?;
             }
@@ -173,6 +177,22 @@ impl NodeThread {
         for peer in peers {
             if let Some(address) = self.node.get_address(peer) {
                 self.peers.send_probe(peer, address, probe);
+            }
+        }
+    }
+
+    /// Closes every client connection when the node's link or process becomes slow. The clients then
+    /// dial the successors, as after a crash. A redirect would keep them here as relayed sessions.
+    fn disconnect_clients_if_slow(&mut self) {
+        let is_slow = self
+            .node
+            .get_replication()
+            .has_condition(Condition::SlowResponses);
+        if !std::mem::replace(&mut self.is_slow, is_slow) && is_slow {
+            for (connection, outbox) in self.outboxes.drain() {
+                self.node.handle_disconnect(connection);
+                outbox.close();
+                self.outboxes_to_wake.push(outbox);
             }
         }
     }

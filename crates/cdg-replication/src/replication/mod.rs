@@ -133,6 +133,7 @@ impl Replication {
     /// Call before each batch of outputs, with a monotonic time. It only measures latency.
     pub fn set_time(&mut self, now: Duration) {
         self.context.time_ms = now.as_millis() as u64;
+        self.slowness_detector.record_turn(self.context.time_ms);
     }
 
     /// Call every [`crate::TICK_INTERVAL_MS`]. Skip missed ticks: a node that was starved of CPU
@@ -198,6 +199,10 @@ impl Replication {
     /// Whether `node` is unreachable, slow or otherwise unfit to lead, so that clients should avoid it.
     pub fn is_degraded(&self, node: NodeId) -> bool {
         !self.context.peers.can_lead(node)
+    }
+
+    pub fn has_condition(&self, condition: Condition) -> bool {
+        self.context.has_any_condition(condition)
     }
 
     /// Sets a condition that only the driver can observe: disk space or the certificate.
@@ -468,10 +473,7 @@ impl Replication {
             Condition::DamagedData,
             self.groups.iter().any(Group::is_damaged),
         );
-        let latency = NodeLatency {
-            sync_ms: detector.get_sync_ms(),
-            ..sample
-        };
+        let latency = detector.create_report(sample);
         peers.handle_tick(&context.membership, context.time_ms, latency);
     }
 

@@ -23,6 +23,32 @@ fn set_disk_latency(cluster: &mut Cluster, node: NodeId, mean: Duration) {
     cluster.update_conditions(node, |conditions| conditions.extra_disk_latency = 4 * mean);
 }
 
+/// Gives every node a turn each 10 ms, as the real driver does.
+fn run_busy(cluster: &mut Cluster, duration: Duration) {
+    for _ in 0..duration.as_millis() / 10 {
+        for node in cluster.list_nodes() {
+            send_write(cluster, node, "key");
+        }
+        cluster.run_for(SECOND / 100);
+    }
+}
+
+/// Lets `nodes` run for `run_time` after each `pause`.
+fn pause_repeatedly(
+    cluster: &mut Cluster,
+    nodes: &[NodeId],
+    pause: Duration,
+    run_time: Duration,
+    count: usize,
+) {
+    for (is_paused, duration) in [(true, pause), (false, run_time)].repeat(count) {
+        for &node in nodes {
+            cluster.update_conditions(node, |conditions| conditions.is_paused = is_paused);
+        }
+        run_busy(cluster, duration);
+    }
+}
+
 fn get_conditions(cluster: &mut Cluster, observer: NodeId, node: NodeId) -> Conditions {
     get_status(cluster, observer).nodes[node as usize - 1].conditions
 }
@@ -52,19 +78,51 @@ fn leader_with_a_slow_disk_hands_over_until_it_is_fast_again() {
 
 #[test]
 fn leader_that_pauses_repeatedly_hands_over_within_five_seconds() {
-    let (mut cluster, [slow, observer, _]) = start_group();
+    for (pause, run_time, count) in [
+        (SECOND * 6 / 5, SECOND / 50, 4),
+        (SECOND / 5, SECOND / 50, 22),
+        (SECOND * 9 / 100, SECOND / 100, 50),
+    ] {
+        let (mut cluster, [slow, observer, _]) = start_group();
+        run_busy(&mut cluster, 5 * SECOND);
+        pause_repeatedly(&mut cluster, &[slow], pause, run_time, count);
+        assert!(!list_leaders(&mut cluster).contains(&slow), "{pause:?}");
+        assert_eq!(
+            get_conditions(&mut cluster, observer, slow),
+            Condition::SlowResponses
+        );
+    }
+}
+
+#[test]
+fn leader_with_a_moderately_slow_disk_hands_over() {
+    let (mut cluster, [slow, ..]) = start_group();
     write_for(&mut cluster, 2 * SECOND);
-    for _ in 0..4 {
-        for (is_paused, duration) in [(true, SECOND * 6 / 5), (false, SECOND / 50)] {
-            cluster.update_conditions(slow, |conditions| conditions.is_paused = is_paused);
-            cluster.run_for(duration);
+    set_disk_latency(&mut cluster, slow, SECOND * 6 / 100);
+    write_for(&mut cluster, 10 * SECOND);
+    assert!(!list_leaders(&mut cluster).contains(&slow));
+}
+
+#[test]
+fn isolated_or_common_pauses_cause_no_handover() {
+    for (paused_count, pause, run_time) in [
+        (1, SECOND * 3 / 2, 5 * SECOND),
+        (3, SECOND * 6 / 5, SECOND / 50),
+        (3, SECOND / 10, SECOND / 100),
+    ] {
+        let (mut cluster, nodes) = start_group();
+        run_busy(&mut cluster, 5 * SECOND);
+        for _ in 0..60 {
+            pause_repeatedly(&mut cluster, &nodes[..paused_count], pause, run_time, 1);
+            assert_eq!(list_leaders(&mut cluster), nodes[..1], "{pause:?}");
+            assert!(
+                nodes
+                    .iter()
+                    .all(|&node| get_conditions(&mut cluster, node, node).is_empty()),
+                "{pause:?}"
+            );
         }
     }
-    assert!(!list_leaders(&mut cluster).contains(&slow));
-    assert_eq!(
-        get_conditions(&mut cluster, observer, slow),
-        Condition::SlowResponses
-    );
 }
 
 #[test]
