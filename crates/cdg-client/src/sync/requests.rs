@@ -34,12 +34,25 @@ impl RequestClient {
     }
 
     pub fn send_admin(&mut self, payload: Bytes) -> Result<Bytes, SyncError> {
-        match self.send_request(&Request::Admin(payload))? {
+        Ok(self.send_admin_batch([payload])?.remove(0))
+    }
+
+    /// Pipelines independent administrative requests, and returns their responses in the same order.
+    pub fn send_admin_batch(
+        &mut self,
+        payloads: impl IntoIterator<Item = Bytes>,
+    ) -> Result<Vec<Bytes>, SyncError> {
+        let requests = Vec::from_iter(payloads.into_iter().map(Request::Admin));
+        let get_payload = |response| match response {
             Response::Admin(payload) => Ok(payload),
             _ => Err(SyncError::from_protocol_violation(
                 "expected an administrative response",
             )),
-        }
+        };
+        self.send_requests(&requests)?
+            .into_iter()
+            .map(get_payload)
+            .collect()
     }
 
     /// Lists the first `limit` readable threads whose names start with `prefix`, sorted by name.
@@ -173,6 +186,8 @@ impl RequestClient {
         // The connection may have closed since the last request.
         self.receive_events(Duration::ZERO);
         loop {
+            self.channel
+                .update_link(|socket| self.network.get_link_status(socket));
             let result = self
                 .channel
                 .advance(self.epoch.elapsed().as_millis() as u64);

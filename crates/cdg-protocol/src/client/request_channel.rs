@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::dialer::{Dialer, Failure, Relocation};
-use super::socket::{Socket, Transport};
+use super::socket::{LinkStatus, Socket, Transport};
 use super::{Cause, ClientOutput, SocketId, SyncError};
 use crate::wire::{ClientFrame, Request, Response, ServerFrame};
 use crate::{Refusal, split_token};
@@ -57,6 +57,13 @@ impl RequestChannel {
             .iter_mut()
             .chain(&mut self.dialer.probes)
             .find(|socket| socket.id == id)
+    }
+
+    /// See [`super::SyncClient::update_link`].
+    pub fn update_link(&mut self, get_status: impl FnOnce(SocketId) -> LinkStatus) {
+        if let Some(socket) = &mut self.socket {
+            socket.link = get_status(socket.id);
+        }
     }
 
     pub fn handle_connected(&mut self, socket: SocketId) {

@@ -286,14 +286,16 @@ impl SessionContext<'_> {
             0
         };
         let start = range.start + sent_bytes;
-        let bytes = self.find_bytes(
-            entry,
-            &range,
-            start
-                ..range
-                    .end
-                    .min(start + self.outbox.get_piece_bytes(self.credit)),
-        )?;
+        // The two parts of a large chunk are cut alike in every stream, so a relay receives each once.
+        let part = match is_separated && chunk.byte_count > self.config.piece_bytes {
+            true if start < chunk.files_bytes => 0..chunk.files_bytes,
+            true => chunk.files_bytes..chunk.byte_count,
+            false => range.clone(),
+        };
+        let end = part
+            .end
+            .min(start + self.outbox.get_piece_bytes(self.credit));
+        let bytes = self.find_bytes(entry, &part, start..end)?;
         let byte_count = bytes.len();
         let (content, inline_bytes) = if byte_count == range.len() {
             (ItemContent::Inline(bytes), byte_count)

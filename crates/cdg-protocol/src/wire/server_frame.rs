@@ -22,8 +22,8 @@ use super::{
 use crate::range::{read_ranges, write_ranges};
 use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal, Restoration};
 
-/// A smaller payload is cheaper to copy than to write as its own buffer.
-const MIN_SHARED_BYTES: usize = 4096;
+/// A smaller payload is cheaper to copy, and to relay for each client, than to refer to.
+const MIN_SHARED_BYTES: usize = 192;
 
 mod tag {
     /// This frame keeps its format in every version, so any client can read a version error.

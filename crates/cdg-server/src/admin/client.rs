@@ -12,7 +12,7 @@ use cdg_protocol::client::SyncError;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::de::DeserializeOwned;
 
-use super::{AdminRequest, KnownContent, ScanPage, ScanRequest};
+use super::{AdminRequest, ScanPage, ScanRequest};
 use crate::TokenHash;
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
@@ -63,8 +63,7 @@ impl AdminClient {
         let request = ScanRequest {
             shard,
             start: vec![u8::MAX],
-            end: None,
-            known: KnownContent::NONE,
+            ..ScanRequest::default()
         };
         self.scan_shard(request).map(drop)
     }
@@ -126,8 +125,22 @@ impl AdminClient {
     }
 
     pub(crate) fn scan_shard(&mut self, request: ScanRequest) -> Result<ScanPage, SyncError> {
-        ScanPage::decode(&self.send_request(&AdminRequest::Scan(request))?)
-            .map_err(create_decode_error)
+        Ok(self.scan_shards(vec![request])?.remove(0))
+    }
+
+    /// Pipelines `requests`, and returns their pages in the same order.
+    pub(crate) fn scan_shards(
+        &mut self,
+        requests: Vec<ScanRequest>,
+    ) -> Result<Vec<ScanPage>, SyncError> {
+        let payloads = requests
+            .into_iter()
+            .map(|request| encode_request(&AdminRequest::Scan(request)));
+        let responses = self.requests.send_admin_batch(payloads)?;
+        responses
+            .iter()
+            .map(|response| ScanPage::decode(response).map_err(create_decode_error))
+            .collect()
     }
 
     fn read_values(&mut self, shard: ShardId, keys: KeyRange) -> Result<Vec<Bytes>, SyncError> {
@@ -138,7 +151,7 @@ impl AdminClient {
                 shard,
                 start,
                 end: Some(keys.end.to_vec()),
-                known: KnownContent::NONE,
+                ..ScanRequest::default()
             })?;
             let batch = page
                 .decode_entries(&WriteBatch::default())
@@ -165,12 +178,14 @@ impl AdminClient {
     }
 
     fn send_request(&mut self, request: &AdminRequest) -> Result<Bytes, SyncError> {
-        self.requests.send_admin(
-            serde_json::to_vec(request)
-                .expect("requests are serializable")
-                .into(),
-        )
+        self.requests.send_admin(encode_request(request))
     }
+}
+
+fn encode_request(request: &AdminRequest) -> Bytes {
+    serde_json::to_vec(request)
+        .expect("requests are serializable")
+        .into()
 }
 
 pub(crate) fn create_decode_error(error: impl Display) -> SyncError {

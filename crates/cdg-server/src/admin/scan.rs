@@ -30,13 +30,19 @@ const DIFFERENT: u8 = 1;
 const PARTS: u8 = 2;
 
 /// Reads one page of a key range from the shard's leader, after a quorum confirmed its leadership.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct ScanRequest {
     pub shard: ShardId,
     pub start: Vec<u8>,
     /// Exclusive; `None` is the end of the shard.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub end: Option<Vec<u8>>,
+    #[serde(skip_serializing_if = "KnownContent::is_empty")]
     pub known: KnownContent,
+    /// Ends the page before [`MAX_PAGE_BYTES`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_bytes: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,8 +54,16 @@ pub(crate) enum KnownContent {
     Spans(#[serde(with = "hex")] Vec<u8>),
 }
 
+impl Default for KnownContent {
+    fn default() -> Self {
+        Self::Spans(Vec::new())
+    }
+}
+
 impl KnownContent {
-    pub const NONE: Self = Self::Spans(Vec::new());
+    fn is_empty(&self) -> bool {
+        matches!(self, Self::Spans(hashes) if hashes.is_empty())
+    }
 
     pub fn from_entries(entries: &WriteBatch) -> Self {
         let spans = split_spans(entries).take(MAX_KNOWN_SPAN_COUNT);

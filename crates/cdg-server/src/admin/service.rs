@@ -109,7 +109,10 @@ impl AdminService {
             shard: request.shard,
             start: request.start.clone().into(),
             end: None,
-            max_bytes: MAX_PAGE_BYTES,
+            max_bytes: request
+                .max_bytes
+                .unwrap_or(usize::MAX)
+                .clamp(1, MAX_PAGE_BYTES),
         };
         match self.inbox.execute_request(scan).await? {
             ShardResponse::Page(page) => Ok(ScanPage::new(page, &request)),

@@ -17,6 +17,7 @@ mod ownership;
 mod page;
 mod redactions;
 mod repository;
+mod scanner;
 mod writer;
 
 use std::path::Path;

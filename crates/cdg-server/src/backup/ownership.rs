@@ -5,8 +5,8 @@ use cdg_node::ShardId;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
 
 use super::repository::{Manifest, Repository};
-use super::writer::ScanFunction;
-use crate::admin::{KnownContent, ScanRequest, create_decode_error};
+use super::scanner::ScanFunction;
+use crate::admin::{ScanRequest, create_decode_error};
 use crate::{ClusterId, ServerError};
 
 const CATALOG_SECTION_START: &[u8] = b"c";
@@ -14,7 +14,7 @@ const CATALOG_PREFIX: &[u8] = b"n";
 const MAX_SAMPLE_COUNT: usize = 64;
 
 pub(super) fn check_owner(
-    scan_shard: ScanFunction,
+    scan_shards: ScanFunction,
     repository: &Repository,
     manifest: &Manifest,
     cluster_id: ClusterId,
@@ -22,7 +22,7 @@ pub(super) fn check_owner(
     let owner = match manifest.source {
         Some(source) if source.cluster_id == cluster_id => return Ok(()),
         Some(source) => format!("cluster {}", source.cluster_id),
-        None if has_format1_threads(scan_shard, repository, manifest)? => return Ok(()),
+        None if has_format1_threads(scan_shards, repository, manifest)? => return Ok(()),
         None => "a cluster with other threads".to_owned(),
     };
     Err(ServerError::InvalidConfig(format!(
@@ -33,7 +33,7 @@ pub(super) fn check_owner(
 /// Format 1 stored no cluster ID. A catalog record outlives even the deletion of its thread, so the
 /// same cluster has nearly all threads of the backup.
 fn has_format1_threads(
-    scan_shard: ScanFunction,
+    scan_shards: ScanFunction,
     repository: &Repository,
     manifest: &Manifest,
 ) -> Result<bool, ServerError> {
@@ -41,12 +41,13 @@ fn has_format1_threads(
     let mut found_count = 0;
     for (shard, key) in &samples {
         let (start, end) = (key.to_vec(), Some(cdg_storage::get_successor(key)));
-        let page = scan_shard(ScanRequest {
+        let page = scan_shards(vec![ScanRequest {
             shard: *shard,
             start,
             end,
-            known: KnownContent::NONE,
-        })?;
+            ..ScanRequest::default()
+        }])?
+        .remove(0);
         found_count += page
             .decode_entries(&WriteBatch::default())
             .map_err(create_decode_error)?

@@ -1,9 +1,10 @@
 //! Copies the changed pages of a running cluster into a new generation.
 
 use std::borrow::Cow;
-use std::mem;
+
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_node::ShardId;
@@ -15,9 +16,9 @@ use serde::Serialize;
 use super::ownership::check_owner;
 use super::redactions::add_late_redactions;
 use super::repository::{BackupSource, PageReference, Repository};
+use super::scanner::{ScanFunction, Scanner, create_scan_function};
 use crate::admin::{
-    AdminClient, KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest,
-    create_decode_error,
+    AdminClient, KnownContent, MAX_PAGE_BYTES, PageDigest, ScanRequest, create_decode_error,
 };
 use crate::files::lock_directory;
 use crate::{ClusterId, ServerError};
@@ -25,6 +26,8 @@ use crate::{ClusterId, ServerError};
 /// Leaves room to grow, so that a few new entries change a page instead of splitting it.
 const MAX_STORED_PAGE_BYTES: usize = MAX_PAGE_BYTES / 2;
 const MAX_SECTION_ATTEMPT_COUNT: usize = 64;
+/// A section reuses an erasure version up to this age. An outdated one only causes another attempt.
+const MAX_ERASURE_VERSION_AGE: Duration = Duration::from_secs(300);
 
 /// The sections of the host's key space, in the order in which they are copied from all shards:
 /// thread logs and tokens, then the thread catalog, then blobs. A log entry is never stored
@@ -62,13 +65,22 @@ pub struct BackupReport {
     pub downloaded_bytes: usize,
 }
 
-pub(super) type ScanFunction<'a> = &'a mut dyn FnMut(ScanRequest) -> Result<ScanPage, SyncError>;
-
-struct BackupWriter<'a> {
-    scan_shard: ScanFunction<'a>,
+struct ShardWriter<'a> {
+    scanner: &'a Scanner,
     repository: &'a Repository,
-    shards: Vec<Vec<PageReference>>,
-    report: BackupReport,
+    shard: ShardId,
+    /// The last value that was read, and when.
+    erasure_version: Option<(Bytes, Instant)>,
+    downloaded_bytes: usize,
+}
+
+/// One section of one shard.
+#[derive(Default)]
+struct SectionCopy {
+    pages: Vec<PageReference>,
+    unchanged_page_count: usize,
+    /// The number of scans that `pages` come from.
+    scan_count: usize,
 }
 
 /// Adds a generation to `directory`, then deletes all but the last `keep_count` generations.
@@ -81,7 +93,7 @@ pub fn create_backup(
     let _lock = lock_directory(directory)?;
     let repository = Repository::new(directory);
     let (shards, report) = copy_generation(
-        &mut |request| client.scan_shard(request),
+        &mut create_scan_function(client),
         &repository,
         source,
         shard_count,
@@ -113,7 +125,7 @@ fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, usize), Sy
 
 /// Stores the pages of a new generation, and returns those of each shard.
 fn copy_generation(
-    scan_shard: ScanFunction,
+    scan_shards: ScanFunction,
     repository: &Repository,
     source: BackupSource,
     shard_count: usize,
@@ -126,119 +138,113 @@ fn copy_generation(
             .sum()
     };
     repository.create_directories()?;
-    let report = BackupReport {
+    let mut report = BackupReport {
         generation: 1,
         ..BackupReport::default()
     };
-    let mut writer = BackupWriter {
-        scan_shard,
-        repository,
-        shards: Vec::new(),
-        report,
-    };
-    let mut erased_blob_count = 0;
+    let (mut previous_shards, mut erased_blob_count) = (Vec::new(), 0);
     if let Some((generation, manifest)) = repository.read_last_generation()? {
-        check_owner(writer.scan_shard, repository, &manifest, source.cluster_id)?;
+        check_owner(scan_shards, repository, &manifest, source.cluster_id)?;
         if manifest.source == Some(source) {
             erased_blob_count = count_erased_blobs(&manifest.shards);
         }
-        (writer.report.generation, writer.shards) = (generation + 1, manifest.shards);
+        (report.generation, previous_shards) = (generation + 1, manifest.shards);
     }
-    writer.copy_shards(shard_count)?;
-    if count_erased_blobs(&writer.shards) != erased_blob_count {
-        writer.copy_late_redactions()?;
+    previous_shards.resize(shard_count, Vec::new());
+    let (scanner, mut shards) = (&Scanner::default(), vec![Vec::new(); shard_count]);
+    let mut writers = Vec::from_iter((0..shard_count as ShardId).map(|shard| ShardWriter {
+        scanner,
+        repository,
+        shard,
+        erasure_version: None,
+        downloaded_bytes: 0,
+    }));
+    let mut copy_section = |section, known_shards: &[Vec<PageReference>]| {
+        let pairs = writers.iter_mut().zip(known_shards);
+        scanner.run_tasks(
+            scan_shards,
+            pairs.map(|(writer, pages)| writer.copy_section(section, pages)),
+        )
+    };
+    for section in &SECTIONS {
+        for (pages, copy) in shards
+            .iter_mut()
+            .zip(copy_section(section, &previous_shards)?)
+        {
+            // The sections are in descending order of their keys.
+            pages.splice(..0, copy.pages);
+            report.unchanged_page_count += copy.unchanged_page_count;
+        }
     }
-    writer.report.page_count = writer.shards.iter().map(Vec::len).sum();
-    Ok((writer.shards, writer.report))
+    if count_erased_blobs(&shards) != erased_blob_count {
+        // The logs are read again, for the deltas of the blobs that were erased after their first copy.
+        for (shard, logs) in (0..).zip(copy_section(&SECTIONS[0], &shards)?) {
+            add_late_redactions(repository, shard, &mut shards[shard as usize], &logs.pages)?;
+        }
+    }
+    report.downloaded_bytes = writers.iter().map(|writer| writer.downloaded_bytes).sum();
+    report.page_count = shards.iter().map(Vec::len).sum();
+    Ok((shards, report))
 }
 
-impl BackupWriter<'_> {
-    /// Replaces `self.shards`, and downloads only what differs from them.
-    fn copy_shards(&mut self, shard_count: usize) -> Result<(), ServerError> {
-        let previous_shards = mem::replace(&mut self.shards, vec![Vec::new(); shard_count]);
-        self.report.unchanged_page_count = 0;
-        for section in &SECTIONS {
-            for shard in 0..shard_count {
-                let previous_pages = previous_shards.get(shard).map_or(&[][..], Vec::as_slice);
-                self.copy_section(shard as ShardId, section, previous_pages)?;
-            }
-        }
-        for pages in &mut self.shards {
-            pages.sort_by(|left, right| left.start_key.cmp(&right.start_key));
-        }
-        Ok(())
-    }
-
-    /// Reads the logs again, for the deltas of the blobs that were erased after their first copy.
-    fn copy_late_redactions(&mut self) -> Result<(), ServerError> {
-        let unchanged_page_count = self.report.unchanged_page_count;
-        for shard in 0..self.shards.len() {
-            let mut pages = mem::take(&mut self.shards[shard]);
-            self.copy_section(shard as ShardId, &SECTIONS[0], &pages)?;
-            add_late_redactions(
-                self.repository,
-                shard as ShardId,
-                &mut pages,
-                &self.shards[shard],
-            )?;
-            self.shards[shard] = pages;
-        }
-        self.report.unchanged_page_count = unchanged_page_count;
-        Ok(())
-    }
-
-    /// Repeats the copy if an erasure committed between two of its scans.
-    fn copy_section(
+impl ShardWriter<'_> {
+    /// Downloads only what differs from `previous_pages`. Repeats the copy if an erasure committed
+    /// between two of its scans.
+    async fn copy_section(
         &mut self,
-        shard: ShardId,
         section: &Section,
         previous_pages: &[PageReference],
-    ) -> Result<(), ServerError> {
-        let (first_index, unchanged_page_count) = (
-            self.shards[shard as usize].len(),
-            self.report.unchanged_page_count,
-        );
+    ) -> Result<SectionCopy, ServerError> {
         let mut known_pages = Cow::Borrowed(previous_pages);
         for _ in 0..MAX_SECTION_ATTEMPT_COUNT {
-            let erasure_version = self.read_erasure_version(shard)?;
-            self.copy_pages(shard, section, &known_pages)?;
-            let is_single_scan = self.shards[shard as usize].len() == first_index + 1;
-            if is_single_scan || self.read_erasure_version(shard)? == erasure_version {
-                return Ok(());
+            let erasure_version = match &self.erasure_version {
+                Some((version, time)) if time.elapsed() < MAX_ERASURE_VERSION_AGE => {
+                    version.clone()
+                }
+                _ => self.read_erasure_version().await?,
+            };
+            let copy = self.copy_pages(section, &known_pages).await?;
+            if copy.scan_count == 1 || self.read_erasure_version().await? == erasure_version {
+                return Ok(copy);
             }
-            known_pages = self.shards[shard as usize].split_off(first_index).into();
-            self.report.unchanged_page_count = unchanged_page_count;
+            known_pages = copy.pages.into();
         }
-        Err(SyncError::Unavailable(format!(
-            "erasures interrupted {MAX_SECTION_ATTEMPT_COUNT} copies of shard {shard}; repeat the backup when they have ended").into())
-        .into())
+        let reason = format!(
+            "erasures interrupted {MAX_SECTION_ATTEMPT_COUNT} copies of shard {}; repeat the \
+             backup when they have ended",
+            self.shard
+        );
+        Err(SyncError::Unavailable(reason.into()).into())
     }
 
-    fn read_erasure_version(&mut self, shard: ShardId) -> Result<Bytes, SyncError> {
+    async fn read_erasure_version(&mut self) -> Result<Bytes, SyncError> {
         let request = ScanRequest {
-            shard,
+            shard: self.shard,
             start: ERASURE_VERSION_KEY.to_vec(),
-            end: None,
-            known: KnownContent::NONE,
+            ..ScanRequest::default()
         };
-        let entries = (self.scan_shard)(request)?.decode_entries(&WriteBatch::default());
-        Ok(entries.map_err(create_decode_error)?.encode())
+        let page = self.scanner.scan_shard(request).await;
+        let entries = page.decode_entries(&WriteBatch::default());
+        let version = entries.map_err(create_decode_error)?.encode();
+        self.erasure_version = Some((version.clone(), Instant::now()));
+        Ok(version)
     }
 
     /// Ends each page where the previous generation did, so that unchanged pages keep their digests.
     ///
     /// Each scan continues at the key that followed the previous page when that page was read. If it
     /// continued at the old boundary instead, a log that grew past the boundary would get a gap.
-    fn copy_pages(
+    async fn copy_pages(
         &mut self,
-        shard: ShardId,
         section: &Section,
         previous_pages: &[PageReference],
-    ) -> Result<(), ServerError> {
+    ) -> Result<SectionCopy, ServerError> {
+        let mut copy = SectionCopy::default();
         let mut next_key = Some(section.start.to_vec());
         while let Some(start_key) =
             next_key.filter(|key| section.end.is_none_or(|end| &key[..] < end))
         {
+            copy.scan_count += 1;
             let next_index = previous_pages.partition_point(|page| page.start_key <= start_key);
             let end = previous_pages
                 .get(next_index)
@@ -250,17 +256,20 @@ impl BackupWriter<'_> {
             let known_page = previous_pages[..next_index]
                 .last()
                 .and_then(|page| Some((page, self.repository.read_page(page.digest).ok()?)));
-            let create_request = |known| ScanRequest {
-                shard,
-                start: start_key.clone(),
-                end: end.map(Vec::from),
-                known,
+            let scan_page = |known| {
+                self.scanner.scan_shard(ScanRequest {
+                    shard: self.shard,
+                    start: start_key.clone(),
+                    end: end.map(Vec::from),
+                    known,
+                    max_bytes: None,
+                })
             };
             if let Some((reference, _)) = known_page {
-                let page = (self.scan_shard)(create_request(KnownContent::Page(reference.digest)))?;
+                let page = scan_page(KnownContent::Page(reference.digest)).await;
                 if page.has_known_digest() {
-                    self.report.unchanged_page_count += 1;
-                    self.shards[shard as usize].push(PageReference {
+                    copy.unchanged_page_count += 1;
+                    copy.pages.push(PageReference {
                         start_key,
                         ..*reference
                     });
@@ -270,11 +279,10 @@ impl BackupWriter<'_> {
             }
             let base_digest = known_page.as_ref().map(|(reference, _)| reference.digest);
             let known_entries = known_page.map(|(_, entries)| entries).unwrap_or_default();
-            let page =
-                (self.scan_shard)(create_request(KnownContent::from_entries(&known_entries)))?;
-            self.report.downloaded_bytes += page.get_content_bytes();
+            let page = scan_page(KnownContent::from_entries(&known_entries)).await;
+            self.downloaded_bytes += page.get_content_bytes();
             self.store_page(
-                shard,
+                &mut copy.pages,
                 start_key,
                 page.decode_entries(&known_entries)
                     .map_err(create_decode_error)?,
@@ -282,13 +290,13 @@ impl BackupWriter<'_> {
             )?;
             next_key = page.next_key;
         }
-        Ok(())
+        Ok(copy)
     }
 
     /// Stores `page`, halved as often as its size requires.
     fn store_page(
-        &mut self,
-        shard: ShardId,
+        &self,
+        pages: &mut Vec<PageReference>,
         start_key: Vec<u8>,
         mut page: WriteBatch,
         base_digest: Option<PageDigest>,
@@ -303,12 +311,12 @@ impl BackupWriter<'_> {
                 operations: page.operations.split_off(middle_index),
                 purge: false,
             };
-            self.store_page(shard, start_key, page, base_digest)?;
-            return self.store_page(shard, middle_key, second_half, base_digest);
+            self.store_page(pages, start_key, page, base_digest)?;
+            return self.store_page(pages, middle_key, second_half, base_digest);
         }
         let digest = self.repository.write_page(&page, base_digest)?;
         let erasures = page.operations.iter().filter(|operation| matches!(operation, WriteOperation::Put { key, .. } if is_blob_erasure_key(key)));
-        self.shards[shard as usize].push(PageReference {
+        pages.push(PageReference {
             start_key,
             digest,
             erased_blob_count: erasures.count(),
@@ -326,6 +334,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::admin::ScanPage;
     use crate::backup::Backup;
 
     type Model = BTreeMap<Bytes, Bytes>;
@@ -348,7 +357,7 @@ mod tests {
     }
 
     fn write_generation(
-        scan_shard: ScanFunction,
+        scan_shard: &mut dyn FnMut(ScanRequest) -> Result<ScanPage, SyncError>,
         repository: &Repository,
         shard_count: usize,
     ) -> Result<BackupReport, ServerError> {
@@ -356,7 +365,12 @@ mod tests {
             cluster_id: ClusterId([1; 16]),
             timeline: 0,
         };
-        let (shards, report) = copy_generation(scan_shard, repository, source, shard_count)?;
+        let (shards, report) = copy_generation(
+            &mut |requests| requests.into_iter().map(&mut *scan_shard).collect(),
+            repository,
+            source,
+            shard_count,
+        )?;
         repository
             .write_manifest(report.generation, source, shards)
             .map(|()| report)
@@ -468,6 +482,31 @@ mod tests {
         write_generation(&mut scan_shard, &Repository::new(directory.path()), 2).unwrap();
         start_keys.retain(|key| key.as_bytes() != ERASURE_VERSION_KEY);
         assert_eq!(start_keys, ["t", "t", "c", "c", "b", "b", "", ""]);
+    }
+
+    #[test]
+    fn round_trips_do_not_grow_with_the_shard_count() {
+        let directory = tempfile::tempdir().unwrap();
+        let source = BackupSource {
+            cluster_id: ClusterId([1; 16]),
+            timeline: 0,
+        };
+        let mut batch_sizes = Vec::new();
+        let mut scan_shards = |requests: Vec<ScanRequest>| {
+            batch_sizes.push(requests.len());
+            Ok(requests
+                .iter()
+                .map(|request| scan_model(&create_log(1), request))
+                .collect())
+        };
+        copy_generation(
+            &mut scan_shards,
+            &Repository::new(directory.path()),
+            source,
+            40,
+        )
+        .unwrap();
+        assert_eq!(batch_sizes, [40; 1 + SECTIONS.len()]);
     }
 
     fn create_log(length: u8) -> Model {
