@@ -42,7 +42,9 @@ pub use keystroke_times::KeystrokeTimes;
 pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use message_group::GroupedMessage;
 pub use path::{PathError, validate_path};
-pub use redaction::{BlobRange, REDACTION_PLACEHOLDER, TextRange, redact_blob};
+pub use redaction::{
+    BlobRange, REDACTION_PLACEHOLDER, TextRange, list_redacted_parts, redact_blob,
+};
 pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
 pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};

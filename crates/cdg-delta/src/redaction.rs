@@ -79,7 +79,54 @@ pub fn redact_blob(blob: BlobId, content: &[u8], ranges: &[BlobRange]) -> Option
     (output != content).then_some(output)
 }
 
+/// Lists the parts of `content` that the `ranges` of its blob erase. Ranges that only zero bytes
+/// separate, as in UTF-16, give one part.
+pub fn list_redacted_parts<'a>(content: &'a [u8], ranges: &[BlobRange]) -> Vec<&'a [u8]> {
+    let scalar_starts = std::cell::LazyCell::new(|| {
+        Vec::from_iter(
+            (0..content.len() as u32).filter(|&index| content[index as usize] & 0xc0 != 0x80),
+        )
+    });
+    let mut byte_ranges = Vec::from_iter(ranges.iter().map(|range| {
+        let Range { start, end } = build_range(range.offset as usize, range.length);
+        let [start, end] = [start, end].map(|offset| match range.is_text {
+            true => (scalar_starts.get(offset)).map_or(content.len(), |&index| index as usize),
+            false => offset.min(content.len()),
+        });
+        start..end
+    }));
+    byte_ranges.sort_unstable_by_key(|range| range.start);
+    byte_ranges.dedup_by(|next, joined| {
+        let gap = content.get(joined.end..next.start).unwrap_or_default();
+        let is_adjacent = gap.iter().all(|&byte| byte == 0);
+        if is_adjacent {
+            joined.end = joined.end.max(next.end);
+        }
+        is_adjacent
+    });
+    Vec::from_iter(byte_ranges.into_iter().map(|range| &content[range]))
+}
+
 impl Run {
+    /// Lists the texts that the sorted `ranges` erase in this run. Adjacent keystrokes give one
+    /// text, and so do adjacent lines of a message.
+    pub fn list_redacted_texts(&self, ranges: &[TextRange]) -> Vec<String> {
+        let (mut joined, mut can_extend) = (Vec::<Range<usize>>::new(), false);
+        for range in self.body.convert_ranges(self.header.id, ranges) {
+            let is_part = self.body.tags.is_empty() || range.len() == 1;
+            match joined.last_mut() {
+                Some(last) if can_extend && is_part && last.end == range.start => {
+                    last.end = range.end
+                }
+                _ => joined.push(range),
+            }
+            can_extend = is_part;
+        }
+        let characters = std::cell::LazyCell::new(|| Vec::from_iter(self.body.get_text().chars()));
+        let texts = joined.into_iter().filter_map(|range| characters.get(range));
+        texts.map(String::from_iter).collect()
+    }
+
     /// Converts `ranges` of the body's text, in Unicode scalar values, to one range for each delta.
     pub fn locate_text(&self, ranges: impl IntoIterator<Item = Range<u32>>) -> Vec<TextRange> {
         let offsets = std::cell::LazyCell::new(|| self.body.list_text_offsets());
@@ -123,10 +170,10 @@ impl RunBody {
         offsets
     }
 
-    /// As [`Run::redact`], for the body of the run that starts at `id`.
-    pub fn redact(&mut self, id: DeltaId, ranges: &[TextRange]) -> bool {
+    /// Converts those of `ranges` that name a delta of the run at `id` to ranges of its text.
+    fn convert_ranges(&self, id: DeltaId, ranges: &[TextRange]) -> Vec<Range<usize>> {
         let offsets = std::cell::LazyCell::new(|| self.list_text_offsets());
-        let ranges: Vec<_> = ranges
+        ranges
             .iter()
             .filter(|range| range.delta.actor == id.actor)
             .filter_map(|range| {
@@ -134,7 +181,12 @@ impl RunBody {
                 let start = offsets.get(index as usize)?;
                 Some(build_range(start + range.offset as usize, range.length))
             })
-            .collect();
+            .collect()
+    }
+
+    /// As [`Run::redact`], for the body of the run that starts at `id`.
+    pub fn redact(&mut self, id: DeltaId, ranges: &[TextRange]) -> bool {
+        let ranges = self.convert_ranges(id, ranges);
         if ranges.is_empty() {
             return false;
         }

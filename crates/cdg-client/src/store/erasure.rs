@@ -18,7 +18,7 @@ impl Store {
     }
 
     /// Returns a number that increases whenever content is erased, by this thread or another.
-    pub(crate) fn get_redaction_count(&self) -> Result<usize> {
+    pub fn get_redaction_count(&self) -> Result<usize> {
         let count = self.lock_state()?.redactions.get_count();
         Ok(count + self.get_shared_erasure_count()?)
     }
@@ -35,6 +35,9 @@ impl Store {
             let count = redactions.get_count() + self.get_shared_erasure_count()?;
             if redactions.erased_count >= count {
                 return Ok(());
+            }
+            if let Err(error) = self.save_erased_digests(&redactions) {
+                tracing::debug!(%error, "failed to save the digests of redacted text");
             }
             if let Some(blob_store) = &self.shared.blob_store {
                 let targets = redactions.list_blob_targets();

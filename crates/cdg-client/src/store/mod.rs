@@ -23,6 +23,7 @@ mod commit;
 mod data_files;
 mod disk;
 mod duplicates;
+mod erased_digests;
 mod erasure;
 mod error;
 mod format1;

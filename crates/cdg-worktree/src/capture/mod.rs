@@ -12,8 +12,10 @@ pub mod index_editor;
 mod large_values;
 pub mod markers;
 mod migration;
+mod removed_files;
 pub mod scanning;
 pub mod spool;
+mod temporary_copies;
 mod unrecorded_writes;
 mod unscanned_edits;
 
@@ -152,10 +154,16 @@ impl Capture {
         append_event: Option<impl FnOnce() -> Result<()>>,
     ) -> Result<()> {
         let (database, time_ms) = (&self.database, get_time_ms());
+        let removals = state
+            .changes
+            .iter()
+            .filter(|change| change.content.is_none());
+        let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
         let git_change = self.extract_git_change(&mut state)?;
         database.run_transaction(|| {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;
+            self.note_directory_changes(&Vec::from_iter(state.records.keys()), &removed_paths)?;
             if let Some((change, files)) = git_change {
                 database.append_entry(time_ms, &Observation::Git(change), &files)?;
             }

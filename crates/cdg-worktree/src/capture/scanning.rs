@@ -10,16 +10,16 @@ use super::Capture;
 use super::file_rules::FileRules;
 use super::git_changes::{GitChange, extract_git_change};
 use super::index_editor::IndexEditor;
+use super::temporary_copies::{TEMPORARY_COPY_REASON, list_temporary_copies};
 use crate::clock::get_time_ms;
 use crate::diff::mentions_name;
-use crate::disk::content::{FileChange, FileContent};
+use crate::disk::content::FileChange;
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::{AccessTimes, Conversion, GitState, RemovalTime, Repository};
-use crate::lineage::is_unrelated;
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
@@ -34,9 +34,6 @@ const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
 /// A file that stays open for writing, such as a log, is recorded after this long without a write.
 const OPEN_FILE_IDLE_MS: u64 = 5_000;
-
-/// A new file is compared with the ignored files beside it up to this size.
-const MAX_COMPARED_FILE_BYTES: u64 = 1 << 20;
 
 /// A scan, and the repository at the previous scan and at this one.
 #[derive(Default)]
@@ -54,7 +51,7 @@ pub struct DiskState {
     pub(super) old_blobs: BTreeMap<String, BlobId>,
     /// Set if git read its ignore rules before the last removal.
     removal_times: Option<(AccessTimes, RemovalTime)>,
-    records: HashMap<String, DirectoryRecord>,
+    pub(super) records: HashMap<String, DirectoryRecord>,
     skipped: Vec<(String, String)>,
     /// Whether the scan covered every changed file.
     is_complete: bool,
@@ -284,67 +281,30 @@ impl Capture {
         Ok(Scope::All)
     }
 
-    /// Lists the new files that may be the temporary copy of an ignored file, which a slow `sed -i`
-    /// has closed and not yet renamed.
-    fn list_recent_copies(&self, scan: &Scan) -> BTreeSet<String> {
-        let removals = scan.changes.iter().filter(|change| change.file.is_none());
-        let removed_digests =
-            BTreeSet::from_iter(removals.filter_map(|change| Some(change.old_entry?.disk_digest)));
-        let read_ignored_file = |path: &String| {
-            let path = self.layout.get_root().join(path);
-            path.metadata().ok().filter(|metadata| {
-                metadata.is_file() && metadata.len() <= MAX_COMPARED_FILE_BYTES
-            })?;
-            Some(FileContent {
-                mode: Default::default(),
-                bytes: std::fs::read(path).ok()?.into(),
-            })
-        };
-        let mut ignored_files = HashMap::new();
-        let copies = scan.changes.iter().filter(|change| {
-            let (None, Some((content, metadata))) = (&change.old_entry, &change.file) else {
-                return false;
-            };
-            let (directory, name) = split_path(&change.path);
-            let siblings = scan
-                .ignored_paths
-                .iter()
-                .filter(|path| split_path(path).0 == directory);
-            // The output of sed may share no line with its input.
-            let has_sed_name = name
-                .strip_prefix("sed")
-                .is_some_and(|suffix| suffix.len() == 6);
-            // `mkstemp` ends a name with six letters and digits.
-            change
-                .path
-                .bytes()
-                .rev()
-                .take_while(u8::is_ascii_alphanumeric)
-                .count()
-                >= 6
-                && get_time_ms().abs_diff(metadata.get_change_time_ms()) < OPEN_FILE_IDLE_MS
-                && ignored_files
-                    .entry(directory)
-                    .or_insert_with(|| Vec::from_iter(siblings.filter_map(read_ignored_file)))
-                    .iter()
-                    .any(|ignored| has_sed_name || !is_unrelated(ignored, content))
-                // Both halves of a move must be in one scan, and its content is already recorded.
-                && !removed_digests.contains(&IndexEntry::new(content).disk_digest)
-        });
-        copies.map(|change| change.path.clone()).collect()
-    }
-
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
     fn select_changes(
         &self,
-        scan: Scan,
+        mut scan: Scan,
         rules: &FileRules,
         written_paths: &[String],
     ) -> Result<DiskState> {
-        let mut unsettled_paths = self.list_recent_copies(&scan);
-        unsettled_paths.retain(|path| !written_paths.contains(path));
+        let (mut unsettled_paths, mut refused_paths) = (BTreeSet::new(), BTreeSet::new());
+        for copy in list_temporary_copies(self.layout.get_root(), &scan, written_paths) {
+            if copy.age_ms < OPEN_FILE_IDLE_MS {
+                unsettled_paths.insert(copy.path);
+            } else if copy.is_certain {
+                scan.skipped
+                    .push((copy.path.clone(), TEMPORARY_COPY_REASON.to_owned()));
+                refused_paths.insert(copy.path);
+            }
+        }
+        scan.changes
+            .retain(|change| !refused_paths.contains(&change.path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
+        refused_paths
+            .iter()
+            .try_for_each(|path| index.remove_entry(path))?;
         let mut state = DiskState {
             unsettled_paths,
             skipped: scan.skipped,

@@ -59,6 +59,14 @@ impl SpoolEntry {
     }
 }
 
+fn list_edit_texts(event: &mut HookEvent) -> impl Iterator<Item = &mut String> {
+    let edits = match &mut event.kind {
+        EventKind::ToolStart(call) | EventKind::ToolEnd(call) => &mut call.edits[..],
+        _ => &mut [],
+    };
+    (edits.iter_mut()).flat_map(|edit| edit.old_text.iter_mut().chain([&mut edit.new_text]))
+}
+
 impl Database {
     /// Call this inside a transaction, as each method that appends.
     pub fn append_entry(
@@ -222,6 +230,18 @@ impl Database {
         Ok(CallInput::default())
     }
 
+    /// Lists the text of each event, and the texts of the edits that it states.
+    pub fn list_event_texts(&self) -> Result<Vec<String>> {
+        let mut texts = Vec::new();
+        for entry in self.query_entries("1", [])? {
+            if let Observation::Hook(mut event) = entry.observation {
+                texts.push(self.read_text(entry.sequence)?);
+                texts.extend(list_edit_texts(&mut event).map(std::mem::take));
+            }
+        }
+        Ok(texts)
+    }
+
     /// Replaces `secret` by placeholders in each event, unless `is_dry_run`. Returns how many have it.
     pub fn redact_events(&self, secret: &str, is_dry_run: bool) -> Result<usize> {
         let placeholder = String::from_iter(secret.chars().map(|_| REDACTION_PLACEHOLDER));
@@ -232,15 +252,8 @@ impl Database {
                     continue;
                 };
                 let (sequence, mut text) = (entry.sequence, self.read_text(entry.sequence)?);
-                let mut texts = vec![&mut text];
-                if let EventKind::ToolStart(call) | EventKind::ToolEnd(call) = &mut event.kind {
-                    texts.extend(
-                        call.edits
-                            .iter_mut()
-                            .flat_map(|edit| edit.old_text.iter_mut().chain([&mut edit.new_text])),
-                    );
-                }
-                for text in texts.into_iter().filter(|text| text.contains(secret)) {
+                let texts = list_edit_texts(event).chain([&mut text]);
+                for text in texts.filter(|text| text.contains(secret)) {
                     *text = text.replace(secret, &placeholder);
                     nonces.insert(entry.nonce);
                 }

@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeSet, BinaryHeap, HashSet};
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use super::Capture;
 use super::index_editor::IndexEditor;
+use super::removed_files::get_creation_time_ms;
 use crate::clock::get_time_ms;
 use crate::diff::{is_word_character, list_words};
 use crate::disk::handle::Metadata;
@@ -60,6 +60,9 @@ impl Capture {
         )?;
         if call.unrecorded_path.is_none() {
             call.unrecorded_path = self.find_removed_file(&call.directory, start_time_ms, input)?;
+        }
+        if call.unrecorded_path.is_none() {
+            call.unrecorded_path = self.find_unnamed_removal(start_time_ms, input)?;
         }
         Ok(())
     }
@@ -124,21 +127,13 @@ impl Capture {
         loop {
             for path in paths.drain(..) {
                 let absolute = root.join(&path);
-                let metadata = match Metadata::read(&absolute) {
-                    Ok(metadata) => metadata,
-                    Err(error) if error.kind() == ErrorKind::NotFound => {
-                        self.database.remove_ignored_path(&path)?;
-                        continue;
-                    }
-                    Err(_) => continue,
+                let Ok(metadata) = Metadata::read(&absolute) else {
+                    continue;
                 };
                 let time_ms = metadata.get_change_time_ms();
                 if metadata.is_directory() {
                     let is_named = names.contains(split_path(&path).1);
-                    // Build tools mark their output directories with this tag.
-                    if (!is_named && absolute.join("CACHEDIR.TAG").exists())
-                        || absolute.join(".git").exists()
-                    {
+                    if absolute.join(".git").exists() {
                         continue;
                     }
                     directories.push((is_named, time_ms, path.clone()));
@@ -224,17 +219,6 @@ impl Capture {
         let mut paths = self.select_ignored_paths(candidates)?.into_iter();
         Ok(paths.find(|path| !self.layout.get_root().join(path).exists()))
     }
-}
-
-/// Returns 0 if the file system does not record it.
-fn get_creation_time_ms(path: &Path) -> u64 {
-    let time = path
-        .symlink_metadata()
-        .and_then(|metadata| metadata.created())
-        .unwrap_or(UNIX_EPOCH);
-    time.duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_millis() as u64
 }
 
 /// The log of a running server changes during every call.

@@ -207,6 +207,7 @@ impl Recorder<'_> {
         }
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
+        self.remove_unneeded_digests()?;
         Ok(report)
     }
 

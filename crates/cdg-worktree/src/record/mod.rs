@@ -53,8 +53,6 @@ use origins::ChangeGroup;
 use state::RecorderState;
 
 pub const IMPORT_AUTHOR: &str = "git";
-const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; \
-    move it out of the directory, sync, and repeat the edit";
 
 /// How long a spool entry may wait for information that would improve its link.
 #[derive(Clone, Copy)]
@@ -115,6 +113,7 @@ impl<'a> Recorder<'a> {
         recorder.select_branch()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
+        recorder.mask_spooled_events()?;
         Ok(recorder)
     }
 
@@ -249,25 +248,18 @@ impl<'a> Recorder<'a> {
         origin: &Origin<'_>,
     ) -> Result<Vec<FileUpdate>> {
         let document = self.replica.get_document();
-        // A file that a checkout has not updated can be older than any redaction.
-        let applied_count = match kind {
-            BaseKind::Directory => self.state.redaction_count,
-            BaseKind::Paths | BaseKind::Displaced(_) => 0,
-        };
-        if document.get_redaction_count() == applied_count {
+        let redaction_count = document.get_redaction_count();
+        if redaction_count == 0 {
             return files::plan_updates(document, base, changes);
         }
+        // A file that a checkout has not updated can be older than any redaction.
+        let is_base_current =
+            matches!(kind, BaseKind::Directory) && redaction_count == self.state.redaction_count;
         let old_blobs = match origin {
             Origin::Disk(_, old_blobs) => old_blobs,
             Origin::Git(_) => &BTreeMap::new(),
         };
-        let (masked, refused_paths) =
-            redactions::mask_redacted_text(document, base, changes, old_blobs)?;
-        self.report_refusals(&Vec::from_iter(
-            refused_paths
-                .into_iter()
-                .map(|path| (path, REDACTED_TEXT_REASON)),
-        ))?;
+        let masked = self.mask_redacted_text(base, is_base_current, changes, old_blobs)?;
         files::plan_updates(self.replica.get_document(), base, &masked)
     }
 

@@ -252,31 +252,201 @@ fn redaction_erases_the_input_of_running_calls() {
     assert_not_stored(&checkout, SECRET);
 }
 
-#[test]
-fn an_edit_that_cannot_be_told_from_redacted_text_stays_on_disk_with_a_warning() {
-    let checkout = Checkout::create_thread();
-    checkout.write_file("config.py", format!("KEY = {SECRET}\nPIN = 834921\n"));
-    let store = checkout.run_json("status")["store"].take();
-    for text in [SECRET, "834921"] {
-        checkout.run_cdg(&format!(
-            "redact --thread-only --store {} --text {text}",
-            store.as_str().unwrap()
-        ));
+/// Redacts `texts` as a sync of another directory would, without updating this one.
+fn redact_in_store(checkout: &Checkout, texts: &[&str]) {
+    checkout.run_cdg("status");
+    let mut remote = checkout.open_replica();
+    for text in texts {
+        let redaction = remote.read().unwrap().locate_text(text).unwrap();
+        assert!(!redaction.is_empty());
+        remote
+            .write(|transaction| transaction.redact(redaction.clone()))
+            .unwrap();
     }
-    let edited = format!("KEY = {SECRET}2\n");
+}
+
+fn mask_texts(content: &str, texts: &[&str]) -> String {
+    (texts.iter()).fold(content.to_owned(), |content, text| {
+        content.replace(text, &"*".repeat(text.chars().count()))
+    })
+}
+
+fn create_long_key(seed: u8) -> String {
+    let lines = (0..8).map(|index| format!("{}\n", cdg_delta::BlobId::compute(&[seed, index])));
+    format!(
+        "-----BEGIN KEY-----\n{}-----END KEY-----",
+        String::from_iter(lines)
+    )
+}
+
+#[test]
+fn only_the_redacted_texts_are_masked_in_a_file_with_several() {
+    let (key, other_key) = (create_long_key(1), create_long_key(2));
+    let secrets = [SECRET, "834921", "clé-numéro-deux", &key];
+    let original = format!(
+        "A = {SECRET}\nPIN = 834921\nB = clé-numéro-deux\nC = {SECRET}\n{key}\nN = 2 * 3\n"
+    );
+    let edits = [
+        original
+            .replace(SECRET, "another-valid-passkey")
+            .replace("PIN =", "CODE ="),
+        original
+            .replace("834921", "570013")
+            .replace(&key, &other_key)
+            + "BUILD = 1834921\n",
+        format!("KEY = '{key}'\nA = {SECRET}2\nB = clé-numéro-sept\n"),
+    ];
+    for (index, edited) in edits.iter().enumerate() {
+        let checkout = Checkout::create_repository();
+        if index == 1 {
+            checkout.write_file("config.py", &original);
+            checkout.commit_all();
+        }
+        checkout.init_thread();
+        checkout.write_file("config.py", &original);
+        redact_in_store(&checkout, &secrets);
+        checkout.write_file("config.py", edited);
+        checkout.run_cdg("merge main");
+        let expected = mask_texts(edited, &secrets).replace("1******", "1834921");
+        assert_eq!(checkout.read_file("config.py"), expected);
+        assert_eq!(checkout.run_cdg("show HEAD:config.py"), expected);
+        assert_not_stored(&checkout, SECRET);
+        assert!(
+            checkout
+                .open_replica()
+                .get_store()
+                .read_erased_digests()
+                .is_empty()
+        );
+    }
+}
+
+#[test]
+fn redacted_text_that_git_restores_is_not_recorded_again() {
+    let checkout = Checkout::create_repository();
+    let secrets = [SECRET, "second-secret-value"];
+    for (key, port) in [("another-valid-passkey", 1), (SECRET, 2)] {
+        checkout.write_file(
+            "config.py",
+            format!("KEY = {key}\nPORT = {port} # {}\n", secrets[1]),
+        );
+        checkout.commit_all();
+    }
+    checkout.init_thread();
+    redact_in_store(&checkout, &secrets);
+    checkout.run_cdg("merge main");
+    for command in [
+        "git checkout -q .",
+        "sed -i s/PORT/HTTP_PORT/ config.py",
+        "git reset -q --hard HEAD~",
+    ] {
+        checkout.run_shell(command);
+        let expected = mask_texts(&checkout.read_file("config.py"), &secrets);
+        assert_eq!(
+            checkout.run_cdg("show HEAD:config.py"),
+            expected,
+            "{command}"
+        );
+        secrets
+            .iter()
+            .for_each(|secret| assert_not_stored(&checkout, secret));
+    }
+}
+
+#[test]
+fn a_redaction_from_another_machine_erases_the_input_of_a_running_call() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt(&format!("Deploy with {SECRET}"));
+    let call = agent.with_shell("t1", &format!("deploy {SECRET} now"));
+    call.send_event("PreToolUse");
+    redact_in_store(&checkout, &[SECRET]);
+    checkout.run_cdg("merge main");
+    assert_not_stored(&checkout, SECRET);
+    call.send_event("PostToolUse");
+    assert!(
+        checkout
+            .run_cdg("log")
+            .contains(&format!("deploy {} now", "*".repeat(SECRET.len())))
+    );
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn a_call_is_withheld_for_ignored_files_that_it_does_not_name() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file(".gitignore", "*.key\n/cache/\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    checkout.write_file("cache/CACHEDIR.TAG", "");
+    checkout.write_file("old.key", "");
+    let agent = checkout.start_agent("claude");
+    for (index, command) in [
+        "for f in c?che; do echo SECRET > $f/x; done",
+        "echo SECRET | tee -a ol?.k?y; find . -name 'ol?.k?y' -delete; touch first",
+        "e=ke; echo SECRET > a.${e}y; find . -name 'a.k?y' -delete",
+        "e=ke; echo SECRET > a.${e}y; rm a.${e}y; touch second",
+    ]
+    .iter()
+    .enumerate()
+    {
+        agent.run_shell(&format!("t{index}"), &command.replace("SECRET", SECRET));
+        let log = checkout.run_cdg("log");
+        assert_eq!(log.matches("Input omitted").count(), index + 1);
+        assert_not_stored(&checkout, SECRET);
+    }
+    for command in [
+        "rm first",
+        "mv second third",
+        "sed -i s/7/8/ tax.py",
+        "mkdir empty",
+        "echo : > fix.sh; sh fix.sh; rm -f fix.sh",
+    ] {
+        agent.run_shell(command, command);
+        assert!(checkout.run_cdg("log").contains(command), "{command}");
+    }
+}
+
+#[test]
+fn large_and_abandoned_temporary_copies_of_an_ignored_file_are_not_recorded() {
+    let checkout = Checkout::create_thread();
+    let lines = (0..100_000).map(|index| format!("VALUE_{index}=1\n"));
+    let content = format!("KEY={SECRET}\n{}", String::from_iter(lines));
+    for path in [".env", "env.Xq3r9B", "tmp"] {
+        checkout.write_file(path, &content);
+    }
+    let probe =
+        || (checkout.run_cdg("status").matches("temporary copy").count() == 2).then_some(());
+    cdg_testkit::wait_until(
+        "status names both copies",
+        cdg_testkit::DEFAULT_TIMEOUT,
+        probe,
+    )
+    .unwrap();
+    assert_not_stored(&checkout, SECRET);
+    assert_eq!(checkout.run_json("add tmp")["paths"], json!(["tmp"]));
+}
+
+#[test]
+fn an_edit_inside_a_long_redacted_text_stays_on_disk_with_a_warning() {
+    let (checkout, key) = (Checkout::create_thread(), create_long_key(1));
+    let original = format!("KEY = {key}\n");
+    checkout.write_file("config.py", &original);
+    redact_in_store(&checkout, &[&key]);
+    let edited = original.replace('\n', "\n  ");
     checkout.write_file("config.py", &edited);
     for _ in 0..2 {
         checkout.run_cdg("merge main");
     }
     assert_eq!(checkout.read_file("config.py"), edited);
-    assert_not_stored(&checkout, SECRET);
+    assert_not_stored(&checkout, key.lines().nth(1).unwrap());
     assert!(checkout.run_cdg("status").contains("held redacted text"));
 
     checkout.remove_file("config.py");
     checkout.run_cdg("merge main");
     assert_eq!(
         checkout.read_file("config.py"),
-        format!("KEY = {}\nPIN = ******\n", "*".repeat(SECRET.len()))
+        mask_texts(&original, &[&key])
     );
 }
 

@@ -1,31 +1,32 @@
-//! Keeps redacted text that is still on disk from being recorded again.
+//! Finds the redacted ranges of a file in an edited state of it.
 //!
-//! The store no longer knows the text, only its length and its surroundings. A part of a changed file
-//! is that text if, in place of the placeholders, it gives the hash that the file last had on disk.
-//! Where that does not decide, the placeholders of the base version are aligned with the file: first
-//! by whole lines, which finds them in renamed, copied and reordered files, and then through a diff.
+//! The placeholders of the base version are aligned with the file: first by whole lines, which finds
+//! them in renamed, copied and reordered files, and then through a diff. Where the redacted text is
+//! known, only that text is masked there. Otherwise any text of its length is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cdg_client::Document;
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use cdg_graph::DeltaId;
 
-use super::read_content;
-use super::renames::match_renames;
 use crate::diff::diff_text;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::error::Result;
+use crate::record::files::read_content;
 
 /// A longer redacted text is more than a token, and may have been edited within.
 const MAX_TOKEN_LENGTH: usize = 256;
 /// Bounds the search for one file's redacted text to about a second.
 const MAX_HASHED_BYTES: usize = 1 << 30;
 
+/// Redacted texts, in the form that [`decode_content`] returns.
+pub type Secrets = BTreeSet<Vec<char>>;
+
 /// The scalars of a text file, or the bytes of a binary file as if it were Latin-1.
-fn decode_content(bytes: &[u8], is_text: bool) -> Vec<char> {
+pub fn decode_content(bytes: &[u8], is_text: bool) -> Vec<char> {
     match str::from_utf8(bytes) {
         Ok(text) if is_text => text.chars().collect(),
         _ => bytes.iter().map(|&byte| byte.into()).collect(),
@@ -43,7 +44,7 @@ fn encode_content(characters: &[char], is_text: bool) -> Vec<u8> {
 }
 
 /// Calls `mask` with the characters of `content`, and stores them again.
-fn edit_content<T>(
+pub fn edit_content<T>(
     content: &mut FileContent,
     is_text: bool,
     mask: impl FnOnce(&mut [char]) -> T,
@@ -62,17 +63,34 @@ fn mask_characters(characters: &mut [char]) {
         .for_each(|character| *character = REDACTION_PLACEHOLDER);
 }
 
+pub fn mask_occurrences(
+    text: &mut [char],
+    secret: &[char],
+    is_selected: impl Fn(Range<usize>) -> bool,
+) {
+    for end in secret.len()..=text.len() {
+        let range = end - secret.len()..end;
+        if text[range.clone()] == *secret && is_selected(range.clone()) {
+            mask_characters(&mut text[range]);
+        }
+    }
+}
+
 fn is_token_character(character: char) -> bool {
     character.is_alphanumeric() || "-_+/\0".contains(character)
 }
 
 /// A file at the base version that has placeholders.
-struct RedactedFile {
-    content: FileContent,
-    is_text: bool,
+pub struct RedactedFile {
+    pub content: FileContent,
+    pub is_text: bool,
     characters: Vec<char>,
     /// The ranges of `characters` that are redacted.
     ranges: Vec<Range<usize>>,
+    /// The lengths of the ranges whose text is either among the secrets, or in no changed file.
+    pub verified_lengths: BTreeSet<usize>,
+    /// Those of them for which no changed file has a mere fragment of that text.
+    pub unfragmented_lengths: BTreeSet<usize>,
 }
 
 impl RedactedFile {
@@ -93,10 +111,12 @@ impl RedactedFile {
             is_text,
             characters,
             ranges,
+            verified_lengths: BTreeSet::new(),
+            unfragmented_lengths: BTreeSet::new(),
         }
     }
 
-    fn load(document: &mut Document, base: &[DeltaId], path: &str) -> Result<Option<Self>> {
+    pub fn load(document: &mut Document, base: &[DeltaId], path: &str) -> Result<Option<Self>> {
         let Some(entry) = document.find_file(base, path)? else {
             return Ok(None);
         };
@@ -119,9 +139,19 @@ impl RedactedFile {
             .is_some_and(|range| range.contains(&offset))
     }
 
-    /// Masks exactly the redacted text in `changes`, given the hash `old_blob` of this file before the
-    /// redaction. Returns `false` if that text may be in them, although it was not found.
-    fn mask_verified_text(&self, old_blob: BlobId, changes: &mut [FileChange]) -> bool {
+    /// Limits masking to the texts that are known.
+    pub fn mark_verified(&mut self) {
+        self.verified_lengths = self.ranges.iter().map(Range::len).collect();
+        self.unfragmented_lengths = self.verified_lengths.clone();
+    }
+
+    pub fn has_range_of_length(&self, length: usize) -> bool {
+        self.ranges.iter().any(|range| range.len() == length)
+    }
+
+    /// Returns the part of `changes` which, in place of all ranges, gives this file the hash
+    /// `old_blob` that it had before the redaction.
+    pub fn recover_text(&mut self, old_blob: BlobId, changes: &[FileChange]) -> Option<Vec<char>> {
         let length = self.ranges[0].len();
         let is_placeholder = |window: &[char]| {
             window
@@ -134,11 +164,12 @@ impl RedactedFile {
                 .windows(length)
                 .enumerate()
                 .any(|(offset, window)| {
-                    is_placeholder(window)
-                        && !(self.is_redacted(offset) && self.is_redacted(offset + length - 1))
+                    !(self.is_redacted(offset) && self.is_redacted(offset + length - 1))
+                        && is_placeholder(&window[length - 1..])
+                        && is_placeholder(window)
                 })
         };
-        if !self.is_token(&self.ranges[0])
+        if self.verified_lengths.contains(&length)
             || has_masked_copy()
             || self.ranges.iter().any(|range| range.len() != length)
             || [
@@ -147,7 +178,7 @@ impl RedactedFile {
             ]
             .contains(&old_blob)
         {
-            return false;
+            return None;
         }
         let contents = changes.iter().filter_map(|change| change.content.as_ref());
         let texts =
@@ -165,7 +196,7 @@ impl RedactedFile {
                 }
                 start += line.len();
                 if candidates.len() * self.content.bytes.len().max(1024) > MAX_HASHED_BYTES {
-                    return false;
+                    return None;
                 }
             }
         }
@@ -185,28 +216,19 @@ impl RedactedFile {
         let is_secret = |candidate: &&[char]| {
             BlobId::compute(&gaps.join(&encode_content(candidate, self.is_text)[..])) == old_blob
         };
-        let Some(secret) = candidates.into_iter().find(is_secret) else {
-            // Several ranges may hold different texts.
-            return self.ranges.len() == 1;
-        };
-        for content in changes
-            .iter_mut()
-            .filter_map(|change| change.content.as_mut())
-        {
-            edit_content(content, self.is_text, |text| {
-                for end in length..=text.len() {
-                    if text[end - length..end] == *secret {
-                        mask_characters(&mut text[end - length..end]);
-                    }
-                }
-            });
+        let secret = candidates.into_iter().find(is_secret).map(Vec::from);
+        // Several ranges may hold different texts.
+        if secret.is_some() || self.ranges.len() == 1 {
+            self.verified_lengths.insert(length);
         }
-        true
+        secret
     }
 
     /// Masks each changed line of `new` that equals a redacted line, apart from the placeholders.
-    fn mask_equal_lines(&self, new: &mut [char]) {
+    pub fn mask_equal_lines(&self, new: &mut [char], secrets: &Secrets) {
         let mut start = 0;
+        let is_verified =
+            (self.ranges.iter()).all(|range| self.verified_lengths.contains(&range.len()));
         let (mut patterns, mut old_lines) = (BTreeSet::new(), BTreeSet::new());
         for line in self
             .characters
@@ -243,8 +265,18 @@ impl RedactedFile {
                     })
                     && !old_lines.contains(&*line)
                 {
-                    for (actual, expected) in line.iter_mut().zip(pattern) {
-                        *actual = expected.unwrap_or(REDACTION_PLACEHOLDER);
+                    let mut remaining = line;
+                    for expected in
+                        pattern.chunk_by(|left, right| left.is_none() == right.is_none())
+                    {
+                        let part;
+                        (part, remaining) = remaining.split_at_mut(expected.len());
+                        if expected[0].is_none()
+                            && (secrets.contains(&*part)
+                                || !(is_verified || self.verified_lengths.contains(&part.len())))
+                        {
+                            part.fill(REDACTION_PLACEHOLDER);
+                        }
                     }
                 }
             }
@@ -253,7 +285,7 @@ impl RedactedFile {
 
     /// Masks the redacted text in `new`, an edited state of this file. Returns `false` if that text
     /// cannot be told from an edit.
-    fn mask_aligned_text(&self, new: &mut [char]) -> bool {
+    pub fn mask_aligned_text(&self, new: &mut [char], secrets: &Secrets) -> bool {
         let texts = [&self.characters[..], &*new].map(String::from_iter);
         let (mut replacements, mut byte_offsets, mut offsets) = (Vec::new(), [0; 2], [0; 2]);
         for replacement in diff_text(&texts[0], &texts[1]) {
@@ -268,9 +300,12 @@ impl RedactedFile {
             );
         }
         self.ranges.iter().all(|range| {
+            // Placeholders replace line breaks, so a diff takes most lines of a passage for insertions.
+            let margin = if self.is_token(range) { 0 } else { 2 };
+            let touching = &replacements
+                [replacements.partition_point(|[old, _]| old.end + margin <= range.start)..];
             let touching =
-                &replacements[replacements.partition_point(|[old, _]| old.end <= range.start)..];
-            let touching = &touching[..touching.partition_point(|[old, _]| old.start < range.end)];
+                &touching[..touching.partition_point(|[old, _]| old.start < range.end + margin)];
             let (Some([first_old, first_new]), Some([last_old, last_new])) =
                 (touching.first(), touching.last())
             else {
@@ -282,7 +317,17 @@ impl RedactedFile {
             let end = new
                 .len()
                 .min(last_new.end + range.end.saturating_sub(last_old.end));
-            mask_replacement(&mut new[start..end], range.len(), self.is_token(range))
+            let (replacement, length) = (&mut new[start..end], range.len());
+            // A hash of a whole passage says nothing once the passage has been edited within.
+            let may_be_edited =
+                !self.is_token(range) && !self.unfragmented_lengths.contains(&length);
+            if may_be_edited || !self.verified_lengths.contains(&length) {
+                return mask_replacement(replacement, length, self.is_token(range));
+            }
+            for secret in secrets.iter().filter(|secret| secret.len() == length) {
+                mask_occurrences(replacement, secret, |_| true);
+            }
+            true
         })
     }
 }
@@ -321,80 +366,6 @@ fn mask_replacement(replacement: &mut [char], length: usize, is_token: bool) -> 
     }
 }
 
-/// Returns `changes` with placeholders for the text that is redacted at `base`. Also returns the
-/// paths that are left out, because their edits cannot be told from that text.
-pub fn mask_redacted_text(
-    document: &mut Document,
-    base: &[DeltaId],
-    changes: &[FileChange],
-    old_blobs: &BTreeMap<String, BlobId>,
-) -> Result<(Vec<FileChange>, Vec<String>)> {
-    let mut paths = BTreeSet::from_iter(
-        document
-            .list_redacted_paths(base)?
-            .iter()
-            .map(ToString::to_string),
-    );
-    paths.extend(changes.iter().map(|change| change.path.clone()));
-    let mut files = BTreeMap::new();
-    for path in paths {
-        files.extend(RedactedFile::load(document, base, &path)?.map(|file| (path, file)));
-    }
-    let mut changes = changes.to_vec();
-    files.retain(|path, file| {
-        old_blobs
-            .get(path)
-            .is_none_or(|blob| !file.mask_verified_text(*blob, &mut changes))
-    });
-    let (mut removed, mut created) = (Vec::new(), Vec::new());
-    for FileChange { path, content } in changes.iter_mut().filter(|_| !files.is_empty()) {
-        let Some(content) = content else {
-            removed.extend(
-                files
-                    .get(path)
-                    .map(|file| (path.clone(), file.content.clone())),
-            );
-            continue;
-        };
-        let is_created = document.find_file(base, path)?.is_none();
-        for (_, file) in files
-            .iter()
-            .filter(|(redacted_path, _)| is_created || *redacted_path == path)
-        {
-            edit_content(content, file.is_text, |new| file.mask_equal_lines(new));
-        }
-        created.extend(is_created.then(|| (path.clone(), content.clone())));
-    }
-    let mut old_paths = BTreeMap::new();
-    for (path, content) in &created {
-        // A file that is mostly redacted text resembles its old state only in its length.
-        let has_equal_length =
-            |(_, old): &&(String, FileContent)| old.bytes.len() == content.bytes.len();
-        old_paths.extend(
-            removed
-                .iter()
-                .find(has_equal_length)
-                .map(|(old_path, _)| (path, old_path)),
-        );
-    }
-    let renames = match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created));
-    old_paths.extend(
-        renames
-            .into_iter()
-            .map(|(old, new)| (&created[new].0, &removed[old].0)),
-    );
-    let mut refused_paths = Vec::new();
-    changes.retain_mut(|FileChange { path, content }| {
-        let file = files.get(old_paths.get(&*path).copied().unwrap_or(path));
-        let is_masked = file.zip(content.as_mut()).is_none_or(|(file, content)| {
-            edit_content(content, file.is_text, |new| file.mask_aligned_text(new))
-        });
-        refused_paths.extend((!is_masked).then(|| path.clone()));
-        is_masked
-    });
-    Ok((changes, refused_paths))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -416,9 +387,9 @@ mod tests {
             ("é = a * b\nkey = SECRET2\n", false),
         ] {
             let mut new = Vec::from_iter(edited.replace("SECRET", "sk-123-45678").chars());
-            file.mask_equal_lines(&mut new);
+            file.mask_equal_lines(&mut new, &Secrets::new());
             let actual = file
-                .mask_aligned_text(&mut new)
+                .mask_aligned_text(&mut new, &Secrets::new())
                 .then(|| String::from_iter(new));
             assert_eq!(
                 actual,

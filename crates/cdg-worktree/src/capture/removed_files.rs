@@ -1,0 +1,147 @@
+//! Finds out whether a shell call removed a file that it does not name, and that may be ignored.
+//!
+//! A scan notices the removal of an ignored file that an earlier scan has seen. A file that existed
+//! only between two scans leaves nothing but the modification time of its directory.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+use super::Capture;
+use crate::diff::mentions_name;
+use crate::disk::{join_path, list_ancestors, split_path};
+use crate::error::Result;
+
+const DIRECTORY_CHANGES_KEY: &str = "directory_changes";
+const MAX_DIRECTORY_COUNT: usize = 256;
+
+/// What scans have found in a directory. Each time is a modification time of the directory.
+#[derive(Default, Serialize, Deserialize)]
+struct DirectoryChange {
+    time_ms: u64,
+    /// The last removal of a recorded file in or below it.
+    recorded_removal_time_ms: u64,
+    /// The last removal of an ignored entry, and its path.
+    ignored_removal: Option<(u64, String)>,
+}
+
+fn convert_to_ms(time: std::io::Result<SystemTime>) -> u64 {
+    let duration = time.unwrap_or(UNIX_EPOCH).duration_since(UNIX_EPOCH);
+    duration.unwrap_or_default().as_millis() as u64
+}
+
+/// Returns 0 if the file system does not record it.
+pub(super) fn get_creation_time_ms(path: &Path) -> u64 {
+    convert_to_ms((path.symlink_metadata()).and_then(|metadata| metadata.created()))
+}
+
+/// Returns whether `directory` is new, or has an entry that was created or moved since `time_ms`.
+fn has_new_entry(directory: &Path, time_ms: u64) -> bool {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    get_creation_time_ms(directory) >= time_ms
+        || entries.flat_map(|entry| entry.metadata()).any(|metadata| {
+            let change_time_ms =
+                (metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000) as u64;
+            change_time_ms >= time_ms
+                && (!(1..time_ms).contains(&convert_to_ms(metadata.created()))
+                    || change_time_ms != convert_to_ms(metadata.modified()))
+        })
+}
+
+/// Returns whether the shell command `input` computes a file name, writes, and removes something.
+fn may_remove_computed_path(input: &str) -> bool {
+    let has_any_word = |words: &[&str]| words.iter().any(|word| mentions_name(input, word));
+    input.contains(['$', '`'])
+        && (input.contains('>') || has_any_word(&["tee"]))
+        && has_any_word(&["rm", "unlink", "shred"])
+}
+
+/// Returns whether `input` passes `rm` a literal path that it also uses otherwise, as for a script.
+fn removes_named_path(input: &str) -> bool {
+    let commands = input.split(['\n', ';', '&']);
+    let arguments = commands.filter_map(|command| command.trim().strip_prefix("rm "));
+    let mut paths = (arguments.flat_map(str::split_whitespace))
+        .filter(|argument| !argument.starts_with('-'))
+        .peekable();
+    paths.peek().is_some()
+        && paths.all(|path| {
+            !path.contains(['$', '`', '*', '?', '[']) && input.matches(path).count() > 1
+        })
+}
+
+impl Capture {
+    fn load_directory_changes(&self) -> Result<BTreeMap<String, DirectoryChange>> {
+        Ok((self.database.get_value(DIRECTORY_CHANGES_KEY)?).unwrap_or_default())
+    }
+
+    /// Notes the `directories` whose records a scan has changed, and the recorded files that it has
+    /// found removed. Call this inside a database transaction.
+    pub(super) fn note_directory_changes(
+        &self,
+        directories: &[&String],
+        removed_paths: &[String],
+    ) -> Result<()> {
+        if directories.is_empty() {
+            return Ok(());
+        }
+        let (root, mut changes) = (self.layout.get_root(), self.load_directory_changes()?);
+        for &directory in directories {
+            let time = (root.join(directory).metadata()).and_then(|metadata| metadata.modified());
+            changes.entry(directory.to_owned()).or_default().time_ms = convert_to_ms(time);
+        }
+        for directory in removed_paths.iter().flat_map(|path| list_ancestors(path)) {
+            if let Some(change) = changes.get_mut(directory) {
+                change.recorded_removal_time_ms = change.time_ms;
+            }
+        }
+        for path in self.database.list_ignored_paths()? {
+            if !changes.contains_key(split_path(&path).0)
+                || root.join(&path).symlink_metadata().is_ok()
+            {
+                continue;
+            }
+            self.database.remove_ignored_path(&path)?;
+            let existing =
+                list_ancestors(&path).take_while(|directory| root.join(directory).is_dir());
+            if let Some(change) = existing
+                .last()
+                .and_then(|directory| changes.get_mut(directory))
+            {
+                change.ignored_removal = Some((change.time_ms, path));
+            }
+        }
+        let mut changes = Vec::from_iter(changes);
+        changes.sort_by_key(|(_, change)| change.time_ms);
+        let recent = BTreeMap::from_iter(changes.into_iter().rev().take(MAX_DIRECTORY_COUNT));
+        self.database.set_value(DIRECTORY_CHANGES_KEY, &recent)
+    }
+
+    /// Returns an ignored path that was removed since `start_time_ms`, or a description of an unknown one.
+    pub(super) fn find_unnamed_removal(
+        &self,
+        start_time_ms: u64,
+        input: &str,
+    ) -> Result<Option<String>> {
+        let mut changes = self.load_directory_changes()?.into_iter();
+        Ok(changes.find_map(|(directory, change)| {
+            if let Some((_, path)) =
+                (change.ignored_removal).filter(|(time_ms, _)| *time_ms >= start_time_ms)
+            {
+                return Some(path);
+            }
+            // Another change of the directory hides the removal, so then only the input can tell.
+            let is_explained = || {
+                change.recorded_removal_time_ms >= start_time_ms
+                    || removes_named_path(input)
+                    || has_new_entry(&self.layout.get_root().join(&directory), start_time_ms)
+            };
+            (change.time_ms >= start_time_ms
+                && (may_remove_computed_path(input) || !is_explained()))
+            .then(|| join_path(&directory, "(a removed file)"))
+        }))
+    }
+}

@@ -1,0 +1,237 @@
+//! Keeps redacted text that is still on disk, or in the spool, from being recorded again.
+//!
+//! The store no longer knows the text. `secrets` recovers it from the changed files, and `file`
+//! finds its position in them.
+
+mod file;
+mod secrets;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_client::Document;
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
+use cdg_graph::DeltaId;
+
+use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
+use self::secrets::Evidence;
+use super::Recorder;
+use super::branches::find_first_import;
+use super::files::read_content;
+use super::renames::match_renames;
+use super::state::RecorderState;
+use crate::disk::content::{FileChange, FileContent};
+use crate::error::Result;
+use crate::layout::Layout;
+
+/// A shorter text may be ordinary anywhere but at its redacted position.
+const MIN_DISTINCTIVE_LENGTH: usize = 8;
+const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; \
+    move it out of the directory, sync, and repeat the edit";
+
+impl Recorder<'_> {
+    /// Returns `changes` with placeholders for the text that is redacted at `base`, and without the
+    /// files whose edits cannot be told from that text. `is_base_current` says that a checkout has
+    /// applied all redactions, so that only a file which git has restored can hold the text.
+    pub(super) fn mask_redacted_text(
+        &mut self,
+        base: &[DeltaId],
+        is_base_current: bool,
+        changes: &[FileChange],
+        old_blobs: &BTreeMap<String, BlobId>,
+    ) -> Result<Vec<FileChange>> {
+        let (document, mut changes) = (self.replica.get_document(), changes.to_vec());
+        let mut paths = BTreeSet::from_iter(changes.iter().map(|change| change.path.clone()));
+        if !is_base_current {
+            paths.extend((document.list_redacted_paths(base)?.iter()).map(ToString::to_string));
+        }
+        let mut files = BTreeMap::new();
+        for path in paths {
+            let file = RedactedFile::load(document, base, &path)?;
+            let file = file
+                .filter(|file| old_blobs.get(&path) != Some(&BlobId::compute(&file.content.bytes)));
+            files.extend(file.map(|file| (path, file)));
+        }
+        if files.is_empty() {
+            return Ok(changes);
+        }
+        let evidence = Evidence {
+            git_files: self.read_git_versions(base, &files.keys().cloned().collect())?,
+            store: self.replica.get_store(),
+            old_blobs,
+        };
+        let secrets = evidence.recover_secrets(&mut files, &changes)?;
+        if is_base_current {
+            files.values_mut().for_each(RedactedFile::mark_verified);
+        }
+        let document = self.replica.get_document();
+        mask_distinctive_secrets(document, base, &secrets, &mut changes)?;
+        let refused_paths = mask_aligned_ranges(document, base, &files, &secrets, &mut changes)?;
+        let refusals = (refused_paths.into_iter()).map(|path| (path, REDACTED_TEXT_REASON));
+        self.report_refusals(&Vec::from_iter(refusals))?;
+        Ok(changes)
+    }
+
+    /// Reads `paths` at `HEAD` and at the commit that the thread imported.
+    fn read_git_versions(
+        &mut self,
+        base: &[DeltaId],
+        paths: &BTreeSet<String>,
+    ) -> Result<Vec<(String, FileContent)>> {
+        let mut versions = Vec::new();
+        let Some(repository) = self.capture.get_layout().open_repository() else {
+            return Ok(versions);
+        };
+        let import = find_first_import(self.replica.get_document(), base)?;
+        for revision in (import.iter().map(|(_, commit)| commit.as_str())).chain(["HEAD"]) {
+            if let Some(commit) = repository.resolve_commit(revision)? {
+                let files = repository.read_paths(&commit, paths)?.into_iter();
+                versions.extend(files.filter_map(|(path, content)| Some((path, content?))));
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Applies the redactions that have arrived since the last checkout to the spooled inputs of calls.
+    pub(super) fn mask_spooled_events(&mut self) -> Result<()> {
+        if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
+            return Ok(());
+        }
+        let (database, mut secrets) = (self.capture.get_database(), BTreeSet::new());
+        let mut digests = self.replica.get_store().read_erased_digests().digests;
+        digests.retain(|digest| digest.byte_count >= MIN_DISTINCTIVE_LENGTH);
+        for text in database.list_event_texts()? {
+            for range in (digests.iter()).flat_map(|digest| digest.find_matches(text.as_bytes())) {
+                // An erased prefix of one key is also the start of other keys.
+                let suffix = text.get(range.end..).unwrap_or_default();
+                if !suffix.starts_with(char::is_alphanumeric) {
+                    secrets.extend(text.get(range).map(str::to_owned));
+                }
+            }
+        }
+        for open in &self.state.sessions.open_calls {
+            if let Ok(message) = self.replica.get_document().get_message(open.message)
+                && message.text.trim_matches(REDACTION_PLACEHOLDER).is_empty()
+            {
+                let input = database.read_call_input(open.nonce)?.text;
+                secrets.extend(input.split_once('\n').map(|(_, input)| input.to_owned()));
+            }
+        }
+        secrets.retain(|secret| !secret.trim_matches(REDACTION_PLACEHOLDER).is_empty());
+        // In this order, a text precedes its prefixes.
+        (secrets.iter().rev())
+            .try_for_each(|secret| database.redact_events(secret, false).map(drop))
+    }
+
+    /// Removes the digests of erased texts, if no directory of the repository can still hold one.
+    pub(super) fn remove_unneeded_digests(&self) -> Result<()> {
+        let digests = self.replica.get_store().read_erased_digests();
+        if digests.is_empty() {
+            return Ok(());
+        }
+        for layout in Layout::list_active(self.capture.get_layout().get_repository_directory())? {
+            let is_updated = || -> Result<bool> {
+                let store = layout.get_local_thread().open_store()?;
+                let state = RecorderState::load(&store, &layout)?;
+                Ok(state.redaction_count == store.get_redaction_count()?
+                    && state.path_bases.is_empty())
+            };
+            // Damage to another directory must not fail the checkout of this one.
+            if !is_updated().unwrap_or(true) {
+                return Ok(());
+            }
+        }
+        Ok(digests.remove_files()?)
+    }
+}
+
+/// Masks the long ones of `secrets` wherever they are, except on lines that the file had at `base`.
+fn mask_distinctive_secrets(
+    document: &mut Document,
+    base: &[DeltaId],
+    secrets: &Secrets,
+    changes: &mut [FileChange],
+) -> Result<()> {
+    let secrets =
+        Vec::from_iter((secrets.iter()).filter(|secret| secret.len() >= MIN_DISTINCTIVE_LENGTH));
+    let is_line_end = |character: &char| *character == '\n';
+    for FileChange { path, content } in changes.iter_mut().filter(|_| !secrets.is_empty()) {
+        let Some(content) = content else {
+            continue;
+        };
+        let old_content = read_content(document, base, path)?;
+        let old_text = old_content.map_or_else(Vec::new, |old| decode_content(&old.bytes, true));
+        let old_lines = BTreeSet::from_iter(old_text.split_inclusive(is_line_end));
+        edit_content(content, true, |text| {
+            let lines = text.split_inclusive(is_line_end);
+            let is_new = Vec::from_iter(
+                lines.flat_map(|line| std::iter::repeat_n(!old_lines.contains(line), line.len())),
+            );
+            for secret in secrets.iter().rev() {
+                mask_occurrences(text, secret, |range| is_new[range].contains(&true));
+            }
+        });
+    }
+    Ok(())
+}
+
+/// Masks the ranges of `files` at their positions in `changes`. Removes the changes in which that is
+/// impossible, and returns their paths.
+fn mask_aligned_ranges(
+    document: &mut Document,
+    base: &[DeltaId],
+    files: &BTreeMap<String, RedactedFile>,
+    secrets: &Secrets,
+    changes: &mut Vec<FileChange>,
+) -> Result<Vec<String>> {
+    let (mut removed, mut created) = (Vec::new(), Vec::new());
+    for FileChange { path, content } in changes.iter_mut().filter(|_| !files.is_empty()) {
+        let Some(content) = content else {
+            removed.extend(
+                files
+                    .get(path)
+                    .map(|file| (path.clone(), file.content.clone())),
+            );
+            continue;
+        };
+        let is_created = document.find_file(base, path)?.is_none();
+        for (_, file) in files
+            .iter()
+            .filter(|(redacted_path, _)| is_created || *redacted_path == path)
+        {
+            edit_content(content, file.is_text, |new| {
+                file.mask_equal_lines(new, secrets)
+            });
+        }
+        created.extend(is_created.then(|| (path.clone(), content.clone())));
+    }
+    let mut old_paths = BTreeMap::new();
+    for (path, content) in &created {
+        // A file that is mostly redacted text resembles its old state only in its length.
+        let has_equal_length =
+            |(_, old): &&(String, FileContent)| old.bytes.len() == content.bytes.len();
+        old_paths.extend(
+            removed
+                .iter()
+                .find(has_equal_length)
+                .map(|(old_path, _)| (path, old_path)),
+        );
+    }
+    let renames = match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created));
+    old_paths.extend(
+        renames
+            .into_iter()
+            .map(|(old, new)| (&created[new].0, &removed[old].0)),
+    );
+    let mut refused_paths = Vec::new();
+    changes.retain_mut(|FileChange { path, content }| {
+        let file = files.get(old_paths.get(&*path).copied().unwrap_or(path));
+        let is_masked = file.zip(content.as_mut()).is_none_or(|(file, content)| {
+            edit_content(content, file.is_text, |new| {
+                file.mask_aligned_text(new, secrets)
+            })
+        });
+        refused_paths.extend((!is_masked).then(|| path.clone()));
+        is_masked
+    });
+    Ok(refused_paths)
+}
