@@ -13,6 +13,8 @@ use bitpacking::{BitPacker, BitPacker4x};
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 
+use crate::memory::run_vectorized;
+
 const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 const MAX_GROUP_BYTES: usize = GROUP_LENGTH * size_of::<u32>();
 
@@ -23,11 +25,10 @@ pub fn write_table(output: &mut Vec<u8>, columns: &[impl AsRef<[u32]>], row_coun
     let packer = BitPacker4x::new();
     for column in columns {
         for group in column.as_ref()[..row_count].chunks(GROUP_LENGTH) {
-            let (minimum, mut bits) = (group.iter().copied().fold(u32::MAX, u32::min), 0);
-            for (difference, value) in differences.iter_mut().zip(group) {
-                *difference = value - minimum;
-                bits |= *difference;
-            }
+            let (minimum, bits) = run_vectorized(
+                #[inline(always)]
+                || subtract_minimum(group, &mut differences),
+            );
             differences[group.len()..].fill(0);
             let width = (u32::BITS - bits.leading_zeros()) as u8;
             packer.compress(&differences, &mut packed, width);
@@ -36,6 +37,17 @@ pub fn write_table(output: &mut Vec<u8>, columns: &[impl AsRef<[u32]>], row_coun
             output.extend_from_slice(&packed[..get_packed_bytes(group.len(), width)]);
         }
     }
+}
+
+/// Returns the minimum of `values`, and the union of the bits of their `differences` from it.
+#[inline(always)]
+fn subtract_minimum(values: &[u32], differences: &mut [u32]) -> (u32, u32) {
+    let (minimum, mut bits) = (values.iter().copied().fold(u32::MAX, u32::min), 0);
+    for (difference, value) in differences.iter_mut().zip(values) {
+        *difference = value - minimum;
+        bits |= *difference;
+    }
+    (minimum, bits)
 }
 
 /// Returns the size of `count` packed values, which fill four interleaved lanes of 32-bit words.
@@ -68,9 +80,14 @@ pub fn read_table(reader: &mut Reader<'_>, columns: &mut [Vec<u32>]) -> Result<u
                 packer.decompress(&padded, group, width);
             }
             if minimum != 0 {
-                for value in group {
-                    *value = value.wrapping_add(minimum);
-                }
+                run_vectorized(
+                    #[inline(always)]
+                    move || {
+                        for value in group {
+                            *value = value.wrapping_add(minimum);
+                        }
+                    },
+                );
             }
         }
         column.truncate(row_count);

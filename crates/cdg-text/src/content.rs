@@ -10,6 +10,7 @@
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::split_at_scalar;
 
+use crate::memory::reserve_gradually;
 use crate::storage::{BlockData, Storage};
 use crate::text_page::{TextBuffer, TextPage};
 use crate::{DamagedSnapshot, Result};
@@ -135,6 +136,7 @@ impl Content {
     fn load_last_page(&mut self, storage: &Storage) -> Result<&mut TextPage> {
         let index = (self.length / PAGE_LENGTH) as usize;
         if index == self.pages.len() {
+            reserve_gradually(&mut self.pages, 1);
             self.pages.push(Page::Resident(TextPage::with_capacity(
                 self.length.min(PAGE_LENGTH) as usize,
             )));
@@ -181,6 +183,13 @@ impl Content {
             }
         };
         self.pages.iter_mut().map(pack_page).collect()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_character(&self, index: u32) {
+        if let Some(Page::Resident(page)) = self.pages.get((index / PAGE_LENGTH) as usize) {
+            page.prefetch_character(index % PAGE_LENGTH);
+        }
     }
 
     /// Returns a reader for about `length` characters.

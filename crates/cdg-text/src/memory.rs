@@ -23,3 +23,18 @@ pub fn prefetch_value<T>(value: &T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = value;
 }
+
+/// Calls `operation`, compiled for AVX2 if the processor has that. It must be `#[inline(always)]`.
+#[inline(always)]
+pub fn run_vectorized<T>(operation: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn run_with_avx2<T>(operation: impl FnOnce() -> T) -> T {
+            operation()
+        }
+        // SAFETY: the processor has AVX2.
+        return unsafe { run_with_avx2(operation) };
+    }
+    operation()
+}

@@ -6,6 +6,7 @@ use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::content::ContentReader;
+use crate::memory::PREFETCH_DISTANCE;
 use crate::piece::{DeletionLists, Piece, Slice, Stamp};
 use crate::stretches::{BASE_STRETCH, Stretches};
 use crate::{Result, Weave};
@@ -76,11 +77,28 @@ impl Weave {
 
     /// Returns the characters of `clock` that are in `range`.
     pub fn read_range(&mut self, graph: &Graph, clock: Clock, range: Range<u32>) -> Result<String> {
+        self.read_with_spans(graph, clock, range, drop)
+    }
+
+    /// Does what [`Self::read_range`] and [`Self::visit_spans`] do, in one pass.
+    pub fn read_with_spans(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        range: Range<u32>,
+        mut visit: impl FnMut(Span),
+    ) -> Result<String> {
         self.select_version(graph, clock)?;
         let end = range.end.min(self.tree.get_text_length());
         let mut reader = self.content.create_reader(end.saturating_sub(range.start));
-        self.tree.visit_slices(range, |_, slice| {
-            reader.append_range(slice.content_start, slice.get_length())
+        self.tree.visit_slices(range, |tree, slices| {
+            for (index, &slice) in slices.iter().enumerate() {
+                if let Some(upcoming) = slices.get(index + PREFETCH_DISTANCE) {
+                    self.content.prefetch_character(upcoming.content_start);
+                }
+                reader.append_range(slice.content_start, slice.get_length());
+                visit(get_span(&tree.stretches, slice));
+            }
         })?;
         reader.finish(&self.tree.storage)
     }
@@ -94,8 +112,11 @@ impl Weave {
         mut visit: impl FnMut(Span),
     ) -> Result<()> {
         self.select_version(graph, clock)?;
-        self.tree
-            .visit_slices(range, |tree, slice| visit(get_span(&tree.stretches, slice)))
+        self.tree.visit_slices(range, |tree, slices| {
+            for &slice in slices {
+                visit(get_span(&tree.stretches, slice))
+            }
+        })
     }
 
     /// Visits the characters that are inserted at `clock`, deleted ones included, in order.

@@ -1,5 +1,7 @@
 //! Text that is addressed by scalar index.
 
+use crate::memory::prefetch_value;
+
 /// Most ranges are at most this long, and a copy of fixed size does not branch on the length.
 const COPY_BYTES: usize = 32;
 const NON_ASCII: u8 = 0x80;
@@ -87,6 +89,11 @@ impl TextPage {
         );
         self.non_ascii.push(character);
         self.bytes.push(NON_ASCII);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_character(&self, index: u32) {
+        self.bytes.get(index as usize).map(prefetch_value);
     }
 
     /// Lists the non-ASCII characters among `length` from `start` on, with their distances from `start`.

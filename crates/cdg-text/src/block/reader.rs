@@ -11,6 +11,7 @@ use super::summary::Summary;
 use super::{Block, HAS_LATER_DELETIONS, LaterDeletion, MAX_BLOCK_LENGTH, MAX_ROW_COUNT};
 use crate::column::{list_rows, read_table};
 use crate::content::MAX_CONTENT_LENGTH;
+use crate::memory::run_vectorized;
 use crate::piece::{DeletionLists, MAX_PIECE_LENGTH, Piece, Slice, Stamp};
 use crate::storage::Storage;
 use crate::stretches::{NO_STRETCH, Stretches};
@@ -75,9 +76,12 @@ fn decode_step(code: u32) -> i8 {
 }
 
 fn is_within(column: &[u32], range: Range<u32>) -> bool {
-    column.iter().fold(true, |is_within, value| {
-        is_within & (value.wrapping_sub(range.start) < range.len() as u32)
-    })
+    let distances = column.iter().map(|value| value.wrapping_sub(range.start));
+    column.is_empty()
+        || run_vectorized(
+            #[inline(always)]
+            || distances.fold(0, u32::max),
+        ) < range.len() as u32
 }
 
 impl BlockReader {

@@ -65,12 +65,12 @@ impl PieceTree {
         start.saturating_sub(1)..(start + self.get_leaf_length(leaf)).saturating_sub(1)
     }
 
-    /// Visits the visible characters in `range`, which counts text offsets.
+    /// Visits the visible characters in `range`, which counts text offsets, one leaf at a time.
     #[inline]
     pub fn visit_slices(
         &mut self,
         range: Range<u32>,
-        mut visit: impl FnMut(&Self, Slice),
+        mut visit: impl FnMut(&Self, &[Slice]),
     ) -> Result<()> {
         let range = range.start.saturating_add(1)..range.end.min(self.get_text_length()) + 1;
         if range.is_empty() {
@@ -124,7 +124,7 @@ impl PieceTree {
                     first < last
                 });
             }
-            slices.iter().for_each(|&slice| visit(self, slice));
+            visit(self, &slices);
         }
         Ok(())
     }
