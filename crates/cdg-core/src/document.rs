@@ -12,6 +12,9 @@ use crate::index::{Index, RunNumber};
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
 
+/// The index rarely grows by more than this for one series.
+const MAX_INDEX_BYTES_PER_SERIES: usize = 512;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The memory budget of all caches and of the runs that wait for their merge. The most recently
@@ -47,6 +50,9 @@ impl Default for Options {
 pub struct Document<S> {
     pub(crate) options: Options,
     pub(crate) index: Index,
+    /// The size of the index's old parts when it was last measured, and the series ingested since then.
+    pub(crate) index_bytes: usize,
+    pub(crate) unmeasured_series_count: usize,
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
@@ -66,6 +72,8 @@ impl<S: Source> Document<S> {
         Self {
             options,
             index: Index::default(),
+            index_bytes: 0,
+            unmeasured_series_count: 0,
             tree: Tree::default(),
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
@@ -104,6 +112,12 @@ impl<S: Source> Document<S> {
         let delta_count = self.index.graph.get_delta_count();
         let redaction_count = self.get_redaction_count();
         self.index.add_series(series)?;
+        self.unmeasured_series_count += series.iter().len();
+        let max_bytes = self.options.get_index_budget();
+        if self.unmeasured_series_count > max_bytes / MAX_INDEX_BYTES_PER_SERIES {
+            (self.index_bytes, self.unmeasured_series_count) =
+                (self.index.limit_memory(max_bytes), 0);
+        }
         if self.get_redaction_count() != redaction_count {
             self.clear_caches();
         }

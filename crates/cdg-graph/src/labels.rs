@@ -6,6 +6,8 @@
 
 use smallvec::SmallVec;
 
+use crate::PagedVec;
+
 const RADIX_BITS: u32 = 4;
 const RADIX: usize = 1 << RADIX_BITS;
 const HEIGHT_BITS: u32 = 3;
@@ -38,14 +40,14 @@ impl Label {
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct LabelArena {
-    nodes: Vec<Node>,
+    pub nodes: PagedVec<Node>,
 }
 
 impl Default for LabelArena {
     fn default() -> Self {
-        Self {
-            nodes: vec![[0; RADIX]],
-        }
+        let mut nodes = PagedVec::default();
+        nodes.push([0; RADIX]);
+        Self { nodes }
     }
 }
 
@@ -96,7 +98,7 @@ fn get_slot(actor: u32, height: u32) -> usize {
 
 impl LabelArena {
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.nodes[..])
+        self.nodes.len() * size_of::<Node>()
     }
 
     #[inline]

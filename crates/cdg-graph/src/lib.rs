@@ -5,6 +5,8 @@ mod frontier;
 mod graph;
 mod id;
 mod labels;
+mod page_codec;
+mod paged_vec;
 mod replay_order;
 
 pub use clock::Clock;
@@ -12,3 +14,4 @@ pub use frontier::Frontier;
 pub use graph::{Graph, GraphError};
 pub use id::{ActorId, DeltaId, ParseIdError};
 pub use labels::ActorSet;
+pub use paged_vec::{PagedBytes, PagedList, PagedVec};

@@ -10,12 +10,14 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use crate::PagedVec;
+
 /// The edges between groups, which are numbered in order of arrival.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct GroupGraph {
-    parents: Vec<u32>,
+    pub parents: PagedVec<u32>,
     /// Where each group's entries in `parents` end.
-    parent_ends: Vec<u32>,
+    pub parent_ends: PagedVec<u32>,
     /// Shared by the files of one merge.
     #[serde(skip)]
     cached_order: Mutex<Arc<ReplayOrder>>,
@@ -37,7 +39,7 @@ impl GroupGraph {
     /// Returns a group that is or follows each of `own` and `peer`, which is `peer` if that is known to.
     #[inline]
     pub fn share_group(&mut self, own: u32, peer: u32) -> u32 {
-        if own == peer || self.get_parents(peer as usize).last() == Some(&own) {
+        if own == peer || self.get_parents(peer as usize).next_back() == Some(&own) {
             peer
         } else {
             self.add_group([own, peer])
@@ -46,20 +48,22 @@ impl GroupGraph {
 
     /// Adds a group that follows `parents`, which may repeat, and returns its number.
     pub fn add_group(&mut self, parents: impl IntoIterator<Item = u32>) -> u32 {
-        self.parents.extend(parents);
+        parents
+            .into_iter()
+            .for_each(|parent| self.parents.push(parent));
         self.parent_ends.push(self.parents.len() as u32);
         self.parent_ends.len() as u32 - 1
     }
 
-    fn get_parents(&self, group: usize) -> &[u32] {
+    fn get_parents(&self, group: usize) -> impl DoubleEndedIterator<Item = &u32> {
         let start = group
             .checked_sub(1)
             .map_or(0, |previous| self.parent_ends[previous]);
-        &self.parents[start as usize..self.parent_ends[group] as usize]
+        (start..self.parent_ends[group]).map(|index| &self.parents[index as usize])
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.parents[..]) + size_of_val(&self.parent_ends[..])
+        (self.parents.len() + self.parent_ends.len()) * size_of::<u32>()
     }
 
     /// Lists, for each of the groups `first..=last`, its greatest ancestor below `first`, or 0.
@@ -73,7 +77,6 @@ impl GroupGraph {
             };
             let ancestor = self
                 .get_parents(group as usize)
-                .iter()
                 .map(get_ancestor)
                 .fold(0, u32::max);
             ancestors.push(ancestor);
@@ -101,7 +104,6 @@ impl GroupGraph {
         let count = self.parent_ends.len() - first_group as usize;
         let list_parents = |index: usize| {
             self.get_parents(first_group as usize + index)
-                .iter()
                 .filter_map(|parent| Some(parent.checked_sub(first_group)? as usize))
         };
         let mut heights = vec![0u32; count];

@@ -16,9 +16,10 @@ pub const RESERVED_STRETCH_COUNT: usize = 2;
 
 pub const MAX_STRETCH_LENGTH: u32 = if cfg!(test) { 12 } else { u16::MAX as u32 };
 
-/// New deltas continue their actor's stretch if that has touched at most this many leaves. Live
-/// co-editing selects a version at almost every run boundary, so these stretches must stay small.
-const MAX_CONTINUED_LEAF_COUNT: usize = 1;
+/// New deltas continue their actor's stretch if that has touched one leaf, or one more for this many
+/// stretches of the file. Live co-editing selects a version at almost every run boundary, so those
+/// stretches should be small, but their number must grow more slowly than the history.
+const STRETCHES_PER_CONTINUED_LEAF: usize = if cfg!(test) { 16 } else { 4096 };
 /// Up to this many actors are looked up one by one, instead of from the difference of two versions.
 const MAX_SCANNED_ACTOR_COUNT: usize = if cfg!(test) { 4 } else { 16 };
 
@@ -157,7 +158,8 @@ impl Stretches {
         let is_continued = |&number: &u32| {
             id.sequence + count - self.stretches[number as usize].start.sequence
                 <= MAX_STRETCH_LENGTH
-                && self.touches[number as usize].len() <= MAX_CONTINUED_LEAF_COUNT
+                && self.touches[number as usize].len()
+                    <= 1 + self.stretches.len() / STRETCHES_PER_CONTINUED_LEAF
         };
         let number = self
             .find_last_stretch(id.actor)

@@ -27,6 +27,7 @@ impl FileDigest {
         }
     }
 
+    #[inline]
     pub fn add_span(&mut self, span: OriginSpan) {
         let count = u64::from(span.length);
         let first_weight = self.length + 1;
@@ -54,9 +55,9 @@ pub fn compute_hash(value: impl Hash) -> u64 {
 
 /// Reads the whole text and provenance of one file.
 pub fn compute_file_digest(reader: &mut FileReader<'_>) -> cdg_core::Result<FileDigest> {
-    let mut digest = FileDigest::from_text(&reader.read_text()?);
-    let length = reader.get_length()?;
-    reader.visit_spans(0..length, |span| digest.add_span(span))?;
+    let mut digest = FileDigest::from_text("");
+    let text = reader.read_with_spans(|span| digest.add_span(span))?;
+    digest.text = crc32fast::hash(text.as_bytes());
     Ok(digest)
 }
 

@@ -46,13 +46,14 @@ impl<'a> CauseTable<'a> {
         let runs = file
             .map(|file| &file.splice_runs)
             .filter(|runs| counts.contains(&runs.len()));
-        let mut records = Vec::from_iter(runs.into_iter().flatten().map(|&run| {
-            let record = &index.runs[run];
-            (
-                record.get_id().advance_by(record.delta_count),
-                record.message,
-            )
-        }));
+        let mut records =
+            Vec::from_iter(runs.into_iter().flat_map(|runs| runs.iter()).map(|&run| {
+                let record = &index.runs[run];
+                (
+                    record.get_id().advance_by(record.delta_count),
+                    record.message,
+                )
+            }));
         records.sort_unstable_by_key(|&(end, _)| end);
         let mut actors = FxHashMap::default();
         for ((end, _), number) in records.iter().zip(0..) {

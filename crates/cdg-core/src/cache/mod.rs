@@ -1,5 +1,6 @@
 //! Data that is derived from the source on demand and kept under a memory budget.
 
+mod causes;
 mod chunks;
 mod external_ids;
 mod history_limit;
@@ -11,6 +12,8 @@ mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
+pub(crate) use self::causes::CauseTable;
+pub use self::causes::OriginSpan;
 pub(crate) use self::chunks::ChunkPart;
 pub(crate) use self::external_ids::ExternalIds;
 pub(crate) use self::loader::Loader;
@@ -20,6 +23,11 @@ use crate::Options;
 /// The shares of [`Options::memory_budget_bytes`]. The rest is for the merge that is in progress.
 impl Options {
     fn get_chunk_budget(self) -> usize {
+        self.memory_budget_bytes / 20
+    }
+
+    /// Returns the budget of the index's old parts that are not compressed.
+    pub(crate) fn get_index_budget(self) -> usize {
         self.memory_budget_bytes / 20
     }
 

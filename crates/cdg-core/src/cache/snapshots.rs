@@ -12,7 +12,7 @@ use cdg_text::{DamagedSnapshot, Snapshot, Weave};
 use super::history_limit::skip_oversized_files;
 use super::map_items;
 use super::weaves::CachedWeave;
-use crate::index::{FileRecord, Index, RunNumber};
+use crate::index::{FileRecord, Index};
 use crate::tree::BaseText;
 use crate::{Document, Options, Result, Source};
 
@@ -41,10 +41,15 @@ fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> B
     Bytes::copy_from_slice(hasher.finalize().as_bytes())
 }
 
-fn estimate_replay_cost(record: &FileRecord) -> u64 {
-    let is_near =
-        |left: &RunNumber, right: &RunNumber| left.get_distance(*right) < CHUNK_RECORD_COUNT;
-    record.splice_count + record.splice_runs.chunk_by(is_near).count() as u64 * CHUNK_REPLAY_COST
+/// Returns whether replaying the file `record` costs at least as much as `delta_count` deltas.
+fn is_replay_costly(record: &FileRecord, delta_count: u64) -> bool {
+    let pairs = record
+        .splice_runs
+        .iter()
+        .zip(record.splice_runs.iter_from(1));
+    let gaps = pairs.filter(|(left, right)| left.get_distance(**right) >= CHUNK_RECORD_COUNT);
+    record.splice_count >= delta_count
+        || record.splice_count + (1 + gaps.count() as u64) * CHUNK_REPLAY_COST >= delta_count
 }
 
 impl<S: Source> Document<S> {
@@ -86,7 +91,7 @@ impl<S: Source> Document<S> {
 
     /// Returns `None` if the snapshot is absent, stale or damaged.
     pub(super) fn load_snapshot(&mut self, file: FileId, base: Option<BaseText>) -> Option<Weave> {
-        self.index.files.find_record(file)?.splice_runs.first()?;
+        self.index.files.find_record(file)?.splice_runs.last()?;
         let (blocks, mut fingerprint) = (
             self.loader.source.open_snapshot(&file.to_string())?,
             Vec::new(),
@@ -203,7 +208,7 @@ impl<S: Source> Document<S> {
     pub fn update_snapshots(&mut self, should_continue: impl Fn() -> bool) -> Result<bool> {
         let interval = self.options.snapshot_interval;
         let (clock, states) =
-            self.list_edited_files(|_, record| estimate_replay_cost(record) >= interval)?;
+            self.list_edited_files(|_, record| is_replay_costly(record, interval))?;
         let update_files = |document: &mut Self| {
             skip_oversized_files(states.clone(), |states| {
                 document.visit_weave_groups(states, &[clock], |document, group| {

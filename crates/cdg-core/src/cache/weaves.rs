@@ -279,7 +279,8 @@ impl<S: Source> Document<S> {
         let free_bytes = options
             .get_replay_budget()
             .saturating_sub(dirty.get_byte_count());
-        clean.evict_to(free_bytes.min(options.get_weave_budget()));
+        let max_bytes = options.get_weave_budget();
+        clean.evict_to(free_bytes.min(max_bytes - self.index_bytes.min(max_bytes / 4 * 3)));
         let mut evicted = dirty.evict_to(options.get_replay_budget());
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.

@@ -5,7 +5,7 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use cdg_delta::{BlobId, ConflictRecord, FileId, FileMode, Operation, RunHeader};
-use cdg_graph::{DeltaId, Graph};
+use cdg_graph::{DeltaId, Graph, PagedList, PagedVec};
 use rustc_hash::FxHashMap;
 
 use super::{Register, RunNumber, RunRecord};
@@ -26,7 +26,7 @@ pub(crate) struct FileRecord {
     pub resolutions: Register<()>,
     pub conflict_records: Vec<(DeltaId, Arc<ConflictRecord>)>,
     /// The records of splices, in the order in which their last deltas arrived.
-    pub splice_runs: Vec<RunNumber>,
+    pub splice_runs: PagedVec<RunNumber>,
     pub splice_count: u64,
     /// The runs that write `path`, `mode` or `blob`.
     pub register_runs: Vec<RunNumber>,
@@ -56,6 +56,12 @@ pub(crate) struct FileTable {
 impl FileTable {
     pub fn find_record(&self, file: FileId) -> Option<&FileRecord> {
         self.numbers.get(&file).map(|&number| &self[number])
+    }
+
+    pub(super) fn visit_paged_lists(&mut self, visit: &mut impl FnMut(&mut dyn PagedList)) {
+        self.records
+            .iter_mut()
+            .for_each(|record| visit(&mut record.splice_runs));
     }
 
     pub fn list_records(&self) -> &[FileRecord] {
@@ -118,12 +124,13 @@ impl FileTable {
         let Some(number) = splices.file else { return };
         let record = &mut self.records[number.0.get() as usize - 1];
         let (id, count) = (splices.get_id(), splices.delta_count);
-        if run <= record.newest_splice_run
-            && let Some(index) = record.splice_runs.iter().rposition(|&other| other == run)
-        {
-            record.splice_runs.remove(index);
+        let find_index = || record.splice_runs.iter().rposition(|&other| other == run);
+        if let Some(index) = (run <= record.newest_splice_run).then(find_index).flatten() {
+            let runs = &mut record.splice_runs;
+            (index..runs.len()).rfold(run, |next, index| std::mem::replace(&mut runs[index], next));
+        } else {
+            record.splice_runs.push(run);
         }
-        record.splice_runs.push(run);
         record.newest_splice_run = record.newest_splice_run.max(run);
         record.splice_count += u64::from(count);
         let previous = record.last_splice.replace(id.advance_by(count - 1));
@@ -144,7 +151,7 @@ impl FileTable {
                 removals: Register::default(),
                 resolutions: Register::default(),
                 conflict_records: Vec::new(),
-                splice_runs: Vec::new(),
+                splice_runs: PagedVec::default(),
                 splice_count: 0,
                 register_runs: Vec::new(),
                 has_concurrent_splices: false,

@@ -3,7 +3,6 @@
 mod branches;
 mod files;
 mod ingestion;
-mod paged_vec;
 mod register;
 mod runs;
 mod validation;
@@ -12,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_delta::{Attribution, BlobId, BlobRange, Certainty, FileId, GitRecord, TextRange};
-use cdg_graph::{Clock, DeltaId, Graph, GraphError};
+use cdg_graph::{Clock, DeltaId, Graph, GraphError, PagedBytes, PagedList};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -76,6 +75,27 @@ pub(crate) struct Index {
 }
 
 impl Index {
+    /// Compresses the old parts of the index if they exceed `max_bytes`. Returns their size after that.
+    pub fn limit_memory(&mut self, max_bytes: usize) -> usize {
+        let mut total = PagedBytes::default();
+        self.visit_paged_lists(|list| {
+            let bytes = list.get_memory_bytes();
+            total.compressed += bytes.compressed;
+            total.compressible += bytes.compressible;
+        });
+        if total.compressible <= max_bytes {
+            return total.compressed + total.compressible;
+        }
+        self.visit_paged_lists(|list| list.compress());
+        self.limit_memory(max_bytes)
+    }
+
+    fn visit_paged_lists(&mut self, mut visit: impl FnMut(&mut dyn PagedList)) {
+        self.graph.visit_paged_lists(&mut visit);
+        self.runs.visit_paged_lists(&mut visit);
+        self.files.visit_paged_lists(&mut visit);
+    }
+
     pub fn get_order_key(&self, id: DeltaId) -> OrderKey {
         (self.graph.get_depth(id).unwrap_or(u64::MAX), id)
     }
@@ -168,7 +188,11 @@ impl Index {
         file: &'a FileRecord,
         clock: Clock,
     ) -> impl Iterator<Item = DeltaId> + 'a {
-        let runs = file.register_runs.iter().chain(&file.splice_runs).rev();
+        let runs = file
+            .register_runs
+            .iter()
+            .chain(file.splice_runs.iter())
+            .rev();
         runs.filter_map(move |&run| self.get_last_included_id(&self.runs[run], clock))
     }
 

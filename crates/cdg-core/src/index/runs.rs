@@ -7,12 +7,11 @@
 use std::ops::{Index, Range};
 
 use cdg_delta::Certainty;
-use cdg_graph::{ActorId, DeltaId};
+use cdg_graph::{ActorId, DeltaId, PagedList, PagedVec};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::FileNumber;
-use super::paged_vec::PagedVec;
 
 /// A new dependent of an actor is compared with this many of its latest ones.
 const COMPARED_DEPENDENT_COUNT: usize = 16;
@@ -72,7 +71,7 @@ struct ActorRuns {
     /// The sequence number of each message.
     messages: Vec<u32>,
     /// The first sequence number of each record.
-    records: SmallVec<[(u32, RunNumber); 2]>,
+    records: PagedVec<(u32, RunNumber)>,
     /// The other actors with a delta whose cause or parent is of this actor. They may repeat.
     dependents: SmallVec<[ActorId; 2]>,
 }
@@ -103,6 +102,13 @@ pub(crate) struct RunTable {
 }
 
 impl RunTable {
+    pub(super) fn visit_paged_lists(&mut self, visit: &mut impl FnMut(&mut dyn PagedList)) {
+        visit(&mut self.records);
+        self.actors
+            .values_mut()
+            .for_each(|runs| visit(&mut runs.records));
+    }
+
     pub fn get_next_number(&self) -> RunNumber {
         RunNumber(u32::try_from(self.records.len()).expect("run count fits in 32 bits"))
     }
@@ -181,7 +187,8 @@ impl RunTable {
     pub fn find_record(&self, id: DeltaId) -> Option<&RunRecord> {
         let records = &self.actors.get(&id.actor)?.records;
         let count = records.partition_point(|&(start, _)| start <= id.sequence);
-        Some(&self[records[..count].last()?.1]).filter(|run| id.sequence < run.get_end_sequence())
+        Some(&self[records[count.checked_sub(1)?].1])
+            .filter(|run| id.sequence < run.get_end_sequence())
     }
 
     /// Returns the sequence number of the first message or record of `id.actor` after `id`.
@@ -215,13 +222,15 @@ impl RunTable {
         actor: ActorId,
         sequences: Range<u32>,
     ) -> impl Iterator<Item = &RunRecord> {
-        let records = self
-            .actors
-            .get(&actor)
-            .map_or(&[][..], |runs| &runs.records);
-        let count = records.partition_point(|&(start, _)| start <= sequences.start);
-        records[count.saturating_sub(1)..]
-            .iter()
+        let records = self.actors.get(&actor).map(|runs| {
+            let count = runs
+                .records
+                .partition_point(|&(start, _)| start <= sequences.start);
+            runs.records.iter_from(count.saturating_sub(1))
+        });
+        records
+            .into_iter()
+            .flatten()
             .take_while(move |&&(start, _)| start < sequences.end)
             .map(|&(_, number)| &self[number])
             .filter(move |record| sequences.start < record.get_end_sequence())

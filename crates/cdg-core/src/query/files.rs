@@ -3,24 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_graph::{ActorId, Clock, DeltaId};
-use cdg_text::{Span, Weave};
+use cdg_graph::{Clock, DeltaId};
+use cdg_text::Weave;
 
+use crate::cache::CauseTable;
+pub use crate::cache::OriginSpan;
 use crate::index::Index;
 use crate::tree::FileState;
 use crate::unit::{OffsetCache, OffsetMap};
 use crate::{Document, FileEntry, Result, Source, Unit};
-
-/// Consecutive visible characters that one message caused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OriginSpan {
-    pub length: u32,
-    /// The delta that inserted the first character.
-    pub delta: DeltaId,
-    /// Whether character `k` is from `delta.advance_by(k)`. Otherwise all are from `delta`.
-    pub is_typed: bool,
-    pub message: DeltaId,
-}
 
 /// One text file at one version. Offsets count Unicode scalar values.
 ///
@@ -53,46 +44,27 @@ impl FileReader<'_> {
         range: Range<u32>,
         mut visit: impl FnMut(OriginSpan),
     ) -> Result<()> {
-        let (index, state, clock) = (self.index, self.state, self.clock);
-        let slot_count = index
-            .files
-            .find_record(state.entry.file)
-            .map_or(0, |record| {
-                2 * record.splice_runs.len()
-                    + (record.splice_count >> CauseCache::SEQUENCE_SHIFT) as usize
-            });
-        let mut causes = CauseCache::new(index, slot_count.min(range.len() / 16));
-        let visit_span = std::convert::identity(
+        let causes = CauseTable::new(self.index, self.state, range.len());
+        Ok(self.weave.visit_spans(
+            &self.index.graph,
+            self.clock,
+            range,
             #[inline(always)]
-            |span: Span| {
-                let mut delta = span
-                    .origin
-                    .or(state.import)
-                    .expect("only an imported file has base text");
-                let is_typed = span.is_typed && span.origin.is_some();
-                let mut remaining = span.length;
-                // Typed characters can cross from one run, and so from one cause, into the next.
-                while remaining > 0 {
-                    let (message, run_end) = causes.find_cause(delta);
-                    let length = if is_typed {
-                        remaining.min(run_end - delta.sequence)
-                    } else {
-                        remaining
-                    };
-                    visit(OriginSpan {
-                        length,
-                        delta,
-                        is_typed,
-                        message,
-                    });
-                    remaining -= length;
-                    delta.sequence = run_end;
-                }
-            },
-        );
-        Ok(self
-            .weave
-            .visit_spans(&index.graph, clock, range, visit_span)?)
+            |span| causes.visit_origins(span, &mut visit),
+        )?)
+    }
+
+    /// Does what [`Self::read_text`] and [`Self::visit_spans`] do for the whole file, in one pass.
+    pub fn read_with_spans(&mut self, mut visit: impl FnMut(OriginSpan)) -> Result<String> {
+        let range = 0..self.get_length()?;
+        let causes = CauseTable::new(self.index, self.state, range.len());
+        Ok(self.weave.read_with_spans(
+            &self.index.graph,
+            self.clock,
+            range,
+            #[inline(always)]
+            |span| causes.visit_origins(span, &mut visit),
+        )?)
     }
 
     pub(super) fn build_offset_map(&mut self, unit: Unit) -> Result<OffsetMap> {
@@ -103,59 +75,6 @@ impl FileReader<'_> {
 
     pub(super) fn get_weave(&mut self) -> &mut Weave {
         self.weave
-    }
-}
-
-#[derive(Clone)]
-struct CachedCause {
-    actor: ActorId,
-    sequences: Range<u32>,
-    message: DeltaId,
-}
-
-/// A direct-mapped cache of the causes of runs. A run's spans are scattered over the file, and the
-/// uncached lookup is a hash probe, a binary search and two dependent loads.
-struct CauseCache<'a> {
-    index: &'a Index,
-    slots: Vec<CachedCause>,
-}
-
-impl<'a> CauseCache<'a> {
-    const MAX_SLOT_COUNT: usize = 1 << 15;
-    /// Deltas of one actor whose sequence numbers differ only below this bit share a slot.
-    const SEQUENCE_SHIFT: u32 = 7;
-
-    fn new(index: &'a Index, slot_count: usize) -> Self {
-        let empty_slot = CachedCause {
-            actor: ActorId(0),
-            sequences: 0..0,
-            message: DeltaId::new(ActorId(0), 0),
-        };
-        let slot_count = slot_count.next_power_of_two().min(Self::MAX_SLOT_COUNT);
-        Self {
-            index,
-            slots: vec![empty_slot; slot_count],
-        }
-    }
-
-    /// Returns the message that caused `delta`, and the end sequence number of its run.
-    #[inline]
-    fn find_cause(&mut self, delta: DeltaId) -> (DeltaId, u32) {
-        let hash = (delta.actor.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize
-            + (delta.sequence >> Self::SEQUENCE_SHIFT) as usize;
-        let slot_index = hash & (self.slots.len() - 1);
-        let slot = &mut self.slots[slot_index];
-        if slot.actor != delta.actor || !slot.sequences.contains(&delta.sequence) {
-            let run = self.index.runs.find_record(delta);
-            *slot = CachedCause {
-                actor: delta.actor,
-                sequences: run.map_or(delta.sequence..delta.sequence + 1, |run| {
-                    run.get_id().sequence..run.get_end_sequence()
-                }),
-                message: run.map_or(delta, |run| run.message),
-            };
-        }
-        (slot.message, slot.sequences.end)
     }
 }
 

@@ -10,6 +10,7 @@ use cdg_delta::{
     BlobId, FileId, FileMode, ManifestEntry, Operation, Run, RunHeader, decode_manifest_part,
 };
 use cdg_graph::{DeltaId, Frontier};
+use cdg_model::{Character, FugueTree};
 
 pub struct Delta {
     pub id: DeltaId,
@@ -30,18 +31,6 @@ pub struct Model {
     pub blobs: HashMap<BlobId, Bytes>,
     redacted_blobs: BTreeSet<BlobId>,
     redacted_blob_ranges: Vec<cdg_delta::BlobRange>,
-}
-
-#[derive(Clone, Default)]
-pub struct Character {
-    pub value: char,
-    /// `None` for imported text.
-    pub origin: Option<DeltaId>,
-    /// The index among the characters of `origin`.
-    index: usize,
-    pub deleters: Vec<DeltaId>,
-    /// The left and the right children.
-    children: [Vec<usize>; 2],
 }
 
 pub struct File {
@@ -176,87 +165,19 @@ impl Model {
     }
 }
 
-impl Character {
-    fn is_inserted_before(&self, delta: &Delta) -> bool {
-        self.origin
-            .is_none_or(|origin| delta.ancestors.contains(&origin))
+impl Delta {
+    fn has_inserted(&self, character: &Character) -> bool {
+        character
+            .origin
+            .is_none_or(|origin| self.ancestors.contains(&origin))
     }
 
-    fn is_visible_before(&self, delta: &Delta) -> bool {
-        self.is_inserted_before(delta)
-            && !self.deleters.iter().any(|id| delta.ancestors.contains(id))
-    }
-}
-
-/// Node 0 is the root.
-struct FugueTree(Vec<Character>);
-
-const LEFT: usize = 0;
-const RIGHT: usize = 1;
-
-impl FugueTree {
-    fn list_in_order(&self, node: usize) -> Vec<usize> {
-        let list_side = |side: usize| {
-            self.0[node].children[side]
+    fn has_visible(&self, character: &Character) -> bool {
+        self.has_inserted(character)
+            && !character
+                .deleters
                 .iter()
-                .flat_map(|&child| self.list_in_order(child))
-        };
-        list_side(LEFT)
-            .chain([node])
-            .chain(list_side(RIGHT))
-            .collect()
-    }
-
-    fn insert_text(
-        &mut self,
-        mut parent: usize,
-        mut side: usize,
-        origin: Option<DeltaId>,
-        text: &[char],
-    ) {
-        for (index, &value) in text.iter().enumerate() {
-            let node = self.0.len();
-            self.0.push(Character {
-                value,
-                origin,
-                index,
-                ..Character::default()
-            });
-            let rank = self.0[parent].children[side]
-                .iter()
-                .filter(|&&sibling| self.0[sibling].origin < origin)
-                .count();
-            self.0[parent].children[side].insert(rank, node);
-            (parent, side) = (node, RIGHT);
-        }
-    }
-
-    fn apply_splice(&mut self, delta: &Delta) {
-        let mut known = self.list_in_order(0);
-        known.retain(|&node| self.0[node].is_inserted_before(delta));
-        let visible: Vec<_> = known
-            .iter()
-            .copied()
-            .filter(|&node| self.0[node].is_visible_before(delta))
-            .collect();
-        let Some((&previous, deleted)) = visible
-            .get(delta.offset..=delta.offset + delta.delete_count)
-            .and_then(<[_]>::split_first)
-        else {
-            return;
-        };
-        for &node in deleted {
-            self.0[node].deleters.push(delta.id);
-        }
-        if self.0[previous].children[RIGHT]
-            .iter()
-            .any(|child| known.contains(child))
-        {
-            let next = known[known.iter().position(|&node| node == previous).unwrap() + 1];
-            self.insert_text(next, LEFT, Some(delta.id), &delta.text);
-        } else {
-            self.insert_text(previous, RIGHT, Some(delta.id), &delta.text);
-        }
+                .any(|id| self.ancestors.contains(id))
     }
 }
 
@@ -266,13 +187,13 @@ impl File {
         let old_text: Vec<_> = self
             .characters
             .iter()
-            .filter(|character| character.is_visible_before(delta))
+            .filter(|character| delta.has_visible(character))
             .collect();
         let get_start = |anchor: &Character| {
             let before = self
                 .characters
                 .iter()
-                .take_while(|other| (other.origin, other.index) != (anchor.origin, anchor.index));
+                .take_while(|other| other.number != anchor.number);
             before
                 .filter(|character| character.deleters.is_empty())
                 .count() as u64
@@ -390,7 +311,7 @@ impl Version<'_> {
         let mut path = self.list_writes(id, get_written_path).pop();
         let mut mode = self.list_writes(id, get_written_mode).pop();
         let mut blob = self.list_writes(id, get_written_blob).pop();
-        let mut tree = FugueTree(vec![Character::default()]);
+        let mut tree = FugueTree::new("");
         if let Some((import, entry)) = imported.clone() {
             path.get_or_insert((import, entry.path));
             mode.get_or_insert((import, entry.mode));
@@ -411,11 +332,18 @@ impl Version<'_> {
                 {
                     text[range.offset as usize..][..range.length as usize].fill('*');
                 }
-                tree.insert_text(0, RIGHT, None, &text);
+                tree = FugueTree::new(&String::from_iter(text));
             }
         }
         for splice in self.list_file_deltas(id, is_splice) {
-            tree.apply_splice(&self.model.deltas[&splice]);
+            let delta = &self.model.deltas[&splice];
+            tree.select_version(|id| delta.ancestors.contains(&id));
+            tree.apply_splice(
+                splice,
+                delta.offset,
+                delta.delete_count,
+                &String::from_iter(&delta.text),
+            );
         }
         let (path_write, path) = path.unwrap();
         File {
@@ -426,10 +354,7 @@ impl Version<'_> {
             mode: mode.unwrap().1,
             blob: blob.unwrap().1,
             import: imported.map(|(import, _)| import),
-            characters: tree.list_in_order(0)[1..]
-                .iter()
-                .map(|&node| tree.0[node].clone())
-                .collect(),
+            characters: tree.list_characters(|_| true).collect(),
         }
     }
 
@@ -562,7 +487,7 @@ impl Version<'_> {
             };
             let covered = file.list_visible().take(end as usize).skip(start as usize);
             let (kept, new): (Vec<_>, Vec<_>) =
-                covered.partition(|character| character.is_inserted_before(delta));
+                covered.partition(|character| delta.has_inserted(character));
             let [kept_count, new_count] = [&kept, &new].map(|part| {
                 part.iter()
                     .filter(|character| character.value.is_alphanumeric())
@@ -576,7 +501,7 @@ impl Version<'_> {
             let old_text = file
                 .characters
                 .iter()
-                .filter(|character| character.is_visible_before(delta))
+                .filter(|character| delta.has_visible(character))
                 .map(|character| character.value);
             let deleted_text = is_deleted.then(|| {
                 old_text

@@ -217,7 +217,7 @@ impl Graph {
             length: 0,
             is_tip: false,
             is_tip_candidate: false,
-            segments: SmallVec::new(),
+            segments: Default::default(),
         });
     }
 

@@ -18,7 +18,7 @@ use self::bounds::ActorBounds;
 use crate::clock::{Clock, Prefix};
 use crate::labels::{ActorSet, Label, LabelArena};
 use crate::replay_order::GroupGraph;
-use crate::{ActorId, DeltaId, Frontier};
+use crate::{ActorId, DeltaId, Frontier, PagedList, PagedVec};
 
 const MAX_JOINED_CLOCK_COUNT: usize = 256;
 /// Up to this many groups of segments replay in arrival order, which needs no traversal.
@@ -89,7 +89,7 @@ struct Chain {
     /// Whether the last delta has no children.
     is_tip: bool,
     is_tip_candidate: bool,
-    segments: SmallVec<[Segment; 1]>,
+    segments: PagedVec<Segment>,
 }
 
 impl Chain {
@@ -112,23 +112,17 @@ impl Chain {
     /// Returns the index of the segment that contains `sequence`.
     #[inline]
     fn find_segment(&self, sequence: u32) -> usize {
-        // Most lookups are for recent deltas, so the search gallops from the end.
-        let segments = &self.segments[..];
-        if let Some([first, recent @ ..]) = segments.last_chunk::<8>()
+        // Most lookups are for recent deltas.
+        if let Some([first, recent @ ..]) = self.segments.get_recent().last_chunk::<8>()
             && first.start_sequence <= sequence
         {
             let later = recent
                 .iter()
                 .filter(|segment| segment.start_sequence > sequence);
-            return segments.len() - 1 - later.count();
+            return self.segments.len() - 1 - later.count();
         }
-        let (mut end, mut step) = (segments.len(), 1);
-        while step < end && segments[end - step].start_sequence > sequence {
-            end -= step;
-            step *= 8;
-        }
-        let start = end.saturating_sub(step);
-        start + segments[start..end].partition_point(|segment| segment.start_sequence <= sequence)
+        self.segments
+            .partition_point(|segment| segment.start_sequence <= sequence)
             - 1
     }
 }
@@ -197,12 +191,22 @@ impl Graph {
         self.delta_count
     }
 
-    /// Returns the approximate heap size.
+    /// Visits the lists that grow with the number of merges.
+    pub fn visit_paged_lists(&mut self, visit: &mut impl FnMut(&mut dyn PagedList)) {
+        visit(&mut self.labels.nodes);
+        visit(&mut self.groups.parents);
+        visit(&mut self.groups.parent_ends);
+        self.chains
+            .iter_mut()
+            .for_each(|chain| visit(&mut chain.segments));
+    }
+
+    /// Returns the approximate heap size without compression.
     pub fn get_memory_bytes(&self) -> usize {
         let chain_bytes = self
             .chains
             .iter()
-            .map(|chain| size_of::<Chain>() + size_of_val(&chain.segments[..]));
+            .map(|chain| size_of::<Chain>() + chain.segments.len() * size_of::<Segment>());
         self.labels.get_memory_bytes() + self.groups.get_memory_bytes() + chain_bytes.sum::<usize>()
     }
 

@@ -144,11 +144,11 @@ impl History {
                 .checked_sub(1)
                 .map(|sequence| DeltaId::new(actor, sequence)),
         );
-        let mut version = self.model.get_version(&parents);
+        self.model.select_version(&parents);
         let mut writer = SpliceWriter::default();
         let rng = &mut self.rng;
         for _ in 0..rng.random_range(1..4) {
-            let length = self.model.list_visible(&version).len();
+            let length = self.model.tree.get_length();
             let mut offset = *[
                 0,
                 length,
@@ -171,14 +171,13 @@ impl History {
             for _ in 0..*[1, 1, 2, 7].choose(rng).unwrap() {
                 let mut delete_count = delete_count;
                 if !has_invalid_edits {
-                    let length = self.model.list_visible(&version).len();
+                    let length = self.model.tree.get_length();
                     offset = offset.min(length);
                     delete_count = (length - offset).min(delete_count);
                 }
                 let delta = id.advance_by(writer.get_count());
                 writer.push(offset as u32, delete_count as u32, text);
-                self.model
-                    .apply_splice(&mut version, delta, offset, delete_count, text);
+                self.model.apply_splice(delta, offset, delete_count, text);
                 self.ids.push(delta);
                 offset = offset.saturating_add_signed(step);
             }
@@ -202,15 +201,12 @@ impl History {
 
     /// Checks the reads that expand no leaf.
     fn check_visible_text(&mut self, weave: &mut Weave, tips: &[DeltaId]) {
-        let (clock, version) = (
-            self.graph.get_clock(tips).unwrap(),
-            self.model.get_version(tips),
-        );
+        let clock = self.graph.get_clock(tips).unwrap();
         let (graph, model) = (&self.graph, &self.model);
-        let visible = model.list_visible(&version);
+        let visible = model.list_visible(tips);
         assert_eq!(
             weave.read_text(graph, clock).unwrap(),
-            model.read_text(&version)
+            model.read_text(tips)
         );
         assert_eq!(
             weave.get_length(graph, clock).unwrap() as usize,
@@ -229,7 +225,7 @@ impl History {
             origins,
             visible[start..end]
                 .iter()
-                .map(|&index| model.characters[index].origin)
+                .map(|character| character.origin)
                 .collect::<Vec<_>>()
         );
     }
@@ -238,7 +234,6 @@ impl History {
         self.check_visible_text(weave, tips);
         let clock = self.graph.get_clock(tips).unwrap();
         let (graph, model) = (&self.graph, &self.model);
-        let version = model.get_version(tips);
         let mut characters = Vec::new();
         weave
             .visit_fragments(graph, clock, |fragment| {
@@ -257,26 +252,16 @@ impl History {
                 }
             })
             .unwrap();
-        let inserted = model
-            .list_all()
-            .into_iter()
-            .skip(1)
-            .filter(|&index| model.is_inserted(&version, index));
-        let expected: Vec<_> = inserted
-            .map(|index| {
-                (
-                    model.characters[index].origin,
-                    &model.characters[index].deleters & &version,
-                )
-            })
-            .collect();
+        let expected = model.list_characters(tips).into_iter();
+        let expected = Vec::from_iter(
+            expected.map(|character| (character.origin, BTreeSet::from_iter(character.deleters))),
+        );
         assert_eq!(characters, expected);
     }
 
     fn check_version_pair(&mut self, weave: &mut Weave, tips: [&[DeltaId]; 2]) {
         let [from, to] = tips.map(|tips| self.graph.get_clock(tips).unwrap());
-        let [from_version, to_version] = tips.map(|tips| self.model.get_version(tips));
-        let mut text: Vec<_> = self.model.read_text(&from_version).chars().collect();
+        let mut text: Vec<_> = self.model.read_text(tips[0]).chars().collect();
         self.reload_randomly(weave);
         for change in weave.diff_versions(&self.graph, from, to).unwrap() {
             text.splice(
@@ -284,15 +269,23 @@ impl History {
                 change.text.chars(),
             );
         }
-        assert_eq!(String::from_iter(text), self.model.read_text(&to_version));
+        assert_eq!(String::from_iter(text), self.model.read_text(tips[1]));
 
         let mut expected = Vec::new();
         let mut offset = 0;
-        for index in self.model.list_all() {
-            let is_visible = self.model.is_visible(&to_version, index);
-            expected.extend(
+        let [from_visible, to_visible] = tips.map(|tips| {
+            BTreeSet::from_iter(
                 self.model
-                    .is_visible(&from_version, index)
+                    .list_visible(tips)
+                    .iter()
+                    .map(|character| character.number),
+            )
+        });
+        for character in self.model.list_characters(&tips.concat()) {
+            let is_visible = to_visible.contains(&character.number);
+            expected.extend(
+                from_visible
+                    .contains(&character.number)
                     .then_some(Some((offset, is_visible))),
             );
             offset += u32::from(is_visible);

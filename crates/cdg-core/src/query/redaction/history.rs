@@ -174,7 +174,7 @@ impl<S: Source> Document<S> {
             .files
             .find_record(state.entry.file)
             .into_iter()
-            .flat_map(|record| &record.splice_runs);
+            .flat_map(|record| record.splice_runs.iter());
         let mut runs = Vec::from_iter(
             runs.map(|&run| (index.runs[run].get_id(), index.runs[run].get_end_sequence())),
         );
