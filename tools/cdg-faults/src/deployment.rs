@@ -19,7 +19,7 @@ pub const SLOT_COUNT: usize = 5;
 const PORTS_PER_SLOT: usize = 3;
 /// Nodes dial each other's client port and peer port.
 const DIALED_PORT_OFFSETS: [usize; 2] = [0, 1];
-const COMMAND_TIMEOUT: &str = "100s";
+pub const COMMAND_TIMEOUT: &str = "100s";
 /// Limits that the workload exceeds.
 const LOW_LIMITS: &str = "
 [limits]
@@ -122,10 +122,10 @@ impl Deployment {
         self.create_nodes(command, node_count)
     }
 
-    pub fn begin_backup(&self) -> Result<OperatorCommand> {
+    pub fn begin_backup(&self, timeout: &str) -> Result<OperatorCommand> {
         let mut command = self.create_command(&["backup"]);
         command.arg(self.directory.join("backup"));
-        self.start_operator_command(command, "3s")
+        self.start_operator_command(command, timeout)
     }
 
     fn create_nodes(&mut self, mut command: Command, node_count: usize) -> Result<()> {

@@ -12,11 +12,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use crate::deployment::{Deployment, OperatorCommand, SLOT_COUNT};
+use crate::deployment::{COMMAND_TIMEOUT, Deployment, OperatorCommand, SLOT_COUNT};
 use crate::files::{clear_directory, copy_directory, flip_random_bit};
 use crate::history::{Action, Recorder};
 
 pub const REPLICA_COUNT: usize = 3;
+const OPTIONAL_BACKUP_TIMEOUT: &str = "3s";
 const FAULT_DURATIONS_MS: [u64; 5] = [20, 200, 600, 1500, 2500];
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -75,7 +76,7 @@ impl<'a> FaultInjector<'a> {
         }
         for _ in 0..fault_count {
             if self.random.random_bool(0.15) {
-                self.begin_backup()?;
+                self.begin_backup(OPTIONAL_BACKUP_TIMEOUT)?;
             }
             let fault = self.choose_item(&faults);
             let mut slot = self.choose_item(&self.deployment.list_slots());
@@ -189,7 +190,7 @@ impl<'a> FaultInjector<'a> {
     fn overlap_commands(&mut self, slot: usize) -> Result<()> {
         use NodeFault::*;
         let removal = self.begin_removal(OverlapCommands, slot)?;
-        self.begin_backup()?;
+        self.begin_backup(OPTIONAL_BACKUP_TIMEOUT)?;
         if self.random.random() {
             self.sleep_randomly();
             self.force_recovery(slot, true)?;
@@ -285,10 +286,10 @@ impl<'a> FaultInjector<'a> {
         self.deployment.begin_removal(slot)
     }
 
-    fn begin_backup(&mut self) -> Result<()> {
+    fn begin_backup(&mut self, timeout: &str) -> Result<()> {
         self.finish_backup();
         let start_us = self.recorder.create_timestamp();
-        self.backup = Some((self.deployment.begin_backup()?, start_us));
+        self.backup = Some((self.deployment.begin_backup(timeout)?, start_us));
         Ok(())
     }
 
@@ -307,7 +308,7 @@ impl<'a> FaultInjector<'a> {
         self.finish_backup();
         if !self.has_backup {
             self.deployment.recover_cluster()?;
-            self.begin_backup()?;
+            self.begin_backup(COMMAND_TIMEOUT)?;
             self.finish_backup();
             ensure!(
                 self.has_backup,
