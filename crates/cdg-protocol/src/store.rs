@@ -41,7 +41,7 @@ pub struct WriteBatch {
 }
 
 impl WriteOperation {
-    pub(crate) fn get_fields(&self) -> (u8, &Bytes, Option<&Bytes>) {
+    pub fn get_fields(&self) -> (u8, &Bytes, Option<&Bytes>) {
         match self {
             Self::Put { key, value } => (0, key, Some(value)),
             Self::Delete { key } => (1, key, None),

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! `next_key` is empty at the end of the shard. A page is cut into *spans* of entries at boundaries
-//! that depend only on the entry before them, so a change affects one span. A part is a span: either
-//! an encoded [`WriteBatch`] of puts, or the index of one that the requester has.
+//! that depend only on the entries beside them, so a change affects one span. A part is either an
+//! encoded [`WriteBatch`] of puts, or the index of a span that the requester has.
 
 use std::collections::HashMap;
 
@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 /// The size after which a scan ends its page.
 pub(crate) const MAX_PAGE_BYTES: usize = crate::config::MIB;
 const MEAN_SPAN_BYTES: usize = 2 << 10;
+/// A smaller entry counts as this size, so that changing it does not send dozens of others.
+const MIN_ENTRY_BYTES: usize = 512;
 const SPAN_HASH_BYTES: usize = 16;
 /// Keeps a request within the limit for administrative requests.
 const MAX_KNOWN_SPAN_COUNT: usize = 4096;
@@ -67,7 +69,11 @@ impl KnownContent {
 
     pub fn from_entries(entries: &WriteBatch) -> Self {
         let spans = split_spans(entries).take(MAX_KNOWN_SPAN_COUNT);
-        Self::Spans(spans.flat_map(|span| hash_span(&span.encode())).collect())
+        Self::Spans(
+            spans
+                .flat_map(|span| list_prefix_hashes(&span).last().unwrap_or_default())
+                .collect(),
+        )
     }
 }
 
@@ -164,24 +170,35 @@ impl ScanPage {
 fn encode_parts(entries: &WriteBatch, known_hashes: &[u8]) -> Vec<u8> {
     let codes: HashMap<&[u8], u64> = known_hashes.chunks(SPAN_HASH_BYTES).zip(1..).collect();
     let mut output = vec![PARTS];
-    for span in split_spans(entries).map(|span| span.encode()) {
-        let code = codes.get(&hash_span(&span)[..]).copied().unwrap_or(0);
-        write_varint(&mut output, code);
-        if code == 0 {
-            write_bytes(&mut output, &span);
+    for mut span in split_spans(entries) {
+        // A log grows at the end of its last span.
+        let known = (1..).zip(list_prefix_hashes(&span));
+        let known = known.filter_map(|(count, hash)| Some((count, *codes.get(&hash[..])?)));
+        if let Some((count, code)) = known.last() {
+            write_varint(&mut output, code);
+            span.operations.drain(..count);
+        }
+        if !span.operations.is_empty() {
+            write_varint(&mut output, 0);
+            write_bytes(&mut output, &span.encode());
         }
     }
     output
 }
 
-/// An entry ends its span with a probability that is proportional to its size.
+/// An entry ends its span with a probability that is proportional to its size, and at the end of one
+/// kind of a thread's keys.
 fn split_spans(entries: &WriteBatch) -> impl Iterator<Item = WriteBatch> {
-    let spans = entries.operations.split_inclusive(|operation| {
-        let WriteOperation::Put { key, value } = operation else {
-            return true;
-        };
+    let spans = entries.operations.chunk_by(|entry, next| {
+        let ((_, key, value), (_, next_key, _)) = (entry.get_fields(), next.get_fields());
+        let name_end = key.iter().position(|&byte| byte == 0);
+        let prefix = name_end
+            .and_then(|end| key.get(..end + 2))
+            .unwrap_or_default();
+        let byte_count = MIN_ENTRY_BYTES.max(key.len() + value.map_or(0, |value| value.len()));
         let [low, high, ..] = *blake3::hash(key).as_bytes();
-        usize::from(u16::from_le_bytes([low, high])) % MEAN_SPAN_BYTES < key.len() + value.len()
+        next_key.starts_with(prefix)
+            && usize::from(u16::from_le_bytes([low, high])) % MEAN_SPAN_BYTES >= byte_count
     });
     spans.map(|span| WriteBatch {
         operations: span.to_vec(),
@@ -189,9 +206,49 @@ fn split_spans(entries: &WriteBatch) -> impl Iterator<Item = WriteBatch> {
     })
 }
 
-fn hash_span(encoded: &[u8]) -> [u8; SPAN_HASH_BYTES] {
-    *blake3::hash(encoded)
-        .as_bytes()
-        .first_chunk()
-        .expect("a hash has 32 bytes")
+/// Lists the hash of the first entry of `span`, of its first two entries, and so on.
+fn list_prefix_hashes(span: &WriteBatch) -> impl Iterator<Item = [u8; SPAN_HASH_BYTES]> {
+    let mut hasher = blake3::Hasher::new();
+    span.operations.iter().map(move |operation| {
+        let (_, key, value) = operation.get_fields();
+        for field in [key].into_iter().chain(value) {
+            hasher
+                .update(&(field.len() as u64).to_le_bytes())
+                .update(field);
+        }
+        *hasher
+            .finalize()
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash has 32 bytes")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_and_growing_logs_send_none_of_the_known_entries() {
+        let create_logs = |thread_step, length| {
+            let mut entries = WriteBatch::default();
+            for thread in (1..=200).step_by(thread_step) {
+                (0..length).for_each(|offset| {
+                    entries.put(vec![b't', thread, 0, b'l', offset], vec![offset; 200])
+                });
+            }
+            entries
+        };
+        let (known, current) = (create_logs(2, 5), create_logs(1, 6));
+        let KnownContent::Spans(hashes) = KnownContent::from_entries(&known) else {
+            panic!("expected spans")
+        };
+        let page = ScanPage {
+            next_key: None,
+            content: encode_parts(&current, &hashes).into(),
+        };
+        assert!(page.decode_entries(&known).unwrap() == current);
+        let new_bytes = current.encode().len() - known.encode().len();
+        assert!(page.get_content_bytes() < new_bytes * 21 / 20);
+    }
 }
