@@ -178,7 +178,19 @@ report a healthy cluster within 120 s. Its nodes answered status requests and st
 through the harness's proxies, timed out for up to 100 s and then arrived up to 31 in one instant. That points to the harness process.
 
 To test that, the same machine ran about the same load as 12 processes of 4 jobs, with no other change. In 300 s, 203 new seeds and
-that seed passed; none failed, and the timeout ended one that was still progressing. What stalls in the large process is not identified.
+that seed passed; none failed, and the timeout ended one that was still progressing.
+
+The cause was found later, with the harness and the nodes of that release: 20 jobs from that seed, confined to 4 busy cores for 100 s, while
+`/proc/PID/task/*/syscall` was sampled each second. Descriptor and mapping limits were wrong guesses: 50 jobs reach about half of each.
+
+| Proxies | Most threads waiting for one lock | Longest that a thread was seen waiting |
+| --- | --- | --- |
+| A thread for each listener, and two for each connection | 851 | 37 s |
+| Tasks on two threads (**chosen**), two runs with the current nodes | 18, 10 | 1 s |
+
+The lock is the last field of glibc's `_rtld_global`, its lock of the thread stack cache. Starting or ending a thread takes it, it is not fair, and its
+holder also waits for the process's memory map. A proxy whose listener starves there accepts nothing, while the node redials into its backlog, which then
+arrives at once. The nodes had no part in it. A full stall of 120 s was not reproduced, because 50 jobs did not fit the machine.
 
 ## Changes to checks
 
@@ -257,8 +269,8 @@ during its rewrite. Every zstd frame in the files of the nodes and of four store
 | d2e778e | 37,000 of 37,000 | 144 of 144 | 39 of 39 |
 
 Runs that were still in progress when a sweep ended are not counted. The three simulator failures were of liveness, after forced
-recoveries. fe51f57 fixes two; seed 204732698085979 still leaves a shard without a leader. The store's simulation passed 200,000
+recoveries. fe51f57 fixes two; seed 204732698085979 is [explained with the identity rules](identity.md#a-replica-set-without-a-log). The store's simulation passed 200,000
 seeds on 745be70.
 
-The harness excuses `unavailable` more widely than it needs to: for the rest of a process's life after one files-first sync, and on
-every store after a restore with such a process. So it does not yet prove that text which was in a backup survives that restore.
+The harness then excused `unavailable` for the rest of a process's life after one files-first sync, and on every store after a restore
+with such a process. [Restored text](restored-text.md) has the exact check and its findings.

@@ -43,3 +43,33 @@ while the number of erased blobs grows.
 
 A changed page of 512 KiB was downloaded whole: 179 MiB for 38 MB of new data. Smaller pages would multiply files and requests. The client now sends hashes of
 spans of about 2 kB, only for pages whose digest differs. Boundaries depend on each entry's key and size, so an insertion moves no other boundary.
+
+## Erasures without their deltas
+
+Comparing all pages again never ended while blobs were redacted steadily, so it was limited to three passes, which left the gap open. A client also erased a
+blob before it uploaded the delta, so the cluster itself could be in that state for ever.
+
+| Option | Why not |
+| --- | --- |
+| Repeat until no erasure intervenes, or fail | A pass over terabytes takes hours, so a busy cluster gets no backup. |
+| The client erases after the acknowledgement | A client that dies in between leaves a readable blob behind a visible redaction. |
+| **The host erases after the commit, from a work key; the backup appends late redactions to its copy of each log** | Chosen. A redaction depends on nothing, so it needs no further blob, and one more read of the logs is enough. |
+
+A sync must still imply the erasure. Delaying the acknowledgement does not do that, because the download of the delta acknowledges it too. So the host delays
+the barriers of the uploading user, and the client sends one after its redaction. Other users' syncs do not wait for an unrelated shard.
+
+## Size of an increment
+
+Three local nodes held 49 MB from `cdg-bench fleet --scale 0.04`. Three further runs added 9.6 to 9.9 MB each, measured as the growth of a full backup.
+
+| Stored form of a changed page | Downloaded / new | Growth of the directory / new |
+| --- | --- | --- |
+| Whole | 1.13, 1.36, 1.22 | 3.8, 4.8, 5.5 |
+| **Its differences from the previous page** | 1.12, 1.25, 1.34 | 1.01, 1.01, 1.01 |
+
+A base page would keep erased text after its generation is pruned, so pruning first stores its dependents whole. A directory at its `--keep` limit therefore
+writes as much as before, but holds less. Storing the newest page whole and the old one as a difference would rewrite old generations in every run.
+
+Those runs add threads with adjacent names. A log that grows by a few entries, or a new thread between two old ones, still cost a whole span.
+Spans now also end with each kind of a thread's keys, and the node matches the start of a span. That costs 32 bytes of request for each
+such boundary in a changed page, which the table does not count.

@@ -36,6 +36,23 @@ The rules were searched exhaustively in a small model before they were built.
 In about 1 of 2,700 simulator seeds, two interrupted forced recoveries leave one uncommitted ID on each of two nodes, and the third waits. Nothing was acknowledged in either
 history, but the third node cannot know that, because its own disk may be old. The simulated operator follows the documented procedure.
 
+## A replica set without a log
+
+Simulator seed 204732698085979 left a shard without a leader. A forced recovery elected a node that had been demoted without knowing it. The ignored voter
+returned, erased its log for that leader, and then told it of the demotion. Every replica now held a set whose entry no log had, and the set's position was a floor for all candidates.
+
+| Option | Result |
+| --- | --- |
+| Refuse a set of an earlier epoch | Rejected by reasoning: reports count only for equal sets, so the nodes that already have it wait forever. |
+| Erase a log only for a leader whose new history has committed | Rejected by reasoning: that commit may need this replica. |
+| A completed round of reports replaces the floor, and the set's term bounds the next term (**chosen**) | By itself it elects a leader, but may lose the only complete log. |
+| Follow no leader that is not a voter in one's own set (**chosen**, with the previous row) | The complete log wins unless the new leader already has a follower. |
+
+With both rules, the model's cases of recovery, demotion, second processes and forks give their expected results, as do four larger ones of up to 65 million states.
+
+Two emptied disks lost entries without a new timeline, so clients did not offer their blobs again. A voter that finds a majority with term 0 now starts an epoch.
+An empty log would be the wrong test, because a transfer empties one within the fault model. In the model, two voters with term 0 never meet.
+
 ## Replacing the secret
 
 Three rolling restarts (accept, use, drop) are the usual way. A node that presents proofs of both secrets needs only two. Storing the secret in the cluster was rejected,
@@ -54,5 +71,7 @@ Each bug was planted in the finished code. The first two restore the behaviour b
 | A report does not wait for the sync of incarnations | 1 | 0 |
 | A demotion takes effect only when committed | 1 | 0 |
 | A learner's acknowledgement counts after its promotion, whether it arrives before or after | 1 each | 0 |
+| The position of the replica set stays a floor | 1 | Not run |
+| A replica follows a leader that its set has demoted | 1, after two versions of the scenario had missed it | Not run |
 | A replica applies entries during a transfer | 0 | 1 |
 | A later offer skips the journal | 4 | 282 |
