@@ -27,7 +27,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sees shards with a missing or lagging replica."
       - alert: CdgDiskFilling
-        expr: cdg_disk_available_bytes < 0.15 * cdg_disk_size_bytes or predict_linear(cdg_disk_available_bytes[6h], 86400) < 0
+        # The first minutes of a new node are no trend.
+        expr: >
+          cdg_disk_available_bytes < 0.15 * cdg_disk_size_bytes
+          or (predict_linear(cdg_disk_available_bytes[6h], 86400) < 0 and cdg_disk_available_bytes offset 10m)
         for: 10m
         labels: { severity: warning }
         annotations:
