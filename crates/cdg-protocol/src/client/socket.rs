@@ -196,7 +196,6 @@ impl Socket {
     /// Splits frames off at once. A buffer that held a whole window would be copied as it grew, and
     /// the allocator would reuse little of it.
     pub fn handle_bytes(&mut self, bytes: &[u8]) {
-        self.has_new_input = true;
         self.input.extend_from_slice(bytes);
         while self.error.is_none() {
             if self.input.first() == Some(&RESTART_MARKER) {
@@ -210,6 +209,7 @@ impl Socket {
             }
         }
         self.has_progress |= !self.input.is_empty();
+        self.has_new_input |= !self.input.is_empty();
     }
 
     fn add_frame(&mut self, frame: ServerFrame) {
@@ -220,6 +220,9 @@ impl Socket {
             frame,
             Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_)
         );
+        // After an outage, TCP can take as long again to retransmit. Other replicas' edits arrive
+        // meanwhile, so they do not show that the host receives this client's frames.
+        self.has_new_input |= !(self.is_busy && matches!(frame, ServerFrame::Runs { .. }));
         self.has_progress |= matches!(
             frame,
             Acknowledged { .. } | Item { .. } | Piece { .. } | PieceStored { .. } | Progress
@@ -280,10 +283,11 @@ impl Socket {
         }
         if mem::take(&mut self.has_new_input) {
             self.connected_ms.get_or_insert(now_ms);
+            // A longer silence was an outage, and not a round trip.
             if let Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms } =
                 self.keepalive
+                && let sample_ms @ ..MAX_TIMEOUT_MS = now_ms.saturating_sub(since_ms)
             {
-                let sample_ms = now_ms.saturating_sub(since_ms).min(MAX_TIMEOUT_MS);
                 self.round_trip_ms = sample_ms.max(sample_ms.midpoint(self.round_trip_ms));
             }
             self.keepalive = Keepalive::Quiet { since_ms: now_ms };
@@ -402,5 +406,40 @@ impl Socket {
             Keepalive::Waiting { since_ms } => since_ms + self.get_timeout_ms(),
             Keepalive::Suspected { .. } => u64::MAX,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_that_only_sends_after_an_outage_is_suspected_again() {
+        let mut transport = Transport::new(String::new(), 1);
+        let mut socket = Socket::connect(&mut transport, "host".into());
+        socket.handle_connected();
+        let mut run_turns = |socket: &mut Socket, duration_ms, frame: Option<ServerFrame>| {
+            for _ in 0..duration_ms / 100 {
+                frame
+                    .iter()
+                    .for_each(|frame| socket.add_frame(frame.clone()));
+                socket.check_keepalive(&mut transport);
+                socket.flush_output(&mut transport, true);
+                transport.now_ms += 100;
+            }
+            socket.is_suspected()
+        };
+        assert!(run_turns(&mut socket, 40_000, None));
+        assert!(!run_turns(
+            &mut socket,
+            100,
+            Some(ServerFrame::CreditRequest(1))
+        ));
+        let edit = ServerFrame::Runs {
+            end: Default::default(),
+            uploader: "other".into(),
+            runs: Default::default(),
+        };
+        assert!(run_turns(&mut socket, 2000, Some(edit)));
     }
 }
