@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_core::CharacterSpan;
+use cdg_core::{CharacterSpan, Source};
 use cdg_delta::{CharacterId, FileId, Origin, RunHeader};
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
@@ -77,9 +77,20 @@ impl TracedSpan {
     }
 }
 
+/// A source that knows the name of its thread.
+pub trait ThreadSource: Source {
+    fn get_thread(&self) -> &str;
+}
+
+impl ThreadSource for Store {
+    fn get_thread(&self) -> &str {
+        Store::get_thread(self)
+    }
+}
+
 /// Gives each of the `characters` of `file` the origin that its delta stores, or else that delta.
 pub fn trace_stored_origins(
-    document: &mut Document,
+    document: &mut cdg_core::Document<impl ThreadSource>,
     file: FileId,
     characters: &[CharacterSpan],
 ) -> cdg_core::Result<Vec<TracedSpan>> {

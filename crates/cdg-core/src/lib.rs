@@ -27,7 +27,7 @@ mod unit;
 mod write;
 
 pub use cdg_delta::MAIN_BRANCH;
-pub use cdg_text::BlockSource;
+pub use cdg_text::{BlockSource, Snapshot};
 pub use document::{Document, Options};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cdg_client::{Authorship, Document, TracedSpan, trace_stored_origins};
-use cdg_core::{HistoryFilter, Message};
+use cdg_client::{TracedSpan, trace_stored_origins};
+use cdg_core::{HistoryFilter, Message, Source};
 use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::record::{
     Insertion, LineRecord, Segment, compute_fingerprint, compute_weight, hash_content,
 };
+use crate::source::Document;
 use crate::storage::list_words;
 use crate::{Cause, FileRecord, MessageRecord, Result, ThreadRecord};
 
@@ -50,8 +51,8 @@ struct BranchChanges {
     checkout_times_s: FxHashMap<FileId, u64>,
 }
 
-struct Extractor<'a> {
-    document: &'a mut Document,
+struct Extractor<'a, 'node> {
+    document: &'a mut Document<'node>,
     thread: Arc<str>,
     content: ThreadContent,
     /// For each file, the versions that may have been committed, with their paths and checkout times.
@@ -64,9 +65,9 @@ struct Extractor<'a> {
     causes: FxHashMap<FileId, FxHashSet<DeltaId>>,
 }
 
-pub(crate) fn extract_thread(document: &mut Document) -> Result<ThreadContent> {
+pub(crate) fn extract_thread(document: &mut Document<'_>) -> Result<ThreadContent> {
     let mut extractor = Extractor {
-        thread: document.get_source().get_thread().into(),
+        thread: document.get_source().thread.as_str().into(),
         document,
         content: ThreadContent::default(),
         versions: BTreeMap::new(),
@@ -92,7 +93,7 @@ pub(crate) fn extract_thread(document: &mut Document) -> Result<ThreadContent> {
 }
 
 /// Lists the last delta of every run on any branch, parents first.
-pub(crate) fn list_runs(document: &mut Document) -> Result<Vec<DeltaId>> {
+pub(crate) fn list_runs(document: &mut cdg_core::Document<impl Source>) -> Result<Vec<DeltaId>> {
     let mut tips = Vec::new();
     for branch in document.list_branches() {
         tips.extend(document.get_head(&branch)?.iter());
@@ -100,7 +101,7 @@ pub(crate) fn list_runs(document: &mut Document) -> Result<Vec<DeltaId>> {
     Ok(document.list_history(&Frontier::from_iter(tips), HistoryFilter::All)?)
 }
 
-impl Extractor<'_> {
+impl Extractor<'_, '_> {
     /// A branch has a checkpoint before each prompt, each call that may commit and each change by
     /// git, and at its end.
     fn read_history(&mut self) -> Result<()> {
@@ -238,9 +239,7 @@ impl Extractor<'_> {
             time,
             ..
         } = message;
-        let Authorship {
-            author, relayed_by, ..
-        } = Authorship::read(self.document.get_source(), id, author)?;
+        let relayed_by = self.document.get_source().get_relayer(id, &author);
         if role == Role::User {
             let terms = SearchTerms {
                 words: list_words(&text),
@@ -352,13 +351,8 @@ impl Extractor<'_> {
         } else {
             own_delta
         };
-        let Authorship {
-            author, relayed_by, ..
-        } = Authorship::read(
-            self.document.get_source(),
-            known_delta,
-            origin.author.clone(),
-        )?;
+        let author = origin.author.clone();
+        let relayed_by = self.document.get_source().get_relayer(known_delta, &author);
         let cause = Cause {
             thread: span.get_thread().clone(),
             message: origin.message,

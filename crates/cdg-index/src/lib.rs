@@ -2,24 +2,28 @@
 //! they wrote. `docs/index.md` describes its behavior.
 //!
 //! ```text
-//! node --revisions--> schedule --> download --> extraction --> storage --records--> alignment (client)
+//! node --revisions--> schedule --> source --> extraction --> storage --records--> alignment (client)
 //! ```
 
 mod alignment;
+mod document_cache;
 mod download;
 mod extraction;
+mod messages;
 mod query;
 mod record;
 mod schedule;
+mod source;
 mod storage;
 mod worker;
 
 pub use alignment::{Alignment, CharacterLink, CommitFile};
 pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
+pub use messages::{WorkerInput, WorkerOutput};
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
 pub use record::{Cause, FileRecord, MessageRecord, ThreadRecord};
-pub use worker::{WorkerRequest, clear_attempts, run_worker};
+pub use worker::{clear_attempts, run_worker};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -39,6 +43,10 @@ pub enum Error {
     Document(#[from] cdg_core::Error),
     #[error(transparent)]
     ThreadName(#[from] cdg_protocol::ThreadNameError),
+    #[error(transparent)]
+    Chunk(#[from] cdg_delta::DecodeError),
+    #[error("the node cannot read the thread's log at offset {offset}")]
+    UnreadableLog { offset: u64 },
     #[error("the checksum of an index file is wrong")]
     Checksum,
 }

@@ -1,34 +1,35 @@
 //! The worker process. One thread answers the node, one indexes threads, and one compacts segments.
-//!
-//! Requests and answers are `postcard` values, each after its length as a big-endian `u32`.
 
+use std::cell::RefCell;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::ServerConfig;
-use cdg_protocol::host::ThreadRevision;
-use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
+use bytes::Bytes;
+use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_delta::BlobId;
+use cdg_protocol::host::{LogEntry, ThreadRevision};
+use cdg_protocol::{ThreadName, get_thread_shard};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use crate::download::download_thread;
-use crate::extraction::{ThreadContent, extract_thread};
+use crate::document_cache::DocumentCache;
+use crate::extraction::ThreadContent;
 use crate::record::hash_content;
 use crate::schedule::Schedule;
+use crate::source::NodeReader;
 use crate::storage::Storage;
-use crate::{Answer, Query, Result, Scope};
+use crate::{Answer, Error, Query, Result, Scope, WorkerInput, WorkerOutput};
 
 /// Its number is the version of the records and keys. Other versions are deleted and rebuilt.
 const STORAGE_DIRECTORY: &str = "records-1";
-const REPLICA_DIRECTORY: &str = "replica";
 /// Holds a file for the thread that is being read, and for each that has crashed a worker.
 const ATTEMPT_DIRECTORY: &str = "attempts";
 const CRASH_RETRY_DELAY: Duration = Duration::from_secs(3600);
 const THREAD_TIMEOUT: Duration = Duration::from_secs(1800);
+const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_BATCH_THREAD_COUNT: usize = 1024;
@@ -36,35 +37,34 @@ const MAX_BATCH_THREAD_COUNT: usize = 1024;
 const BUSY_PAUSE_FACTOR: u32 = 50;
 const NICENESS: i32 = 10;
 
-#[derive(Serialize, Deserialize)]
-pub enum WorkerRequest {
-    /// All threads of a shard. It precedes the changes of that shard.
-    Listing(ShardId, Vec<(String, ThreadRevision)>),
-    Changes {
-        threads: Vec<(String, ThreadRevision)>,
-        is_node_busy: bool,
-    },
-    /// The only request that has an answer.
-    Query(Scope, Box<Query>),
+/// The indexing thread's access to the node.
+struct NodeConnection {
+    log_pages: Receiver<Option<Vec<LogEntry>>>,
+    client: RefCell<RequestClient>,
 }
 
-impl WorkerRequest {
-    pub fn encode_frame(&self) -> Vec<u8> {
-        prefix_length(&postcard::to_allocvec(self).expect("requests are serializable"))
+impl NodeReader for NodeConnection {
+    fn read_log_page(&self, thread: &ThreadName, offset: u64) -> Result<Vec<LogEntry>> {
+        let thread = thread.to_string();
+        WorkerOutput::ReadLog { thread, offset }.send_to_node()?;
+        let page = self.log_pages.recv().ok().flatten();
+        page.ok_or(Error::UnreadableLog { offset })
     }
-}
 
-fn prefix_length(bytes: &[u8]) -> Vec<u8> {
-    [&(bytes.len() as u32).to_be_bytes(), bytes].concat()
+    fn download_blob(&self, project: &str, blob: BlobId) -> Result<Option<Bytes>> {
+        Ok(self.client.borrow_mut().download_blob(project, blob)?)
+    }
 }
 
 struct Worker {
     directory: PathBuf,
-    config: ServerConfig,
     shard_count: u32,
     storage: Storage,
     schedule: Mutex<Schedule>,
     is_node_busy: Mutex<bool>,
+    /// Set by a listing, because the shard may now have another history.
+    are_documents_stale: Mutex<bool>,
+    log_pages: SyncSender<Option<Vec<LogEntry>>>,
     /// The file and the start time of the running attempt.
     attempt: Mutex<Option<(PathBuf, Instant)>>,
     compactions: SyncSender<()>,
@@ -100,13 +100,15 @@ pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> R
         schedule.record_stored(&thread.name.parse()?, thread.revision, thread.start_ms);
     }
     let (compactions, receiver) = mpsc::sync_channel(1);
+    let (log_pages, page_receiver) = mpsc::sync_channel(1);
     let worker = Arc::new(Worker {
         directory: directory.to_owned(),
-        config,
         shard_count,
         storage,
         schedule: schedule.into(),
         is_node_busy: false.into(),
+        are_documents_stale: false.into(),
+        log_pages,
         attempt: None.into(),
         compactions,
     });
@@ -118,15 +120,20 @@ pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> R
             .try_for_each(|()| worker.storage.compact_segments())
     });
     spawn_thread(&worker, |worker| {
+        let node = NodeConnection {
+            log_pages: page_receiver,
+            client: RequestClient::new(config, BLOB_TIMEOUT)?.into(),
+        };
+        let mut documents = DocumentCache::new(&node);
         loop {
-            worker.index_batch()?
+            worker.index_batch(&mut documents)?
         }
     });
     let mut length = [0; 4];
     while io::stdin().read_exact(&mut length).is_ok() {
         let mut bytes = vec![0; u32::from_be_bytes(length) as usize];
         io::stdin().read_exact(&mut bytes)?;
-        worker.handle_request(postcard::from_bytes(&bytes)?)?;
+        worker.handle_input(postcard::from_bytes(&bytes)?)?;
         if worker
             .attempt
             .lock()
@@ -139,7 +146,6 @@ pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> R
     // The lock is kept, so that no further attempt starts.
     if let Some((path, _)) = parking_lot::MutexGuard::leak(worker.attempt.lock()) {
         fs::remove_file(path)?;
-        fs::remove_dir_all(directory.join(REPLICA_DIRECTORY))?;
     }
     Ok(())
 }
@@ -156,20 +162,21 @@ fn spawn_thread(worker: &Arc<Worker>, run: impl FnOnce(&Worker) -> Result<()> + 
 }
 
 impl Worker {
-    fn handle_request(&self, request: WorkerRequest) -> Result<()> {
+    fn handle_input(&self, input: WorkerInput) -> Result<()> {
         let parse_names = |threads: Vec<(String, ThreadRevision)>| {
             threads
                 .into_iter()
                 .filter_map(|(name, revision)| Some((name.parse::<ThreadName>().ok()?, revision)))
         };
         let now = Instant::now();
-        let erased_threads = match request {
-            WorkerRequest::Listing(shard, threads) => {
+        let erased_threads = match input {
+            WorkerInput::Listing(shard, threads) => {
+                *self.are_documents_stale.lock() = true;
                 self.schedule
                     .lock()
                     .apply_listing(shard, parse_names(threads).collect(), now)
             }
-            WorkerRequest::Changes {
+            WorkerInput::Changes {
                 threads,
                 is_node_busy,
             } => {
@@ -179,10 +186,13 @@ impl Worker {
                     .filter(|(thread, change)| schedule.apply_change(thread, *change, now));
                 erased.map(|(thread, _)| thread).collect()
             }
-            WorkerRequest::Query(scope, query) => {
-                io::stdout()
-                    .write_all(&prefix_length(&self.run_query(&scope, &query)?.encode()))?;
-                return Ok(io::stdout().flush()?);
+            WorkerInput::Query(scope, query) => {
+                let answer = self.run_query(&scope, &query)?;
+                return Ok(WorkerOutput::Answer(answer.into()).send_to_node()?);
+            }
+            WorkerInput::LogPage(page) => {
+                self.log_pages.try_send(page).ok();
+                return Ok(());
             }
         };
         if !erased_threads.is_empty() {
@@ -215,7 +225,7 @@ impl Worker {
         Ok(answer)
     }
 
-    fn index_batch(&self) -> Result<()> {
+    fn index_batch(&self, documents: &mut DocumentCache<'_>) -> Result<()> {
         let start_time = Instant::now();
         let threads = self
             .schedule
@@ -226,7 +236,7 @@ impl Worker {
             return Ok(());
         }
         for thread in &threads {
-            self.index_thread(thread)?;
+            self.index_thread(documents, thread)?;
             if start_time.elapsed() > COMMIT_INTERVAL || *self.is_node_busy.lock() {
                 break;
             }
@@ -243,14 +253,18 @@ impl Worker {
         Ok(())
     }
 
-    fn index_thread(&self, thread: &ThreadName) -> Result<()> {
+    fn index_thread(&self, documents: &mut DocumentCache<'_>, thread: &ThreadName) -> Result<()> {
         let revision = self.schedule.lock().get_revision(thread);
         let Some(revision) =
             revision.filter(|_| self.schedule.lock().is_due(thread, Instant::now()))
         else {
             return Ok(());
         };
-        let Some(mut content) = self.read_thread(thread)? else {
+        if std::mem::take(&mut *self.are_documents_stale.lock()) {
+            documents.clear();
+        }
+        let extract = || documents.extract_thread(thread, revision);
+        let Some(mut content) = self.run_attempt(thread, extract)? else {
             self.schedule.lock().record_failure(thread, Instant::now());
             return Ok(());
         };
@@ -273,7 +287,11 @@ impl Worker {
     }
 
     /// Returns `None` if `thread` cannot be read now.
-    fn read_thread(&self, thread: &ThreadName) -> Result<Option<ThreadContent>> {
+    fn run_attempt(
+        &self,
+        thread: &ThreadName,
+        extract: impl FnOnce() -> Result<ThreadContent>,
+    ) -> Result<Option<ThreadContent>> {
         let path = self
             .directory
             .join(ATTEMPT_DIRECTORY)
@@ -287,11 +305,7 @@ impl Worker {
         }
         *self.attempt.lock() = Some((path.clone(), Instant::now()));
         File::create(&path)?.set_len(crash_count + 1)?;
-        let directory = self.directory.join(REPLICA_DIRECTORY);
-        fs::create_dir(&directory)?;
-        let content = download_thread(&self.config, thread.as_str(), &directory, |_| true)
-            .and_then(|mut replica| extract_thread(replica.get_document()));
-        fs::remove_dir_all(directory)?;
+        let content = extract();
         fs::remove_file(path)?;
         *self.attempt.lock() = None;
         Ok(content.ok())

@@ -1,10 +1,10 @@
 //! Runs the host's jobs on snapshots of their shards.
 
-use bytes::Bytes;
 use cdg_protocol::host::{Host, HostJob, HostJobResult, WORKER_COUNT};
-use cdg_protocol::store::{ReadError, ShardReader};
 use cdg_replication::ShardId;
 use cdg_storage::{ShardSnapshot, StorageError};
+
+use crate::SnapshotReader;
 
 /// The jobs that one worker runs next.
 pub struct HostBatch {
@@ -30,7 +30,7 @@ impl HostBatch {
         HostBatchResult {
             worker: self.worker,
             results: self.jobs.into_iter().map(run_job).collect(),
-            read_error: reader.error,
+            read_error: reader.error.lock().take(),
         }
     }
 }
@@ -76,41 +76,5 @@ impl HostWorkers {
             .into_iter()
             .for_each(|result| host.handle_job_result(result));
         batch.read_error.map_or(Ok(()), Err)
-    }
-}
-
-#[derive(Default)]
-struct SnapshotReader {
-    snapshot: Option<ShardSnapshot>,
-    /// The first error. The host sees only its message.
-    error: Option<StorageError>,
-}
-
-impl SnapshotReader {
-    fn read_snapshot<T>(
-        &mut self,
-        read: impl FnOnce(&ShardSnapshot) -> Result<T, StorageError>,
-    ) -> Result<T, ReadError> {
-        let snapshot = self
-            .snapshot
-            .as_ref()
-            .ok_or_else(|| ReadError("this node is repairing it".into()))?;
-        read(snapshot).map_err(|error| ReadError(self.error.get_or_insert(error).to_string()))
-    }
-}
-
-impl ShardReader for SnapshotReader {
-    fn get(&mut self, _: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.read_snapshot(|snapshot| snapshot.get(key))
-    }
-
-    fn scan(
-        &mut self,
-        _: ShardId,
-        start: &[u8],
-        end: &[u8],
-        visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
-    ) -> Result<(), ReadError> {
-        self.read_snapshot(|snapshot| snapshot.scan(start, Some(end), visit))
     }
 }

@@ -24,6 +24,7 @@ mod node;
 mod routes;
 mod scans;
 mod shard_store;
+mod snapshot_reader;
 mod thread_changes;
 mod transfer;
 
@@ -36,4 +37,5 @@ pub use job::{Job, JobKind, JobResult};
 pub use message::{NodeOutput, Page, ShardRequest, ShardResponse};
 pub use metrics::{LatencyHistogram, NodeMetrics};
 pub use node::{MAX_ADVANCE_INTERVAL, Node};
-pub use thread_changes::{ThreadChanges, ThreadListing};
+pub use snapshot_reader::SnapshotReader;
+pub use thread_changes::ThreadChanges;

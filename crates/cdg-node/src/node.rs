@@ -12,16 +12,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::ShardReader;
 use cdg_protocol::wire::{ClientFrame, Response};
-use cdg_protocol::{Identity, Refusal};
+use cdg_protocol::{Identity, Refusal, ThreadName};
 use cdg_replication::{ClusterStatus, NodeId, PacketError, Replication, ShardId};
 use cdg_storage::{Disk, StorageError, quarantine_files};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::engine::{Engine, create_retry_refusal};
-use crate::thread_changes::{ThreadChanges, ThreadListing};
+use crate::snapshot_reader::SnapshotReader;
+use crate::thread_changes::ThreadChanges;
 use crate::{JobResult, NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
 
 /// The longest time that a driver should wait for input between two calls of [`Node::advance`].
@@ -265,9 +265,10 @@ impl Node {
         self.is_running() && !self.engine.replication.is_replica(shard)
     }
 
-    /// Returns the local applied state. It may be stale, and partial unless [`Self::is_readable`].
-    pub fn get_reader(&mut self) -> &mut dyn ShardReader {
-        &mut self.engine.store
+    /// Returns the local applied state of `shard`. It may be stale, and partial unless
+    /// [`Self::is_readable`]. A read that finds a damaged block starts its repair.
+    pub fn create_reader(&mut self, shard: ShardId) -> SnapshotReader {
+        self.engine.store.create_reader(shard)
     }
 
     /// Returns the changes since the last call, or `None` if storage has been opened since.
@@ -275,12 +276,11 @@ impl Node {
         self.engine.store.changes.replace(ThreadChanges::default())
     }
 
-    /// `shard` must be readable.
-    pub fn create_thread_listing(&mut self, shard: ShardId) -> ThreadListing {
-        ThreadListing(
-            shard,
-            self.engine.store.storage.get_store().create_snapshot(shard),
-        )
+    /// See [`cdg_protocol::host::Host::request_migration`].
+    pub fn request_migration(&mut self, thread: &ThreadName) {
+        if self.is_running() {
+            self.engine.host.request_migration(thread);
+        }
     }
 
     /// For administration: membership, forced recovery and conditions.

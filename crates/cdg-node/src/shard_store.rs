@@ -1,18 +1,18 @@
 //! Adapts the storage to the host's write batches and read interface.
 
 use bytes::Bytes;
-use cdg_protocol::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
+use cdg_protocol::store::{WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Storage, StorageError};
 
+use crate::snapshot_reader::{ReadErrorSlot, SnapshotReader};
 use crate::{NodeError, ThreadChanges};
 
 pub(crate) struct ShardStore {
     pub storage: Storage,
     /// `None` until the driver first asks for changes.
     pub changes: Option<ThreadChanges>,
-    /// The first error of a [`ShardReader`] call. The host sees only its message.
-    read_error: Option<StorageError>,
+    read_error: ReadErrorSlot,
 }
 
 impl ShardStore {
@@ -20,7 +20,7 @@ impl ShardStore {
         Self {
             storage,
             changes: None,
-            read_error: None,
+            read_error: ReadErrorSlot::default(),
         }
     }
 
@@ -66,33 +66,15 @@ impl ShardStore {
         Ok(batch)
     }
 
-    /// Fails if a [`ShardReader`] call has failed.
+    pub fn create_reader(&mut self, shard: ShardId) -> SnapshotReader {
+        SnapshotReader {
+            snapshot: Some(self.storage.get_store().create_snapshot(shard)),
+            error: self.read_error.clone(),
+        }
+    }
+
+    /// Fails if a reader from [`Self::create_reader`] has failed since the last call.
     pub fn check_reads(&mut self) -> Result<(), StorageError> {
-        self.read_error.take().map_or(Ok(()), Err)
-    }
-
-    fn record_read_error(&mut self, error: StorageError) -> ReadError {
-        ReadError(self.read_error.get_or_insert(error).to_string())
-    }
-}
-
-impl ShardReader for ShardStore {
-    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let result = self.storage.get_store().get(shard, key);
-        result.map_err(|error| self.record_read_error(error))
-    }
-
-    fn scan(
-        &mut self,
-        shard: ShardId,
-        start: &[u8],
-        end: &[u8],
-        visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
-    ) -> Result<(), ReadError> {
-        let result = self
-            .storage
-            .get_store()
-            .scan(shard, start, Some(end), visit);
-        result.map_err(|error| self.record_read_error(error))
+        self.read_error.lock().take().map_or(Ok(()), Err)
     }
 }

@@ -2,11 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use cdg_protocol::host::{FingerprintSet, ThreadRevision};
-use cdg_protocol::store::{ReadError, ShardReader};
 use cdg_replication::ShardId;
-use cdg_storage::ShardSnapshot;
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -29,35 +26,5 @@ impl ThreadChanges {
                 None => drop(self.threads.insert(thread.to_owned(), revision)),
             }
         }
-    }
-}
-
-/// Lists the threads that a shard had at one instant. Any thread may run it.
-pub struct ThreadListing(pub(crate) ShardId, pub(crate) ShardSnapshot);
-
-impl ThreadListing {
-    pub fn run(mut self) -> Result<Vec<(String, ThreadRevision)>, ReadError> {
-        let shard = self.0;
-        ThreadRevision::list_threads(&mut self, shard)
-    }
-}
-
-impl ShardReader for ThreadListing {
-    fn get(&mut self, _: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.1
-            .get(key)
-            .map_err(|error| ReadError(error.to_string()))
-    }
-
-    fn scan(
-        &mut self,
-        _: ShardId,
-        start: &[u8],
-        end: &[u8],
-        visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
-    ) -> Result<(), ReadError> {
-        self.1
-            .scan(start, Some(end), visit)
-            .map_err(|error| ReadError(error.to_string()))
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
-use cdg_protocol::store::WriteBatch;
+use cdg_protocol::store::{ShardReader, WriteBatch};
 use cdg_protocol::wire::{ClientFrame, OpenRequest};
 use cdg_protocol::{Identity, Refusal, ThreadName, get_thread_shard};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
@@ -58,7 +58,7 @@ fn wait_for_entries(cluster: &mut Cluster, entry_count: u32) {
         cluster.nodes.values_mut().all(|node| {
             let mut entries = Vec::new();
             let result = node
-                .get_reader()
+                .create_reader(SHARD)
                 .scan(SHARD, b"k", b"l", &mut |key, value| {
                     entries.push((Bytes::copy_from_slice(key), value));
                     true
@@ -163,6 +163,24 @@ fn corruption_in_unread_data_is_found_and_repaired_on_each_node_in_turn() {
         let metrics = cluster.nodes[&id].get_metrics();
         assert!(metrics.storage.damaged_block_count > 0 && metrics.repair_count == 0);
     }
+}
+
+#[test]
+fn damage_that_a_local_reader_finds_is_repaired() {
+    let mut cluster = start_with_entries(3, 100);
+    let (disk, now) = (cluster.disks[&1].clone(), cluster.now);
+    corrupt_segments(&disk);
+    let node = cluster.get_node(1);
+    let mut reader = node.create_reader(SHARD);
+    assert!(reader.scan(SHARD, b"k", b"l", &mut |_, _| true).is_err());
+    // No job has run since the corruption, so the scrubber cannot have found it.
+    node.advance(now);
+    assert_eq!(node.get_metrics().storage.damaged_block_count, 1);
+    assert!(!node.is_readable(SHARD));
+    cluster.wait_until("no damaged file is left", |_| {
+        !disk.contains_bytes(b"damage")
+    });
+    wait_for_entries(&mut cluster, 100);
 }
 
 #[test]

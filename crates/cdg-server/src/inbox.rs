@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cdg_node::{JobResult, Node, NodeId, ShardRequest, ShardResponse};
+use cdg_node::{JobResult, Node, NodeId, ShardId, ShardRequest, ShardResponse};
 use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::{ReadError, ShardReader};
 use cdg_protocol::wire::ClientFrame;
 use cdg_protocol::{Identity, Refusal};
 use parking_lot::{Condvar, Mutex};
@@ -131,6 +132,27 @@ impl Inbox {
             drop(reply.send(function(node)))
         })));
         wait_for_reply(result).await
+    }
+
+    /// Runs `read` on a snapshot of the local replica of `shard`, off the node thread.
+    pub async fn read_shard<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        read: impl FnOnce(&mut dyn ShardReader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let reader = self.call_node(move |node| {
+            (node.is_readable(shard) && !node.lacks_replica(shard))
+                .then(|| node.create_reader(shard))
+        });
+        let Some(mut reader) = reader.await? else {
+            return Err(create_retry_refusal(format!(
+                "this node has no complete replica of shard {shard}"
+            )));
+        };
+        match tokio::task::spawn_blocking(move || read(&mut reader)).await {
+            Ok(result) => Ok(result?),
+            Err(error) => Err(create_retry_refusal(error.to_string())),
+        }
     }
 
     /// Reads or writes a shard that this node leads; otherwise returns a redirect.

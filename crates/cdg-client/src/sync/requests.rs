@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cdg_delta::BlobId;
 use cdg_protocol::ThreadName;
-use cdg_protocol::client::{ClientOutput, RequestChannel};
+use cdg_protocol::client::{ClientOutput, RequestChannel, download_blob};
 use cdg_protocol::wire::{Request, Response, ThreadSummary};
 
 use super::network::{Network, SocketEvent};
@@ -166,6 +167,11 @@ impl RequestClient {
         };
         self.send_requests(&Vec::from_iter((0..shard_count).map(create_request)))
             .map(drop)
+    }
+
+    /// Returns the content of the blob `id`, or `None` if it is erased.
+    pub fn download_blob(&mut self, project: &str, id: BlobId) -> Result<Option<Bytes>, SyncError> {
+        download_blob(project, id, |request| self.send_request(request))
     }
 
     pub fn delete_thread(&mut self, thread: &ThreadName) -> Result<(), SyncError> {

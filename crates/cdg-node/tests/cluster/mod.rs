@@ -22,7 +22,7 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeId, Node>,
     pub stop_errors: BTreeMap<NodeId, NodeError>,
     response: Option<Result<ShardResponse, Refusal>>,
-    now: Duration,
+    pub now: Duration,
     start_count: u64,
 }
 

@@ -24,6 +24,7 @@ use std::time::Duration;
 use cdg_graph::DeltaId;
 
 use self::blobs::BlobDownload;
+pub use self::blobs::download_blob;
 use self::dialer::{Dialer, Failure, Relocation};
 pub use self::error::{Cause, SyncError};
 use self::inbox::Inbox;

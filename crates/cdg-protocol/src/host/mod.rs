@@ -23,6 +23,7 @@ mod joining;
 mod keys;
 mod late_redactions;
 mod loading;
+mod local_log;
 mod log_reader;
 mod migration;
 mod offers;
@@ -56,6 +57,7 @@ pub use self::jobs::{HostJob, HostJobResult, WORKER_COUNT};
 use self::joining::JoinQueue;
 pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
+pub use self::local_log::{LogEntry, read_log_page};
 pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
 use self::outbox::{Credit, Outbox};
 

@@ -7,16 +7,17 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_index::{Answer, Query, Scope, WorkerRequest};
-use cdg_protocol::{ShardId, get_thread_shard};
+use cdg_index::{Answer, Query, Scope, WorkerInput, WorkerOutput};
+use cdg_protocol::host::{ThreadRevision, read_log_page};
+use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
 use crate::WorkerCommandFactory;
 use crate::config::{Config, MIB};
-use crate::inbox::Inbox;
+use crate::inbox::{Event, Inbox};
 use crate::redaction::RedactionService;
 use crate::worker::limit_resources;
 
@@ -28,6 +29,9 @@ const WORKER_TIMEOUT: Duration = Duration::from_secs(600);
 const BUSY_THREAD_COUNT: usize = 32;
 const BUSY_BYTES: usize = MIB;
 const BUSY_TIME: Duration = Duration::from_secs(3);
+/// While the node is busy, it lists large shards for at most one part in this many of the time.
+const BUSY_LISTING_FACTOR: u32 = 4;
+const UNPACED_LISTING_TIME: Duration = Duration::from_millis(10);
 
 pub(super) struct QueuedQuery {
     pub scope: Scope,
@@ -89,59 +93,112 @@ async fn serve_worker(
         .stdout(Stdio::piped())
         .stderr(Stdio::null());
     let mut child = command.process_group(0).spawn()?;
+    let (answer_sender, answers) = mpsc::channel(1);
+    let (read_sender, log_reads) = mpsc::channel(1);
     let mut worker = WorkerProcess {
         input: child.stdin.take().expect("stdin is piped"),
-        output: child.stdout.take().expect("stdout is piped"),
+        answers,
+        log_reads,
         shard_count: config.shard_count,
         listed_shards: BTreeSet::new(),
         absent_shards: BTreeSet::new(),
         idle_time: Instant::now(),
+        next_listing_time: Instant::now(),
     };
-    let result = async {
-        let token = config.get_member_secrets().derive_node_token();
-        worker
-            .input
-            .write_all((serde_json::to_string(&(config, token))? + "\n").as_bytes())
-            .await?;
-        let mut delay = Duration::ZERO;
-        loop {
-            let query = timeout(delay, queries.recv()).await.ok().flatten();
-            let step = async {
-                let has_listed = worker.report_changes(inbox, redaction).await?;
-                delay = if has_listed {
-                    Duration::ZERO
-                } else {
-                    POLL_INTERVAL
-                };
-                match query.filter(|query| !query.reply.is_closed()) {
-                    Some(query) => worker.run_query(query).await,
-                    None => Ok(()),
-                }
-            };
-            timeout(WORKER_TIMEOUT, step).await??;
-        }
-    }
-    .await;
-    // At the end of its input, the worker deletes its temporary replica and exits.
+    let output = child.stdout.take().expect("stdout is piped");
+    let result = tokio::select! {
+        result = dispatch_outputs(output, answer_sender, read_sender) => result,
+        result = worker.run_event_loop(config, inbox, redaction, queries) => result,
+    };
+    // The worker exits at the end of its input.
     drop(worker);
     drop(timeout(RESTART_DELAY, child.wait()).await);
     child.kill().await.and(result)
 }
 
+/// Never waits for the event loop, which may be blocked on the worker's input.
+async fn dispatch_outputs(
+    mut output: ChildStdout,
+    answers: mpsc::Sender<Box<Answer>>,
+    log_reads: mpsc::Sender<(String, u64)>,
+) -> io::Result<Infallible> {
+    loop {
+        let mut bytes = vec![0; output.read_u32().await? as usize];
+        output.read_exact(&mut bytes).await?;
+        match WorkerOutput::decode(&bytes).map_err(io::Error::other)? {
+            WorkerOutput::Answer(answer) => answers.try_send(answer).map_err(io::Error::other)?,
+            WorkerOutput::ReadLog { thread, offset } => log_reads
+                .try_send((thread, offset))
+                .map_err(io::Error::other)?,
+        }
+    }
+}
+
 struct WorkerProcess {
     input: ChildStdin,
-    output: ChildStdout,
+    answers: mpsc::Receiver<Box<Answer>>,
+    /// A thread and a log offset.
+    log_reads: mpsc::Receiver<(String, u64)>,
     shard_count: u32,
     /// The shards whose threads the worker knows.
     listed_shards: BTreeSet<ShardId>,
     /// The shards without a local replica. Their redactions never arrive, so their records are erased.
     absent_shards: BTreeSet<ShardId>,
     idle_time: Instant,
+    next_listing_time: Instant,
 }
 
 impl WorkerProcess {
-    async fn send_request(&mut self, request: WorkerRequest) -> io::Result<()> {
-        self.input.write_all(&request.encode_frame()).await
+    async fn run_event_loop(
+        &mut self,
+        config: &Config,
+        inbox: &Inbox,
+        redaction: &RedactionService,
+        queries: &mut mpsc::Receiver<QueuedQuery>,
+    ) -> io::Result<Infallible> {
+        let token = config.get_member_secrets().derive_node_token();
+        let settings = serde_json::to_string(&(config, token))? + "\n";
+        self.input.write_all(settings.as_bytes()).await?;
+        let mut poll_time = Instant::now();
+        loop {
+            let query = tokio::select! {
+                Some(query) = queries.recv() => Some(query),
+                () = sleep_until(poll_time.into()) => None,
+                Some((thread, offset)) = self.log_reads.recv() => {
+                    timeout(WORKER_TIMEOUT, self.send_log_page(inbox, &thread, offset)).await??;
+                    continue;
+                }
+            };
+            let step = async {
+                let has_listed = self.report_changes(inbox, redaction).await?;
+                poll_time = Instant::now() + POLL_INTERVAL * u32::from(!has_listed);
+                match query.filter(|query| !query.reply.is_closed()) {
+                    Some(query) => self.run_query(query).await,
+                    None => Ok(()),
+                }
+            };
+            timeout(WORKER_TIMEOUT, step).await??;
+        }
+    }
+
+    async fn send_input(&mut self, input: WorkerInput) -> io::Result<()> {
+        self.input.write_all(&input.encode_frame()).await
+    }
+
+    async fn send_log_page(&mut self, inbox: &Inbox, thread: &str, offset: u64) -> io::Result<()> {
+        let thread: ThreadName = thread.parse().map_err(io::Error::other)?;
+        let (shard, name) = (get_thread_shard(&thread, self.shard_count), thread.clone());
+        let page = inbox.read_shard(shard, move |reader| {
+            read_log_page(reader, shard, &name, offset)
+        });
+        let page = page.await;
+        if let Ok(None) = page {
+            inbox.push_event(Event::Call(Box::new(move |node| {
+                node.request_migration(&thread)
+            })));
+        }
+        self.send_input(WorkerInput::LogPage(page.ok().flatten()))
+            .await
     }
 
     /// Also lists one shard that the worker does not know, and returns whether there was one.
@@ -169,17 +226,17 @@ impl WorkerProcess {
                 changes.unwrap_or_default(),
                 listed_shards,
                 BTreeSet::from_iter((0..shard_count).filter(|&shard| node.lacks_replica(shard))),
-                unlisted.map(|shard| (shard, node.create_thread_listing(shard))),
+                unlisted,
             )
         });
-        let (changes, listed_shards, absent_shards, listing) =
+        let (changes, listed_shards, absent_shards, unlisted_shard) =
             poll.await.map_err(io::Error::other)?;
         if changes.threads.len() >= BUSY_THREAD_COUNT || changes.written_bytes >= BUSY_BYTES {
             self.idle_time = Instant::now() + BUSY_TIME;
         }
         redaction.handle_changes(&changes, self.idle_time);
         for shard in &absent_shards - &self.absent_shards {
-            self.send_request(WorkerRequest::Listing(shard, Vec::new()))
+            self.send_input(WorkerInput::Listing(shard, Vec::new()))
                 .await?;
         }
         self.absent_shards = absent_shards;
@@ -193,20 +250,27 @@ impl WorkerProcess {
             .filter(|(name, _)| is_listed(name))
             .collect();
         self.listed_shards = listed_shards;
-        self.send_request(WorkerRequest::Changes {
+        self.send_input(WorkerInput::Changes {
             threads,
             is_node_busy: Instant::now() < self.idle_time,
         })
         .await?;
-        let Some((shard, listing)) = listing else {
+        let start_time = Instant::now();
+        let is_paused = start_time < self.next_listing_time.min(self.idle_time);
+        let Some(shard) = unlisted_shard.filter(|_| !is_paused) else {
             return Ok(false);
         };
-        let threads = tokio::task::spawn_blocking(|| listing.run()).await?;
-        self.send_request(WorkerRequest::Listing(
-            shard,
-            threads.map_err(io::Error::other)?,
-        ))
-        .await?;
+        // The next poll reports every change since this one, so the snapshot may be newer than it.
+        let listing = inbox.read_shard(shard, move |reader| {
+            ThreadRevision::list_threads(reader, shard)
+        });
+        let Ok(threads) = listing.await else {
+            return Ok(false);
+        };
+        self.next_listing_time = start_time
+            + start_time.elapsed().saturating_sub(UNPACED_LISTING_TIME) * BUSY_LISTING_FACTOR;
+        self.send_input(WorkerInput::Listing(shard, threads))
+            .await?;
         Ok(self.listed_shards.insert(shard))
     }
 
@@ -220,11 +284,9 @@ impl WorkerProcess {
     ) -> io::Result<()> {
         let missing_shards = &scope.shards - &self.listed_shards;
         scope.shards = &scope.shards & &self.listed_shards;
-        self.send_request(WorkerRequest::Query(scope, query.into()))
+        self.send_input(WorkerInput::Query(scope, query.into()))
             .await?;
-        let mut bytes = vec![0; self.output.read_u32().await? as usize];
-        self.output.read_exact(&mut bytes).await?;
-        let mut answer = Answer::decode(&bytes).map_err(io::Error::other)?;
+        let mut answer = *(self.answers.recv().await).ok_or(io::ErrorKind::UnexpectedEof)?;
         answer.coverage.missing_shards = missing_shards;
         drop(reply.send(answer));
         Ok(())

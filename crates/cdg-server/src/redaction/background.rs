@@ -202,14 +202,14 @@ impl BackgroundScan {
     }
 
     async fn list_shard(&self, context: &ScanContext, shard: ShardId) -> Result<(), Refusal> {
-        let projects = context.read_shard(shard, move |reader| {
+        let projects = context.inbox.read_shard(shard, move |reader| {
             FingerprintSet::list_projects(reader, shard, get_unix_ms())
         });
         for project in projects.await? {
             // From here on changes are queued, so none falls between them and the listing.
             (self.schedule.lock()).add_listing(&project, Vec::new(), Instant::now());
             let name = project.clone();
-            let threads = context.read_shard(shard, move |reader| {
+            let threads = context.inbox.read_shard(shard, move |reader| {
                 ScanState::list_threads(reader, shard, &name)
             });
             let threads = threads.await?;

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use cdg_node::ShardRequest;
 use cdg_protocol::host::ScanState;
-use cdg_protocol::store::{ReadError, ShardReader};
-use cdg_protocol::{Refusal, ShardId, ThreadName, get_thread_shard};
+use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
 use tokio::sync::oneshot;
 
 use super::wire::{ScanResult, ScanTask, SearchTask, ThreadReport};
 use crate::config::Config;
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
 use crate::worker::{WorkerCommandFactory, WorkerHandle, remove_old_stores, write_json_line};
 
 const STORE_DIRECTORY: &str = "scan";
@@ -56,25 +55,6 @@ impl ScanContext {
             directory,
         }
     }
-
-    /// Runs `read` on a snapshot of the local replica of `shard`, off the node thread.
-    pub async fn read_shard<T: Send + 'static>(
-        &self,
-        shard: ShardId,
-        read: impl FnOnce(&mut dyn ShardReader) -> Result<T, ReadError> + Send + 'static,
-    ) -> Result<T, Refusal> {
-        let snapshot = self.inbox.call_node(move |node| {
-            (node.is_readable(shard) && !node.lacks_replica(shard))
-                .then(|| node.create_thread_listing(shard))
-        });
-        let Some(mut snapshot) = snapshot.await? else {
-            return Err(create_retry_refusal(format!("shard {shard} has moved")));
-        };
-        match tokio::task::spawn_blocking(move || read(&mut snapshot)).await {
-            Ok(result) => Ok(result?),
-            Err(error) => Err(create_retry_refusal(error.to_string())),
-        }
-    }
 }
 
 pub(super) struct Scanner {
@@ -105,7 +85,7 @@ impl Scanner {
     ) -> Result<Option<ThreadReport>, ScanError> {
         let (context, name) = (self.context.clone(), thread.clone());
         let shard = get_thread_shard(thread, context.config.shard_count);
-        let state = context.read_shard(shard, move |reader| {
+        let state = context.inbox.read_shard(shard, move |reader| {
             ScanState::read(reader, shard, &name, get_unix_ms())
         });
         let Some(state) = state.await? else {

@@ -143,7 +143,7 @@ impl Searches {
         };
         self.context.inbox.execute_request(barrier).await?;
         let state = self.start_search(key)?;
-        let threads = self.context.read_shard(shard, move |reader| {
+        let threads = self.context.inbox.read_shard(shard, move |reader| {
             ScanState::list_threads(reader, shard, &project)
         });
         let mut threads = threads.await?;

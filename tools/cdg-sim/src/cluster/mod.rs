@@ -20,7 +20,7 @@ use cdg_node::{
 };
 use cdg_protocol::Refusal;
 use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::WriteBatch;
+use cdg_protocol::store::{ShardReader, WriteBatch};
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -244,7 +244,7 @@ impl Cluster {
         let node = self.get_node(node).filter(|node| node.is_readable(shard))?;
         let mut entries = BTreeMap::new();
         let mut visit = |key: &[u8], value| entries.insert(key.to_vec(), value).is_none();
-        node.get_reader()
+        node.create_reader(shard)
             .scan(shard, &[], &[u8::MAX], &mut visit)
             .ok()?;
         Some(entries)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardRequest, ShardResponse};
-use cdg_protocol::store::WriteBatch;
+use cdg_protocol::store::{ShardReader, WriteBatch};
 use cdg_sim::cluster::{Cluster, ClusterOptions, Notification, StopMode, format_address};
 use cdg_storage::SimulatedDisk;
 
@@ -122,7 +122,7 @@ pub fn has_applied_key(cluster: &mut Cluster, node: NodeId, key: &str) -> bool {
     cluster
         .get_node(node)
         .unwrap()
-        .get_reader()
+        .create_reader(0)
         .get(0, key.as_bytes())
         .unwrap()
         .is_some()

@@ -12,9 +12,11 @@ use cdg_delta::{BlobId, BlobRange, DecodeError, RunHeader, redact_blob};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{create_result_error, read_manifest_part};
-use crate::client::{ReplicaStore, SyncError};
-use crate::wire::blobs::{MAX_ENCODED_PIECE_BYTES, decompress_piece, get_blob_shard_key};
-use crate::wire::{BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult};
+use crate::client::{MemoryStore, ReplicaStore, SyncError};
+use crate::wire::blobs::{
+    MAX_ENCODED_PIECE_BYTES, collect_batch, decompress_piece, get_blob_shard_key,
+};
+use crate::wire::{BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult, Request, Response};
 
 const PIECE_BYTES: u32 = MAX_ENCODED_PIECE_BYTES as u32;
 /// A manifest has no size for a binary file.
@@ -47,6 +49,40 @@ pub struct BlobDownload {
     completed: Vec<(BlobId, Option<Bytes>)>,
     /// Whether a blob was skipped because the cluster lacks it.
     pub has_lost_blob: bool,
+}
+
+/// Downloads one blob of `project` outside a session. Returns `None` if it is erased.
+pub fn download_blob(
+    project: &str,
+    id: BlobId,
+    mut send_request: impl FnMut(&Request) -> Result<Response, SyncError>,
+) -> Result<Option<Bytes>, SyncError> {
+    let (mut download, store) = (BlobDownload::default(), &mut MemoryStore::default());
+    download.unchecked.push((BlobKind::File, id, PIECE_BYTES));
+    download.find_missing(store)?;
+    while let operations = collect_batch(BLOB_PIECE_BYTES, || download.take_operation())
+        && !operations.is_empty()
+    {
+        let request = Request::Blobs {
+            project: project.into(),
+            operations: operations.clone(),
+        };
+        let Response::Blobs(results) = send_request(&request)? else {
+            return Err(create_result_error());
+        };
+        for (operation, result) in operations.into_iter().zip(results) {
+            match result {
+                BlobResult::Incomplete => download.operations.push_back(operation),
+                BlobResult::Unavailable(reason) => {
+                    return Err(SyncError::Unavailable(reason.to_string().into()));
+                }
+                result => download.handle_result(store, operation, result)?,
+            }
+        }
+    }
+    let (_, content) = (download.completed.pop())
+        .ok_or_else(|| SyncError::Unavailable(format!("the cluster lacks blob {id}").into()))?;
+    Ok(content)
 }
 
 impl BlobDownload {

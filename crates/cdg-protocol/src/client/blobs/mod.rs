@@ -14,7 +14,7 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, ManifestEntry, decode_manifest_part};
 use rustc_hash::FxHashMap;
 
-pub use self::download::BlobDownload;
+pub use self::download::{BlobDownload, download_blob};
 pub use self::redaction_check::RedactionCheck;
 pub use self::upload::BlobUpload;
 use super::socket::{Socket, Transport};

@@ -1,0 +1,60 @@
+//! The messages between a node and its worker: `postcard` values, each after its length as a
+//! big-endian `u32`.
+
+use std::io::{self, Write};
+
+use cdg_protocol::ShardId;
+use cdg_protocol::host::{LogEntry, ThreadRevision};
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Query, Result, Scope};
+
+const LENGTH_BYTES: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+pub enum WorkerInput {
+    /// All threads of a shard. It precedes the changes of that shard.
+    Listing(ShardId, Vec<(String, ThreadRevision)>),
+    Changes {
+        threads: Vec<(String, ThreadRevision)>,
+        is_node_busy: bool,
+    },
+    Query(Scope, Box<Query>),
+    /// The response to [`WorkerOutput::ReadLog`]. `None` if the node cannot read the thread now.
+    LogPage(Option<Vec<LogEntry>>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum WorkerOutput {
+    /// The response to [`WorkerInput::Query`].
+    Answer(Box<Answer>),
+    /// At most one is unanswered.
+    ReadLog { thread: String, offset: u64 },
+}
+
+impl WorkerInput {
+    pub fn encode_frame(&self) -> Vec<u8> {
+        encode_frame(self)
+    }
+}
+
+impl WorkerOutput {
+    /// `bytes` excludes the length.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    pub(crate) fn send_to_node(&self) -> io::Result<()> {
+        let mut output = io::stdout().lock();
+        output.write_all(&encode_frame(self))?;
+        output.flush()
+    }
+}
+
+fn encode_frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame =
+        postcard::to_extend(message, vec![0; LENGTH_BYTES]).expect("messages are serializable");
+    let length = (frame.len() - LENGTH_BYTES) as u32;
+    frame[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+    frame
+}
