@@ -40,7 +40,7 @@ impl Drop for ScratchDirectory {
     }
 }
 
-fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+pub fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;

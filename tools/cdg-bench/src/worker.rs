@@ -39,6 +39,10 @@ impl Worker {
         Ok(Self { child, lines })
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn send_value(&mut self, value: &impl Serialize) -> Result<()> {
         let input = self.child.stdin.as_mut().expect("stdin is piped");
         let line = serde_json::to_string(value)? + "\n";

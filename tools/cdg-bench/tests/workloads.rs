@@ -85,7 +85,8 @@ fn storm_replicas_converge_in_every_variant() {
         "--profile agent",
         "--profile keystroke",
         "--profile mixed",
-        "--profile mixed --rpc",
+        "--profile mixed --rpc --replicas-per-store 2",
+        "--profile mixed --watch",
         "--unequal --shared-prefix 500",
         "--kill-host-after-ms 5",
     ] {

@@ -21,6 +21,7 @@ pub use http::{HttpResponse, fetch_http, fetch_http_with_token, post_json, send_
 pub use ports::{PortRange, reserve_ports};
 pub use process::{
     Signal, is_process_running, run_command, run_json_command, send_signal, spawn_server,
+    terminate_with_parent,
 };
 pub use proxy::{LinkState, Network, Proxy};
 pub use rpc::{RequestId, RpcProcess};

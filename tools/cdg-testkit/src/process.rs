@@ -37,6 +37,18 @@ fn send_signal_number(pid: u32, number: i32) -> bool {
     unsafe { libc::kill(pid, number) == 0 }
 }
 
+/// On Linux, makes the process receive SIGTERM when the thread that spawns it exits.
+pub fn terminate_with_parent(_command: &mut Command) {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(_command, || {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM);
+            Ok(())
+        });
+    }
+}
+
 /// Starts a long-running process that, on Linux, receives SIGTERM when this process dies.
 pub fn spawn_server(mut command: Command) -> Result<Child> {
     type SpawnRequest = (Command, Sender<io::Result<Child>>);
@@ -51,14 +63,7 @@ pub fn spawn_server(mut command: Command) -> Result<Child> {
         sender
     });
 
-    #[cfg(target_os = "linux")]
-    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
-    unsafe {
-        std::os::unix::process::CommandExt::pre_exec(&mut command, || {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM);
-            Ok(())
-        });
-    }
+    terminate_with_parent(&mut command);
     command.stdin(Stdio::null()).stdout(Stdio::null());
     let (reply, result) = mpsc::channel();
     SPAWNER

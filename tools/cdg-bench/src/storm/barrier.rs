@@ -8,7 +8,7 @@ use cdg_delta::Role;
 
 use crate::target::{AUTHOR, STEP_TIMEOUT, Target, start_driver};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const START_DELAY_SECONDS: u64 = 3;
 
 /// Announces `prepared_count` replicas, waits until all machines together have announced

@@ -20,13 +20,24 @@ use crate::target::{AUTHOR, STEP_TIMEOUT, start_driver};
 
 /// The text of the edit that a ready replica saves and reads back.
 const PROBE_TEXT: &str = "// ready\n";
-const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize)]
 pub struct Status {
     pub delta_count: u64,
     pub unacknowledged_count: u64,
     pub pending_transcript_bytes: u64,
+}
+
+impl Status {
+    pub fn from_store(store: &Store) -> Result<Self> {
+        let counts = store.get_counts()?;
+        Ok(Self {
+            delta_count: counts.delta_count,
+            unacknowledged_count: counts.unacknowledged_count,
+            pending_transcript_bytes: counts.pending_transcript_bytes,
+        })
+    }
 }
 
 pub trait StormClient {
@@ -39,7 +50,8 @@ pub trait StormClient {
     /// Reads every file at the head of `main`, compares them with `expected`, and returns that head.
     fn verify_files(&mut self, expected: &Description) -> Result<Frontier>;
     /// Inserts `text` at the start of `path`, on the new branch `branch`, and reads the file.
-    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<String>;
+    /// Returns `None` if the interface cannot edit on another branch.
+    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<Option<String>>;
     /// Returns the text of the message behind a character of `version`.
     fn read_cause(&mut self, version: &[DeltaId], path: &str, offset: u64) -> Result<String>;
     /// Fsyncs the store.
@@ -57,7 +69,10 @@ pub trait StormClient {
 
     fn verify_edit(&mut self, branch: &str, path: &str) -> Result<()> {
         let text = self.prepend_text(branch, path, PROBE_TEXT)?;
-        ensure!(text.starts_with(PROBE_TEXT), "{path} lacks the saved edit");
+        ensure!(
+            text.is_none_or(|text| text.starts_with(PROBE_TEXT)),
+            "{path} lacks the saved edit"
+        );
         Ok(())
     }
 }
@@ -122,12 +137,7 @@ impl StormClient for LibraryClient {
     }
 
     fn get_status(&mut self) -> Result<Status> {
-        let counts = self.replica.get_store().get_counts()?;
-        Ok(Status {
-            delta_count: counts.delta_count,
-            unacknowledged_count: counts.unacknowledged_count,
-            pending_transcript_bytes: counts.pending_transcript_bytes,
-        })
+        Status::from_store(self.replica.get_store())
     }
 
     fn verify_files(&mut self, expected: &Description) -> Result<Frontier> {
@@ -140,12 +150,12 @@ impl StormClient for LibraryClient {
         Ok(version)
     }
 
-    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<String> {
+    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<Option<String>> {
         self.replica.create_branch(branch, None, None)?;
         self.replica
             .write(|transaction| transaction.edit_file(path, &[(0, 0, text)], Unit::Scalar))?;
         let version = self.replica.get_head()?;
-        Ok(self.replica.get_document().read_file(&version, path)?)
+        Ok(Some(self.replica.get_document().read_file(&version, path)?))
     }
 
     fn read_cause(&mut self, version: &[DeltaId], path: &str, offset: u64) -> Result<String> {
@@ -252,7 +262,7 @@ impl StormClient for RpcClient {
         Ok(Frontier::deserialize(&result["version"])?)
     }
 
-    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<String> {
+    fn prepend_text(&mut self, branch: &str, path: &str, text: &str) -> Result<Option<String>> {
         self.0.call("create_branch", json!({"branch": branch}))?;
         self.0.call(
             "edit_file",

@@ -69,10 +69,8 @@ pub struct Probe {
 impl Description {
     /// Returns a character by another replica than `replica`, if the busiest file has one.
     pub fn select_probe(&self, replica: usize) -> Option<&Probe> {
-        let candidates = self.probes.iter().cycle().skip(replica).take(2);
-        candidates
-            .into_iter()
-            .find(|probe| probe.replica != replica)
+        let mut candidates = self.probes.iter().cycle().skip(replica).take(2);
+        candidates.find(|probe| probe.replica != replica)
     }
 }
 

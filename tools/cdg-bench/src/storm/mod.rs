@@ -9,11 +9,12 @@ mod input;
 pub mod replica;
 mod roofline;
 mod summary;
+mod watch_client;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -61,6 +62,12 @@ pub struct Arguments {
     /// Drive each replica through `cdg rpc` instead of the library
     #[arg(long)]
     rpc: bool,
+    /// Give each replica a working directory, and run `cdg watch` in it
+    #[arg(long, conflicts_with_all = ["rpc", "replicas_per_store"])]
+    watch: bool,
+    /// This many consecutive replicas share one store
+    #[arg(long, default_value_t = NonZeroUsize::MIN)]
+    replicas_per_store: NonZeroUsize,
     /// Kill the thread's host this long after the start
     #[arg(long, conflicts_with = "server")]
     kill_host_after_ms: Option<u64>,
@@ -129,7 +136,11 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     verify_state_hashes(&mut workers, &description.state_hash, &mut samples)?;
     let mut report = summarize_samples(description, &samples);
     report["nodes"] = nodes;
-    report["interface"] = json!(if arguments.rpc { "rpc" } else { "library" });
+    report["interface"] = json!(match (arguments.rpc, arguments.watch) {
+        (true, _) => "rpc",
+        (_, true) => "watch",
+        _ => "library",
+    });
 
     let cpu_ms: f64 = samples.values().filter_map(|sample| sample.cpu_ms).sum();
     roofline["replica_cpu_ms"] = json!(round_figure(cpu_ms / get_core_count() as f64));
@@ -144,6 +155,36 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     print_report("storm", report)
 }
 
+/// Creates the store of the synced deep thread. One machine uploads it, and the others download it.
+fn prepare_template(
+    target: &Target,
+    thread: &str,
+    input: &StormInput,
+    is_uploader: bool,
+) -> Result<()> {
+    let history = if is_uploader {
+        input.get_history()
+    } else {
+        &[]
+    };
+    let store = save_chunks(&target.scratch.join(TEMPLATE_DIRECTORY), thread, history)?;
+    let (history_count, deadline) = (
+        input.description.history.deltas,
+        Instant::now() + STEP_TIMEOUT,
+    );
+    target.sync_store(&store)?;
+    while store.get_delta_count()? < history_count && Instant::now() < deadline {
+        std::thread::sleep(barrier::POLL_INTERVAL);
+        target.sync_store(&store)?;
+    }
+    let delta_count = store.get_delta_count()?;
+    ensure!(
+        delta_count == history_count,
+        "thread {thread} has {delta_count} deltas, expected the {history_count} of its history"
+    );
+    save_snapshots(store)
+}
+
 /// Returns the replica processes of `range`, each with its store open and disconnected.
 fn start_replicas(
     arguments: &Arguments,
@@ -153,47 +194,32 @@ fn start_replicas(
     range: Range<usize>,
 ) -> Result<Vec<Worker>> {
     let template = target.scratch.join(TEMPLATE_DIRECTORY);
-    let store = save_chunks(&template, thread, input.get_history())?;
-    target.sync_store(&store)?;
-    // Another machine may have uploaded the history after the barrier of the first sync.
-    target.sync_store(&store)?;
-    let history_count = input.description.history.deltas;
-    ensure!(
-        store.get_counts()?.delta_count == history_count,
-        "thread {thread} already holds other deltas"
-    );
-    save_snapshots(store)?;
-
+    prepare_template(target, thread, input, range.start == 0)?;
     let thread_count = (get_core_count() / range.len()).max(1);
-    let prepare_store = |index| {
-        let directory = target.scratch.join(format!("replica-{index}"));
-        copy_directory(&template, &directory)?;
-        let has_single_saves = input
-            .description
-            .parameters
-            .workload
-            .profile
-            .has_single_saves();
-        let save_backlog = if has_single_saves {
-            save_runs_singly
+    let find_program = || arguments.target.program.find_cdg_program();
+    let prepare_store = |indexes: &[usize]| {
+        let directory = target.scratch.join(format!("replica-{}", indexes[0]));
+        let save = |store: &Path| save_backlogs(store, thread, input, indexes);
+        if arguments.watch {
+            watch_client::prepare_directory(&find_program()?, target, thread, &directory, save)?;
         } else {
-            save_chunks
-        };
-        save_backlog(&directory, thread, &input.list_unsynced_chunks(index))?;
-        Ok((index, directory))
+            copy_directory(&template, &directory)?;
+            save(&directory)?;
+        }
+        Ok(directory)
     };
+    let (indexes, group_size) = (Vec::from_iter(range), arguments.replicas_per_store.get());
+    let directories: Vec<_> =
+        (indexes.par_chunks(group_size).map(prepare_store)).collect::<Result<_>>()?;
     let mut workers = Vec::new();
-    for (index, directory) in range
-        .into_par_iter()
-        .map(prepare_store)
-        .collect::<Result<Vec<_>>>()?
-    {
+    for (position, index) in indexes.iter().enumerate() {
         let mut command = create_worker_command("storm-replica", thread_count)?;
-        command.arg(directory).arg(format!("{index}"));
-        if arguments.rpc {
-            command
-                .arg("--rpc")
-                .arg(arguments.target.program.find_cdg_program()?);
+        command
+            .arg(&directories[position / group_size])
+            .arg(format!("{index}"));
+        if arguments.rpc || arguments.watch {
+            let option = if arguments.rpc { "--rpc" } else { "--watch" };
+            command.arg(option).arg(find_program()?);
         }
         target.endpoint.apply_to(&mut command);
         let mut worker = Worker::spawn(&mut command)?;
@@ -204,6 +230,29 @@ fn start_replicas(
         .iter_mut()
         .try_for_each(|worker| worker.read_value(STEP_TIMEOUT))?;
     Ok(workers)
+}
+
+/// Saves the offline work of the replicas `indexes` in the store in `directory`.
+fn save_backlogs(
+    directory: &Path,
+    thread: &str,
+    input: &StormInput,
+    indexes: &[usize],
+) -> Result<()> {
+    let save_backlog = match input
+        .description
+        .parameters
+        .workload
+        .profile
+        .has_single_saves()
+    {
+        true => save_runs_singly,
+        false => save_chunks,
+    };
+    for &index in indexes {
+        save_backlog(directory, thread, &input.list_unsynced_chunks(index))?;
+    }
+    Ok(())
 }
 
 /// Uploads the deltas of the replicas in `range`, which have no process.

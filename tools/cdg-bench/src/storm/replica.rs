@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::client::{LibraryClient, RpcClient, Status, StormClient};
 use super::input::Description;
+use super::watch_client::WatchClient;
 use crate::digest::compute_hash;
 use crate::report::{print_json_line, to_milliseconds};
 use crate::system;
@@ -19,11 +20,15 @@ use crate::worker::Parent;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    store: PathBuf,
+    /// A store, or with --watch a working directory
+    directory: PathBuf,
     index: usize,
     /// Drive `rpc` of this cdg program instead of the library
     #[arg(long)]
     rpc: Option<PathBuf>,
+    /// Run `watch` of this cdg program instead
+    #[arg(long)]
+    watch: Option<PathBuf>,
 }
 
 /// Times count from the common start time, so they include any delay in scheduling the process.
@@ -51,9 +56,10 @@ pub struct Sample {
 pub fn run_worker(arguments: &Arguments) -> Result<()> {
     let parent = Parent::connect();
     let expected: Description = parent.read_value()?;
-    let mut client: Box<dyn StormClient> = match &arguments.rpc {
-        Some(program) => Box::new(RpcClient::start(program, &arguments.store)?),
-        None => Box::new(LibraryClient::open(&arguments.store)?),
+    let mut client: Box<dyn StormClient> = match (&arguments.rpc, &arguments.watch) {
+        (Some(program), _) => Box::new(RpcClient::start(program, &arguments.directory)?),
+        (_, Some(program)) => Box::new(WatchClient::open(program, &arguments.directory)?),
+        _ => Box::new(LibraryClient::open(&arguments.directory)?),
     };
     let pid = client.get_pid();
     print_json_line(&())?;
