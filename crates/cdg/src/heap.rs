@@ -1,127 +1,189 @@
-//! The global allocator: mimalloc, with an optional budget for large buffers.
+//! The global allocator: mimalloc, and in a node a pool of separately mapped large buffers.
 //!
-//! mimalloc never unmaps an arena, and large buffers of mixed sizes fragment its arenas to more than
-//! twice their live size. Buffers beyond the budget are therefore mapped separately by the system
-//! allocator, which costs page faults but no unused memory. See `journal/node-memory.md`.
+//! mimalloc never unmaps an arena, and a node's large buffers fragment its arenas to more than twice
+//! their live size. Separate mappings waste nothing, but a new one costs a page fault for each 4 KiB.
+//! The pool therefore keeps the most recently freed ones. See `journal/node-memory.md`.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use mimalloc::MiMalloc;
 
 const MIN_LARGE_BYTES: usize = 128 << 10;
+const SIZE_CLASSES_PER_DOUBLING: usize = 4;
+/// A buffer of more than this fraction of the pool is unmapped when it is freed.
+const MAX_POOLED_DIVISOR: usize = 8;
+const MAPPING_ALIGNMENT: usize = 16;
 
-pub struct Heap(Mutex<LargeBuffers>);
+pub struct Heap(Mutex<Pool>);
 
-struct LargeBuffers {
-    /// The total size of the large buffers that mimalloc holds.
-    pooled_bytes: usize,
-    max_pooled_bytes: usize,
-    /// The buffers that the system allocator holds. The nodes of the set are smaller than
-    /// `MIN_LARGE_BYTES`, so allocating them does not take the lock again.
-    mapped_addresses: BTreeSet<usize>,
+/// Its collections allocate less than `MIN_LARGE_BYTES` at a time, which does not take the lock again.
+struct Pool {
+    /// Zero while mimalloc serves all sizes.
+    max_free_bytes: usize,
+    free_bytes: usize,
+    /// The address and the size of each free mapping, oldest first.
+    free_mappings: VecDeque<(usize, usize)>,
+    /// The mappings in use.
+    used_addresses: BTreeSet<usize>,
+}
+
+#[inline]
+fn is_large(layout: Layout) -> bool {
+    (MIN_LARGE_BYTES..isize::MAX as usize / 2).contains(&layout.size())
+        && layout.align() <= MAPPING_ALIGNMENT
+}
+
+/// Rounds the size of a large buffer up to its class.
+fn get_mapping_layout(size: usize) -> Layout {
+    let size = size.next_multiple_of((1 << size.ilog2()) / SIZE_CLASSES_PER_DOUBLING);
+    Layout::from_size_align(size, MAPPING_ALIGNMENT).expect("`is_large` bounds the size")
 }
 
 impl Heap {
     pub const fn new() -> Self {
-        Self(Mutex::new(LargeBuffers {
-            pooled_bytes: 0,
-            max_pooled_bytes: usize::MAX,
-            mapped_addresses: BTreeSet::new(),
+        Self(Mutex::new(Pool {
+            max_free_bytes: 0,
+            free_bytes: 0,
+            free_mappings: VecDeque::new(),
+            used_addresses: BTreeSet::new(),
         }))
     }
 
-    /// Limits the large buffers in mimalloc to `max_bytes` in total, and each to a sixteenth of it.
-    pub fn set_pool_limit(&self, max_bytes: usize) {
+    /// Maps large buffers separately from now on, and keeps up to `max_free_bytes` of them for reuse.
+    pub fn enable_pool(&self, max_free_bytes: usize) {
+        let max_list_bytes =
+            2 * size_of::<(usize, usize)>() * (max_free_bytes / MIN_LARGE_BYTES + 1);
+        assert!(
+            max_list_bytes < MIN_LARGE_BYTES,
+            "max_free_bytes {max_free_bytes} is too large"
+        );
         // By default glibc raises this threshold, and then keeps freed buffers in its own arenas.
         // SAFETY: the call takes only integers.
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         unsafe {
             libc::mallopt(libc::M_MMAP_THRESHOLD, MIN_LARGE_BYTES as libc::c_int);
         }
-        self.lock_buffers().max_pooled_bytes = max_bytes;
+        self.lock_pool().max_free_bytes = max_free_bytes;
     }
 
-    fn lock_buffers(&self) -> MutexGuard<'_, LargeBuffers> {
+    fn lock_pool(&self) -> MutexGuard<'_, Pool> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Counts a pooled buffer as `new_size` instead of `old_size` bytes, if the budget allows it.
     #[inline]
-    fn resize_reservation(&self, old_size: usize, new_size: usize) -> bool {
-        if old_size.max(new_size) < MIN_LARGE_BYTES {
-            return true;
-        }
-        let [old_size, new_size] =
-            [old_size, new_size].map(|size| if size < MIN_LARGE_BYTES { 0 } else { size });
-        let mut buffers = self.lock_buffers();
-        let total_bytes = (buffers.pooled_bytes - old_size).saturating_add(new_size);
-        let max_bytes = buffers.max_pooled_bytes;
-        let is_allowed =
-            new_size <= old_size || (total_bytes <= max_bytes && new_size <= max_bytes / 16);
-        if is_allowed {
-            buffers.pooled_bytes = total_bytes;
-        }
-        is_allowed
+    fn needs_mapping(&self, layout: Layout) -> bool {
+        is_large(layout) && self.lock_pool().max_free_bytes > 0
+    }
+
+    #[inline]
+    fn is_mapping(&self, pointer: *mut u8, layout: Layout) -> bool {
+        is_large(layout) && self.lock_pool().used_addresses.contains(&pointer.addr())
+    }
+
+    fn allocate_mapping(&self, size: usize, is_zeroed: bool) -> *mut u8 {
+        let layout = get_mapping_layout(size);
+        let address = self.lock_pool().take_mapping(layout.size());
+        // SAFETY: `layout` is not empty, and a free mapping has its size and no other user.
+        let pointer = unsafe {
+            match address.map(std::ptr::with_exposed_provenance_mut::<u8>) {
+                Some(pointer) => {
+                    pointer.write_bytes(0, if is_zeroed { size } else { 0 });
+                    pointer
+                }
+                None if is_zeroed => System.alloc_zeroed(layout),
+                None => System.alloc(layout),
+            }
+        };
+        self.register_mapping(pointer);
+        pointer
     }
 
     fn register_mapping(&self, pointer: *mut u8) {
         if !pointer.is_null() {
-            self.lock_buffers().mapped_addresses.insert(pointer.addr());
+            (self.lock_pool().used_addresses).insert(pointer.expose_provenance());
         }
     }
 
-    /// Returns whether the system allocator holds the `size` bytes at `pointer`.
-    #[inline]
-    fn unregister_mapping(&self, pointer: *mut u8, size: usize) -> bool {
-        size >= MIN_LARGE_BYTES && self.lock_buffers().mapped_addresses.remove(&pointer.addr())
+    /// # Safety
+    ///
+    /// `pointer` must be a mapping for `size` bytes that nothing uses any more.
+    unsafe fn free_mapping(&self, pointer: *mut u8, size: usize) {
+        let mut excess =
+            (self.lock_pool()).add_mapping(pointer.addr(), get_mapping_layout(size).size());
+        while let Some((address, size)) = excess {
+            let pointer = std::ptr::with_exposed_provenance_mut(address);
+            // SAFETY: the pool has given up this mapping, which was allocated with that layout.
+            unsafe { System.dealloc(pointer, get_mapping_layout(size)) };
+            excess = self.lock_pool().pop_excess();
+        }
     }
 
-    #[inline]
-    fn allocate_buffer(
-        &self,
-        size: usize,
-        allocate_pooled: impl FnOnce() -> *mut u8,
-        allocate_mapped: impl FnOnce() -> *mut u8,
-    ) -> *mut u8 {
-        if !self.resize_reservation(0, size) {
-            let pointer = allocate_mapped();
-            self.register_mapping(pointer);
-            return pointer;
-        }
-        let pointer = allocate_pooled();
-        if pointer.is_null() {
-            self.resize_reservation(size, 0);
-        }
-        pointer
+    /// Resizes a mapping, which the system allocator does without a copy.
+    ///
+    /// # Safety
+    ///
+    /// `pointer` must be a mapping for `old_size` bytes.
+    unsafe fn resize_mapping(&self, pointer: *mut u8, old_size: usize, new_size: usize) -> *mut u8 {
+        let [old_layout, new_layout] = [old_size, new_size].map(get_mapping_layout);
+        // Another thread may get this address as soon as the mapping has moved.
+        self.lock_pool().used_addresses.remove(&pointer.addr());
+        // SAFETY: the mapping was allocated with `old_layout`.
+        let resized = unsafe { System.realloc(pointer, old_layout, new_layout.size()) };
+        self.register_mapping(if resized.is_null() { pointer } else { resized });
+        resized
     }
 }
 
-// SAFETY: each buffer is resized and freed by the allocator that created it, with the caller's
-// layout. An address leaves `mapped_addresses` before the system allocator can release it.
+impl Pool {
+    fn is_pooled_size(&self, size: usize) -> bool {
+        size <= self.max_free_bytes / MAX_POOLED_DIVISOR
+    }
+
+    fn take_mapping(&mut self, size: usize) -> Option<usize> {
+        let index = (self.free_mappings.iter()).rposition(|mapping| mapping.1 == size)?;
+        self.free_bytes -= size;
+        self.free_mappings.remove(index).map(|mapping| mapping.0)
+    }
+
+    /// Returns the first mapping that must be unmapped as a result.
+    fn add_mapping(&mut self, address: usize, size: usize) -> Option<(usize, usize)> {
+        self.used_addresses.remove(&address);
+        if !self.is_pooled_size(size) {
+            return Some((address, size));
+        }
+        self.free_bytes += size;
+        self.free_mappings.push_back((address, size));
+        self.pop_excess()
+    }
+
+    fn pop_excess(&mut self) -> Option<(usize, usize)> {
+        let mapping =
+            (self.free_mappings).pop_front_if(|_| self.free_bytes > self.max_free_bytes)?;
+        self.free_bytes -= mapping.1;
+        Some(mapping)
+    }
+}
+
+// SAFETY: a buffer is a mapping exactly while it is in `used_addresses`, so each buffer is resized and
+// freed by the allocator that created it. An address leaves that set before it can be reused.
 unsafe impl GlobalAlloc for Heap {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller guarantees a valid `layout`.
-        unsafe {
-            self.allocate_buffer(
-                layout.size(),
-                || MiMalloc.alloc(layout),
-                || System.alloc(layout),
-            )
+        match self.needs_mapping(layout) {
+            true => self.allocate_mapping(layout.size(), false),
+            // SAFETY: the caller guarantees a valid `layout`.
+            false => unsafe { MiMalloc.alloc(layout) },
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller guarantees a valid `layout`.
-        unsafe {
-            self.allocate_buffer(
-                layout.size(),
-                || MiMalloc.alloc_zeroed(layout),
-                || System.alloc_zeroed(layout),
-            )
+        match self.needs_mapping(layout) {
+            true => self.allocate_mapping(layout.size(), true),
+            // SAFETY: the caller guarantees a valid `layout`.
+            false => unsafe { MiMalloc.alloc_zeroed(layout) },
         }
     }
 
@@ -129,40 +191,37 @@ unsafe impl GlobalAlloc for Heap {
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: the caller guarantees that `pointer` is a live buffer with `layout`.
         unsafe {
-            if self.unregister_mapping(pointer, layout.size()) {
-                return System.dealloc(pointer, layout);
+            match self.is_mapping(pointer, layout) {
+                true => self.free_mapping(pointer, layout.size()),
+                false => MiMalloc.dealloc(pointer, layout),
             }
-            self.resize_reservation(layout.size(), 0);
-            MiMalloc.dealloc(pointer, layout);
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        let (old_size, max_size) = (layout.size(), layout.size().max(new_size));
         // SAFETY: the caller guarantees that `pointer` is a live buffer with `layout`, and that
         // `new_size` is valid for its alignment.
         unsafe {
-            if self.unregister_mapping(pointer, old_size) {
-                if new_size >= MIN_LARGE_BYTES {
-                    let resized = System.realloc(pointer, layout, new_size);
-                    self.register_mapping(if resized.is_null() { pointer } else { resized });
-                    return resized;
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            match (
+                self.is_mapping(pointer, layout),
+                self.needs_mapping(new_layout),
+            ) {
+                (false, false) => return MiMalloc.realloc(pointer, layout, new_size),
+                (true, true)
+                    if get_mapping_layout(layout.size()) == get_mapping_layout(new_size) =>
+                {
+                    return pointer;
                 }
-                self.register_mapping(pointer);
-            } else if self.resize_reservation(old_size, max_size) {
-                let resized = MiMalloc.realloc(pointer, layout, new_size);
-                let size = if resized.is_null() {
-                    old_size
-                } else {
-                    new_size
-                };
-                self.resize_reservation(max_size, size);
-                return resized;
+                (true, true) if !self.lock_pool().is_pooled_size(layout.size()) => {
+                    return self.resize_mapping(pointer, layout.size(), new_size);
+                }
+                _ => {}
             }
-            let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            let moved = self.alloc(new_layout);
             if !moved.is_null() {
-                moved.copy_from_nonoverlapping(pointer, old_size.min(new_size));
+                moved.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
                 self.dealloc(pointer, layout);
             }
             moved
@@ -176,39 +235,51 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
+    /// Returns the free bytes, and the number of mappings in use.
     fn get_usage(heap: &Heap) -> (usize, usize) {
-        let buffers = heap.lock_buffers();
-        (buffers.pooled_bytes, buffers.mapped_addresses.len())
+        let pool = heap.lock_pool();
+        (pool.free_bytes, pool.used_addresses.len())
     }
 
     #[test]
-    fn buffers_beyond_the_pool_limit_are_mapped() {
+    fn freed_buffers_are_reused_up_to_the_limit() {
         let (heap, layout) = (Heap::new(), Layout::new::<[u8; MIB]>());
-        heap.set_pool_limit(16 * MIB);
-        // SAFETY: each buffer is freed once, with its layout.
+        // SAFETY: each buffer is initialized before it is read, and freed once, with its layout.
         unsafe {
+            let earlier_pointer = heap.alloc(layout);
+            heap.enable_pool(16 * MIB);
+            heap.dealloc(earlier_pointer, layout);
             let pointers = [(); 20].map(|()| heap.alloc(layout));
-            assert_eq!(get_usage(&heap), (16 * MIB, 4));
+            assert_eq!(get_usage(&heap), (0, 20));
             for pointer in pointers {
+                pointer.write_bytes(1, MIB);
                 heap.dealloc(pointer, layout);
             }
+            assert_eq!(get_usage(&heap), (16 * MIB, 0));
+            let reused = heap.alloc_zeroed(Layout::new::<[u8; MIB - 100]>());
+            assert_eq!((reused, get_usage(&heap)), (pointers[19], (15 * MIB, 1)));
+            assert!(
+                std::slice::from_raw_parts(reused, MIB - 100)
+                    .iter()
+                    .all(|&byte| byte == 0)
+            );
         }
-        assert_eq!(get_usage(&heap), (0, 0));
     }
 
     #[test]
     fn resizing_across_allocators_keeps_the_content() {
         let (heap, mut layout) = (Heap::new(), Layout::new::<[u8; 64]>());
-        heap.set_pool_limit(16 * MIB);
+        heap.enable_pool(16 * MIB);
         // SAFETY: `layout` always describes the buffer at `pointer`, which is fully initialized.
         unsafe {
             let mut pointer = heap.alloc_zeroed(layout);
             let steps = [
-                (MIB, (MIB, 0)),
-                (MIB / 4, (MIB / 4, 0)),
-                (2 * MIB, (0, 1)),
-                (8 * MIB, (0, 1)),
-                (64, (0, 0)),
+                (MIB - 1, (0, 1)),
+                (MIB, (0, 1)),
+                (MIB / 4, (MIB, 1)),
+                (3 * MIB, (MIB + MIB / 4, 1)),
+                (8 * MIB, (MIB + MIB / 4, 1)),
+                (64, (MIB + MIB / 4, 0)),
             ];
             for (value, (size, expected_usage)) in (0u8..).zip(steps) {
                 pointer = heap.realloc(pointer, layout, size);

@@ -18,8 +18,8 @@ mod up;
 
 use std::process::ExitCode;
 
-/// The total size of the large buffers whose memory a node reuses without page faults.
-const NODE_BUFFER_POOL_BYTES: usize = 96 << 20;
+/// The total size of the freed large buffers that a node keeps for reuse.
+const NODE_BUFFER_POOL_BYTES: usize = 64 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -74,7 +74,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Threads(arguments) => threads::run_threads_command(arguments),
         Command::Serve(arguments) => {
-            crate::ALLOCATOR.set_pool_limit(NODE_BUFFER_POOL_BYTES);
+            crate::ALLOCATOR.enable_pool(NODE_BUFFER_POOL_BYTES);
             return serve::run_node(arguments);
         }
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
