@@ -191,6 +191,8 @@ impl<'a> PreparedBatch<'a> {
             .shared
             .files
             .create_writer(&store.shared.log, plan.redactions.get_count());
+        // Few transcripts are ever read, and files parts are merged at once.
+        writer.is_uncached = !self.batch.transcripts.is_empty();
         for payload in payloads {
             if byte_count >= store.shared.tuning.min_data_file_bytes {
                 writer.move_payload(payload)?;

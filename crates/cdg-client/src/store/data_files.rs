@@ -124,6 +124,7 @@ impl DataFiles {
             buffer: Vec::new(),
             written_bytes: 0,
             is_referenced: false,
+            is_uncached: false,
         }
     }
 
@@ -226,6 +227,8 @@ pub(super) struct DataWriter<'a> {
     buffer: Vec<u8>,
     written_bytes: u64,
     is_referenced: bool,
+    /// Whether the next payloads bypass the page cache.
+    pub is_uncached: bool,
 }
 
 impl DataWriter<'_> {
@@ -268,8 +271,11 @@ impl DataWriter<'_> {
     fn write_buffer_and(&mut self, bytes: &[u8]) -> Result<()> {
         if let Some((id, file)) = &self.file {
             for part in [&self.buffer[..], bytes] {
-                (file.write_at(part, self.written_bytes))
-                    .add_context("write", &self.files.get_path(*id))?;
+                let result = match self.is_uncached {
+                    true => file.write_uncached(part, self.written_bytes),
+                    false => file.write_at(part, self.written_bytes),
+                };
+                result.add_context("write", &self.files.get_path(*id))?;
                 self.written_bytes += part.len() as u64;
             }
         }

@@ -36,6 +36,10 @@ pub(super) trait DiskFile: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// As [`Self::write_at`], for bytes that are not read soon.
+    fn write_uncached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(bytes, offset)
+    }
     /// Appends `bytes` with one system call, and returns the offset of their end.
     fn append(&self, bytes: &[u8]) -> io::Result<u64>;
     fn sync(&self) -> io::Result<()>;
@@ -101,6 +105,10 @@ impl DiskFile for File {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    fn write_uncached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        cdg_direct_io::write_uncached(self, bytes, offset)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
