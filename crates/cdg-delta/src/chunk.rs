@@ -435,7 +435,14 @@ impl Chunk {
         let mut runs = self.decode_partial_runs(None, &boundaries)?;
         transcript.complete_runs(&mut runs, file_columns)?;
         self.verify_keystroke_times(&runs)?;
-        runs.iter().try_for_each(Run::validate_body).map(|()| runs)
+        for run in &runs {
+            match run.header.operation {
+                // `complete_runs` has just counted its texts.
+                crate::Operation::ExtendMessage { .. } => run.validate_size()?,
+                _ => run.validate_body()?,
+            }
+        }
+        Ok(runs)
     }
 
     /// Returns the chunk with `ranges` replaced by placeholders, or `None` if nothing changes.

@@ -451,12 +451,16 @@ impl Run {
         self.validate_body()
     }
 
-    pub(crate) fn validate_body(&self) -> Result<(), DecodeError> {
+    pub(crate) fn validate_size(&self) -> Result<(), DecodeError> {
         check_limit(
             "run size in bytes",
             self.body.get_byte_count(),
             MAX_RUN_BYTES,
-        )?;
+        )
+    }
+
+    pub(crate) fn validate_body(&self) -> Result<(), DecodeError> {
+        self.validate_size()?;
         let is_matching = match self.header.operation {
             Operation::Splices { count, .. } => self.body.count_splices() == Some(count.into()),
             Operation::ExtendMessage { count, .. } => self.body.count_texts() == Some(count.into()),
