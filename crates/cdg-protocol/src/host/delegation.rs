@@ -61,6 +61,8 @@ pub(super) struct DownloadSource {
     delegated_stream: Option<Stream>,
     /// Identifies the latest delegation, because the end of an earlier one may still be in transit.
     delegation_number: u64,
+    /// After a failed delegation, the session's own connection carries all its downloads.
+    has_failed: bool,
 }
 
 impl DownloadSource {
@@ -73,8 +75,7 @@ impl DownloadSource {
             self.delegated_stream = None;
         }
         if has_failed {
-            // The other node failed this client, so the host serves the rest of the session.
-            (self.index, self.movable_ms) = (Some(HOST_INDEX), u64::MAX);
+            (self.index, self.movable_ms, self.has_failed) = (Some(HOST_INDEX), u64::MAX, true);
         }
     }
 
@@ -113,12 +114,10 @@ impl Host {
         self.balancer.members = addresses;
     }
 
-    /// Delegates the rest of `stream`, unless the session's source is the host.
+    /// Delegates the rest of `stream`, unless the session's own connection leads to its source.
     pub(super) fn delegate_download(&mut self, connection: ConnectionId, stream: Stream) {
-        let Some(session) = self
-            .connections
-            .get_mut(&connection)
-            .and_then(|state| state.session.as_mut())
+        let Some((session, is_relayed)) = (self.connections.get_mut(&connection))
+            .and_then(|state| Some((state.session.as_mut()?, state.credit.is_relayed())))
         else {
             return;
         };
@@ -127,7 +126,7 @@ impl Host {
         };
         let source = &mut session.download.source;
         self.balancer.threads.insert(session.thread);
-        if source.index == Some(HOST_INDEX) {
+        if source.has_failed {
             return;
         }
         let route = &self.shards[thread.shard as usize].route;
@@ -140,7 +139,7 @@ impl Host {
                 self.now_ms,
             )
         });
-        if index == HOST_INDEX {
+        if index == HOST_INDEX && !is_relayed {
             return;
         }
         let delegation = Delegation {
@@ -153,7 +152,11 @@ impl Host {
         };
         source.delegated_stream = Some(stream);
         source.delegation_number += 1;
-        let (address, number) = (addresses[index - 1].clone(), source.delegation_number);
+        // The empty address stands for the host. Through the session, it would use the relay's link.
+        let address = index
+            .checked_sub(1)
+            .map_or_else(String::new, |index| addresses[index].clone());
+        let number = source.delegation_number;
         self.outbox.metrics.delegation_count += 1;
         self.outbox.send_frame(
             connection,

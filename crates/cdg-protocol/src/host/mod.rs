@@ -40,6 +40,7 @@ mod shards;
 mod streams;
 mod thread;
 mod thread_table;
+mod upload_slots;
 mod uploads;
 
 use std::collections::BTreeSet;
@@ -69,6 +70,7 @@ use self::sessions::{Session, SessionKind};
 use self::shards::Shard;
 pub use self::shards::ShardRoute;
 use self::thread_table::{ThreadId, ThreadTable};
+use self::upload_slots::UploadSlots;
 use self::uploads::UploadStep;
 use crate::store::WriteBatch;
 use crate::wire::{ClientFrame, Request, ServerFrame};
@@ -109,9 +111,7 @@ pub enum HostOutput {
 
 struct Connection {
     identity: Arc<Identity>,
-    /// Whether the client reaches this node through another one.
-    is_relayed: bool,
-    /// Whether that node is a member, so that its requests are not forwarded again.
+    /// Whether a member relays the connection, so that its requests are not forwarded again.
     is_final: bool,
     credit: Credit,
     session: Option<Session>,
@@ -147,6 +147,7 @@ pub struct Host {
     negotiating_threads: BTreeSet<ThreadId>,
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
+    upload_slots: UploadSlots,
     join_queue: JoinQueue,
     blobs: BlobService,
 }
@@ -172,6 +173,7 @@ impl Host {
             balancer: Balancer::default(),
             negotiating_threads: BTreeSet::new(),
             staging_threads: BTreeSet::new(),
+            upload_slots: UploadSlots::default(),
             join_queue: JoinQueue::default(),
             blobs: BlobService::default(),
             config,
@@ -219,7 +221,6 @@ impl Host {
     pub fn handle_connect(&mut self, connection: ConnectionId, identity: Arc<Identity>) {
         let state = Connection {
             identity,
-            is_relayed: false,
             is_final: false,
             credit: Credit::default(),
             session: None,
@@ -265,7 +266,8 @@ impl Host {
                 self.outbox.send_frame(connection, ServerFrame::Progress);
             }
             ClientFrame::Relayed { is_final } => {
-                (state.is_relayed, state.is_final) = (true, is_final)
+                self.outbox.mark_relayed(&mut state.credit);
+                state.is_final = is_final;
             }
             ClientFrame::Route { thread } => {
                 let shard = crate::get_thread_shard(&thread, self.config.shard_count);
@@ -362,6 +364,7 @@ impl Host {
 
     /// Does a bounded amount of bulk work, so that live edits never wait long behind it.
     pub fn run_deferred_work(&mut self) {
+        self.grant_upload_slots();
         self.serve_downloads();
     }
 

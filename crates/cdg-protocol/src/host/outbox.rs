@@ -18,6 +18,9 @@ const MIN_WINDOW_DIVISOR: u64 = 16;
 const REQUEST_INTERVAL_DIVISOR: u64 = 4;
 /// An echo is prompt if it takes at most two unloaded round trips and this long.
 const TARGET_QUEUE_DELAY_MS: u64 = 100;
+/// A relayed download leaves through the link of its relay, which receives each payload once. This
+/// many of them count as one direct download when the payload in transit is divided.
+const RELAYED_PER_DIRECT_COUNT: u64 = 6;
 
 /// Cumulative payload bytes of one connection.
 #[derive(Default)]
@@ -32,6 +35,23 @@ pub struct Credit {
     min_round_trip_ms: Option<u64>,
     /// The value of `sent_bytes` when half of the window was last in use.
     busy_bytes: u64,
+    is_relayed: bool,
+}
+
+impl Credit {
+    /// Returns whether the client reaches this node through another one.
+    pub fn is_relayed(&self) -> bool {
+        self.is_relayed
+    }
+
+    /// Returns the connection's part of [`Outbox::active_weight`].
+    fn get_weight(&self) -> u64 {
+        match self.is_relayed {
+            _ if self.requests.is_empty() => 0,
+            true => 1,
+            false => RELAYED_PER_DIRECT_COUNT,
+        }
+    }
 }
 
 pub struct Outbox {
@@ -41,8 +61,8 @@ pub struct Outbox {
     piece_bytes: u64,
     max_window_bytes: u64,
     max_total_bytes: u64,
-    /// The number of connections with an unanswered credit request.
-    active_count: u64,
+    /// The total weight of the connections with an unanswered credit request.
+    active_weight: u64,
 }
 
 impl Outbox {
@@ -54,7 +74,7 @@ impl Outbox {
             piece_bytes: config.piece_bytes as u64,
             max_window_bytes: config.download_window_bytes as u64,
             max_total_bytes: config.max_download_bytes as u64,
-            active_count: 0,
+            active_weight: 0,
         }
     }
 
@@ -82,8 +102,15 @@ impl Outbox {
         }
     }
 
+    pub fn mark_relayed(&mut self, credit: &mut Credit) {
+        self.active_weight -= credit.get_weight();
+        credit.is_relayed = true;
+        self.active_weight += credit.get_weight();
+    }
+
     fn get_window_bytes(&self, credit: &Credit) -> u64 {
-        let share_bytes = (self.max_total_bytes / self.active_count.max(1)).max(self.piece_bytes);
+        let active_count = self.active_weight / RELAYED_PER_DIRECT_COUNT;
+        let share_bytes = (self.max_total_bytes / active_count.max(1)).max(self.piece_bytes);
         let initial_bytes = self.piece_bytes / INITIAL_WINDOW_DIVISOR;
         credit
             .window_bytes
@@ -134,14 +161,16 @@ impl Outbox {
     }
 
     fn request_credit(&mut self, connection: ConnectionId, credit: &mut Credit) {
-        self.active_count += u64::from(credit.requests.is_empty());
+        self.active_weight -= credit.get_weight();
         credit.requested_bytes = credit.sent_bytes;
         credit.requests.push_back((credit.sent_bytes, self.now_ms));
+        self.active_weight += credit.get_weight();
         self.send_frame(connection, ServerFrame::CreditRequest(credit.sent_bytes));
     }
 
     /// Records that the first `byte_count` payload bytes are no longer in transit.
     pub fn confirm_payload(&mut self, credit: &mut Credit, byte_count: u64) {
+        let previous_weight = credit.get_weight();
         while let Some((end_bytes, sent_ms)) = credit
             .requests
             .pop_front_if(|request| request.0 <= byte_count)
@@ -163,7 +192,7 @@ impl Outbox {
             };
             credit.window_bytes = Some(window_bytes.max(self.piece_bytes / MIN_WINDOW_DIVISOR));
             (credit.confirmed_bytes, credit.min_round_trip_ms) = (end_bytes, Some(min_ms));
-            self.active_count -= u64::from(credit.requests.is_empty());
         }
+        self.active_weight -= previous_weight - credit.get_weight();
     }
 }

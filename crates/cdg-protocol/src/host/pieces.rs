@@ -230,6 +230,12 @@ impl Host {
         );
         let stored = table.find_item(hash);
         let stored_bytes = stored.map_or(0, |item| item.byte_count);
+        let byte_count = end.max(stored_bytes) as u32;
+        let reply = ServerFrame::PieceStored { byte_count };
+        if byte_count == 0 && context.session.upload.is_first_step() {
+            context.outbox.send_frame(connection, reply);
+            return Ok(());
+        }
         if offset > stored_bytes {
             return self.restart_negotiation(connection);
         }
@@ -270,8 +276,7 @@ impl Host {
             self.staging_threads.insert(id);
             self.discard_item(connection, oldest)?;
         }
-        let byte_count = end.max(stored_bytes) as u32;
-        self.send_after_commit(connection, ServerFrame::PieceStored { byte_count })
+        self.send_after_commit(connection, reply)
     }
 
     /// Erases `item` of the session's thread, if it is still unfinished.

@@ -264,7 +264,7 @@ impl Host {
         let is_relayed = self
             .connections
             .get(&connection)
-            .is_some_and(|state| state.is_relayed);
+            .is_some_and(|state| state.credit.is_relayed());
         let context = self.find_session(connection).filter(|_| is_relayed);
         context.map_or(1, |context| context.thread.sessions.len().isqrt())
     }

@@ -87,6 +87,13 @@ pub(super) struct UploadState {
     running_bytes: usize,
 }
 
+impl UploadState {
+    /// Returns whether the running step is the session's first, so that no reply precedes its own.
+    pub fn is_first_step(&self) -> bool {
+        self.accepted_count == 1
+    }
+}
+
 /// A valid upload on its way into the log.
 pub(super) struct Candidate {
     pub upload: ValidUpload,
@@ -225,6 +232,13 @@ impl Host {
                 hash,
                 offset,
                 bytes,
+            } if bytes.is_empty() => self.wait_for_upload_slot(connection, move |host| {
+                host.store_piece(connection, hash, offset as usize, bytes)
+            }),
+            UploadStep::Piece {
+                hash,
+                offset,
+                bytes,
             } => self.store_piece(connection, hash, offset as usize, bytes),
             UploadStep::Fill { offset, upload } => self.start_fill(connection, offset, upload),
             UploadStep::Digest(digest) => self.check_digest(connection, digest),
@@ -355,6 +369,7 @@ impl Host {
             Upload::Valid(upload) => return resume(self, ChunkSource::Inline(upload.chunk)),
             Upload::Pieces(hash) => hash,
         };
+        self.release_upload_slot(connection);
         let Some(item) = self
             .get_session(connection, SessionKind::Host)?
             .thread

@@ -153,3 +153,27 @@ fn large_download_waits_a_bounded_time_for_an_acknowledgement() {
     world.advance_time(500);
     assert_eq!(world.replicas[replica].store.get_delta_count(), 2);
 }
+
+#[test]
+fn large_uploads_start_in_arrival_order_even_if_the_first_ones_stall() {
+    let mut world = World::new();
+    let mut sessions = Vec::from_iter((0..30).map(|_| world.open_raw_session(WRITER_TOKEN)));
+    let expected = [ServerFrame::PieceStored { byte_count: 0 }];
+    for (session, index) in sessions.iter_mut().zip(0..) {
+        let (hash, offset, bytes) = ([index; 16], 0, Default::default());
+        world.send_frame(
+            session,
+            ClientFrame::Piece {
+                hash,
+                offset,
+                bytes,
+            },
+        );
+    }
+    assert_eq!(world.receive_frames(&mut sessions[0]), expected);
+    assert_eq!(world.receive_frames(&mut sessions[29]), []);
+    world.advance_time(1000);
+    for session in &mut sessions[1..] {
+        assert_eq!(world.receive_frames(session), expected);
+    }
+}

@@ -514,6 +514,11 @@ impl World {
         connection: &mut RawConnection,
         frame: ClientFrame,
     ) -> Vec<ServerFrame> {
+        self.send_frame(connection, frame);
+        self.receive_frames(connection)
+    }
+
+    pub fn send_frame(&mut self, connection: &mut RawConnection, frame: ClientFrame) {
         let mut bytes = Vec::new();
         connection.encoder.encode_frame(&frame, &mut bytes);
         self.pipes
@@ -521,7 +526,6 @@ impl World {
             .unwrap()
             .input
             .extend_from_slice(&bytes);
-        self.receive_frames(connection)
     }
 
     pub fn receive_frames(&mut self, connection: &mut RawConnection) -> Vec<ServerFrame> {
