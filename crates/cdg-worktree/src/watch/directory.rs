@@ -28,6 +28,18 @@ const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between full scans, as a multiple of their duration. Hooks wait while one runs.
 const FULL_SCAN_INTERVAL_FACTOR: u32 = 500;
+/// With this many new deltas, files are written only when the download pauses for longer than its
+/// batches take, or at the maximum delay. Each batch would otherwise rewrite the same files.
+const MIN_LARGE_DOWNLOAD_DELTA_COUNT: u64 = 10_000;
+const DOWNLOAD_PAUSE: Duration = Duration::from_millis(600);
+const MAX_CHECKOUT_DELAY: Duration = Duration::from_secs(10);
+
+/// The deltas that have arrived since the last checkout.
+struct PendingDownload {
+    delta_count: u64,
+    start_time: Instant,
+    last_time: Instant,
+}
 
 pub struct DirectoryWatcher {
     worktree: Worktree,
@@ -43,6 +55,9 @@ pub struct DirectoryWatcher {
     unsettled_since: Option<Instant>,
     /// The store's delta count when the disk last matched the head.
     checked_out_delta_count: Option<u64>,
+    /// The driver's count at the last tick.
+    downloaded_count: u64,
+    pending_download: Option<PendingDownload>,
     blocked_files: Vec<BlockedFile>,
     branch: Option<BranchStatus>,
     /// No step runs before this time, because the last one failed.
@@ -83,6 +98,8 @@ impl DirectoryWatcher {
             watched_sequence: 0,
             unsettled_since: None,
             checked_out_delta_count: None,
+            downloaded_count: 0,
+            pending_download: None,
             blocked_files: Vec::new(),
             branch: None,
             retry_time: Instant::now(),
@@ -105,7 +122,10 @@ impl DirectoryWatcher {
         let result = self
             .scan_disk(report)
             .and_then(|()| self.drain_spool(driver, report))
-            .and_then(|()| self.check_out_head(report));
+            .and_then(|()| match self.is_checkout_deferred(driver) {
+                true => Ok(()),
+                false => self.check_out_head(report),
+            });
         if self.failure.check_result(result, report).is_none() {
             self.retry_time = Instant::now() + RETRY_DELAY;
             self.next_rescan_time = self.retry_time;
@@ -232,6 +252,29 @@ impl DirectoryWatcher {
             self.checked_out_delta_count = None;
         }
         Ok(())
+    }
+
+    fn is_checkout_deferred(&mut self, driver: Option<&SyncDriver>) -> bool {
+        let (now, count) = (
+            Instant::now(),
+            driver.map_or(0, |driver| driver.get_status().downloaded_count),
+        );
+        let new_count = count.saturating_sub(std::mem::replace(&mut self.downloaded_count, count));
+        if new_count > 0 {
+            let download = self.pending_download.get_or_insert(PendingDownload {
+                delta_count: 0,
+                start_time: now,
+                last_time: now,
+            });
+            (download.delta_count, download.last_time) = (download.delta_count + new_count, now);
+        }
+        self.pending_download.take_if(|download| {
+            download.delta_count < MIN_LARGE_DOWNLOAD_DELTA_COUNT
+                || now
+                    >= (download.last_time + DOWNLOAD_PAUSE)
+                        .min(download.start_time + MAX_CHECKOUT_DELAY)
+        });
+        self.pending_download.is_some()
     }
 
     fn check_out_head(&mut self, report: Reporter<'_>) -> Result<()> {
