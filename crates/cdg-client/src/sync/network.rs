@@ -159,3 +159,30 @@ impl Network {
         sockets
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn silent_route_does_not_delay_the_other() {
+        // A client never proxies 127.0.0.1.
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.2:0").unwrap());
+        let [node, proxy] = listeners
+            .each_ref()
+            .map(|listener| listener.local_addr().unwrap().to_string());
+        let mut config = ServerConfig::new(&node, "secret.pin");
+        config.proxy = Some(format!("http://{proxy}"));
+        let mut network = Network::new(config).unwrap();
+        network.connect(1, &node).unwrap();
+        let acceptor =
+            std::thread::spawn(move || listeners.map(|listener| listener.accept().unwrap()));
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !acceptor.is_finished() {
+            assert!(Instant::now() < deadline, "only one route was dialed");
+            network.poll_events(Some(Duration::from_millis(10)), |_, _| {});
+        }
+    }
+}

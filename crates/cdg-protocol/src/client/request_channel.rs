@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::dialer::{Dialer, Failure, Relocation};
+use super::requests::SilenceExtension;
 use super::socket::{LinkStatus, Socket, Transport};
 use super::{Cause, ClientOutput, SocketId, SyncError};
 use crate::wire::{ClientFrame, Request, Response, ServerFrame};
@@ -16,6 +17,7 @@ pub struct RequestChannel {
     socket: Option<Socket>,
     /// A batch fails after this long without progress.
     timeout_ms: u64,
+    extension: SilenceExtension,
     /// Each with whether it is in flight.
     unanswered: BTreeMap<u64, (Request, bool)>,
     responses: BTreeMap<u64, Response>,
@@ -33,6 +35,7 @@ impl RequestChannel {
             dialer: Dialer::new(servers, 0, ClientFrame::Ping),
             socket: None,
             timeout_ms,
+            extension: SilenceExtension::default(),
             unanswered: BTreeMap::new(),
             responses: BTreeMap::new(),
             next_id: 0,
@@ -122,6 +125,7 @@ impl RequestChannel {
             None => self.socket.insert(self.dialer.open_socket(transport)?),
         };
         socket.check_keepalive(transport);
+        self.extension.record_round_trip(transport, socket);
         while let Some(frame) = socket.receive_frame()? {
             match frame {
                 ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
@@ -183,7 +187,8 @@ impl RequestChannel {
     }
 
     fn get_expiry_ms(&self) -> u64 {
-        self.transport.progress_ms.saturating_add(self.timeout_ms)
+        (self.transport.progress_ms + self.extension.get_duration_ms())
+            .saturating_add(self.timeout_ms)
     }
 
     /// Returns the time of the next turn if no input arrives.

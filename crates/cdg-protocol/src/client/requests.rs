@@ -13,6 +13,32 @@ use super::{
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
 
+/// Covers a few retransmission timeouts of TCP, and then a new connection.
+const SILENCE_ROUND_TRIP_COUNT: u64 = 16;
+const MAX_SILENCE_EXTENSION_MS: u64 = 90_000;
+
+/// Extends a silence timeout on a link with a long round trip, such as a deeply queued one.
+#[derive(Default)]
+pub struct SilenceExtension {
+    progress_ms: u64,
+    /// The longest since `progress_ms`. A new connection has not met the link's queue yet.
+    round_trip_ms: u64,
+}
+
+impl SilenceExtension {
+    pub fn record_round_trip(&mut self, transport: &Transport, socket: &Socket) {
+        if std::mem::replace(&mut self.progress_ms, transport.progress_ms) != transport.progress_ms
+        {
+            self.round_trip_ms = 0;
+        }
+        self.round_trip_ms = self.round_trip_ms.max(socket.link.round_trip_ms);
+    }
+
+    pub fn get_duration_ms(&self) -> u64 {
+        MAX_SILENCE_EXTENSION_MS.min(SILENCE_ROUND_TRIP_COUNT * self.round_trip_ms)
+    }
+}
+
 pub enum Goal {
     Sync(Until),
     /// The transcripts of these stored deltas.
@@ -39,10 +65,13 @@ struct SyncRequest {
 }
 
 impl SyncRequest {
-    fn get_deadline_ms(&self, transport: &Transport) -> u64 {
+    fn get_deadline_ms(&self, transport: &Transport, extension: &SilenceExtension) -> u64 {
         let (start_ms, duration) = match self.timeout {
             SyncTimeout::Deadline(duration) => (self.start_ms, duration),
-            SyncTimeout::Silence(duration) => (self.start_ms.max(transport.progress_ms), duration),
+            SyncTimeout::Silence(duration) => (
+                self.start_ms.max(transport.progress_ms) + extension.get_duration_ms(),
+                duration,
+            ),
         };
         start_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
     }
@@ -72,6 +101,7 @@ pub struct SyncRequests {
     last_id: u64,
     /// The number of requests that started while none was pending.
     round_count: u64,
+    pub extension: SilenceExtension,
 }
 
 impl SyncRequests {
@@ -86,7 +116,7 @@ impl SyncRequests {
     pub fn get_deadline_ms(&self, transport: &Transport) -> Option<u64> {
         self.pending
             .iter()
-            .map(|request| request.get_deadline_ms(transport))
+            .map(|request| request.get_deadline_ms(transport, &self.extension))
             .min()
     }
 
@@ -271,7 +301,7 @@ impl SyncRequests {
 
     pub fn fail_expired(&mut self, transport: &mut Transport, last_error: Option<&SyncError>) {
         let expired = self.pending.extract_if(.., |request| {
-            request.get_deadline_ms(transport) <= transport.now_ms
+            request.get_deadline_ms(transport, &self.extension) <= transport.now_ms
         });
         for request in Vec::from_iter(expired) {
             let last_error = last_error.cloned().map(Box::new);
@@ -289,6 +319,37 @@ impl SyncRequests {
                 request: request.id,
                 result: Err(SyncError::Unavailable(cause)),
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn round_trip_extends_a_silence_timeout_but_no_deadline() {
+        let mut transport = Transport::new(String::new(), 1);
+        let mut socket = Socket::connect(&mut transport, "node".into());
+        let duration = Duration::from_secs(30);
+        for (timeout, expected_ms) in [
+            (SyncTimeout::Silence(duration), 62_000),
+            (SyncTimeout::Deadline(duration), 30_000),
+        ] {
+            let mut requests = SyncRequests::default();
+            requests.add_request(
+                0,
+                timeout,
+                Goal::Sync(Until::Complete),
+                SyncStatus::default(),
+            );
+            for round_trip_ms in [2000, 600] {
+                socket.link.round_trip_ms = round_trip_ms;
+                requests.extension.record_round_trip(&transport, &socket);
+            }
+            assert_eq!(requests.get_deadline_ms(&transport), Some(expected_ms));
         }
     }
 }

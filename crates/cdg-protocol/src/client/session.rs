@@ -207,6 +207,9 @@ impl Session {
         status: &mut SyncStatus,
     ) -> Result<(), Failure> {
         self.socket.check_keepalive(transport);
+        requests
+            .extension
+            .record_round_trip(transport, &self.socket);
         self.receive_from_follower(transport);
         while !self.inbox.is_full()
             && let Some(frame) = self.socket.receive_frame()?

@@ -15,7 +15,7 @@ use crate::admin::{AdminClient, KnownContent, MAX_PAGE_BYTES, ScanPage, ScanRequ
 const MAX_BATCH_SCAN_COUNT: usize = 256;
 const MIN_PAGE_BYTES: usize = 16 << 10;
 /// An interrupted page is requested again, so it holds what the link carries in this time.
-const PAGE_DURATION: Duration = Duration::from_secs(2);
+const PAGE_DURATION: Duration = Duration::from_secs(4);
 
 /// Returns the pages of independent scans, in the order of the requests.
 pub(super) type ScanFunction<'a> =

@@ -101,3 +101,35 @@ async fn pass_frames(reader: BlockReader, outbox: &Outbox) -> Option<Refusal> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cdg_protocol::wire::{ServerEncoder, ServerFrame};
+
+    use super::*;
+    use crate::client::outbox::Outgoing;
+
+    #[tokio::test]
+    async fn frames_pass_unchanged_up_to_the_refusal_however_the_blocks_are_cut() {
+        let (mut encoder, mut expected) = (ServerEncoder::default(), Vec::new());
+        for length_count in [1, 9000, 200, 5000, 3] {
+            let lengths = vec![7; length_count];
+            encoder.encode_frame(&ServerFrame::Inventory { lengths }, &mut expected);
+        }
+        let (refusal, mut input) = (Refusal::Invalid("reason".into()), expected.clone());
+        encoder.encode_frame(&ServerFrame::Refused(refusal.clone()), &mut input);
+        for block_bytes in [1, 5, 4096, input.len()] {
+            let blocks = input.chunks(block_bytes).map(Bytes::copy_from_slice);
+            let blocks = futures_util::stream::iter(Vec::from_iter(blocks.map(Ok)));
+            let (outbox, mut actual) = (Outbox::default(), Vec::new());
+            let result = pass_frames(BlockReader::new(blocks.boxed()), &outbox).await;
+            assert_eq!(result, Some(refusal.clone()));
+            for outgoing in outbox.take_frames().await.unwrap() {
+                if let Outgoing::Encoded(bytes) = outgoing {
+                    actual.extend(bytes);
+                }
+            }
+            assert!(actual == expected, "blocks of {block_bytes} bytes");
+        }
+    }
+}
