@@ -35,7 +35,7 @@ pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
     Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
     MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs,
-    StateHash, TextBounds,
+    StateHash, TextBounds, Timeline,
 };
 pub use source::{Source, SourceError};
 pub use tree::FileEntry;

@@ -3,18 +3,20 @@
 //! The format has no columns, so a line belongs to every message that wrote a character in it other
 //! than whitespace. Imported text is left out: its author is in git.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use cdg_delta::{Certainty, Role};
+use cdg_delta::{Certainty, Operation, Role};
 use cdg_graph::DeltaId;
 use serde_json::{Value, json};
 
 use crate::error::Result;
 use crate::origins::{TracedSpan, is_from_git};
 use crate::other_threads::OtherThreads;
-use crate::transcripts::read_with_transcripts;
 use crate::worktree::Worktree;
+
+/// Files share chunks, so this many are merged together.
+const MERGED_FILE_COUNT: usize = 1024;
 
 /// Inclusive ranges of line numbers, counted from 1.
 type LineRanges = Vec<(u64, u64)>;
@@ -30,40 +32,47 @@ pub fn build_agent_trace(
     commit: Option<&str>,
     format_url: &dyn Fn(&str, DeltaId) -> String,
 ) -> Result<Value> {
-    let mut templates: HashMap<Link, Value> = HashMap::new();
-    let mut threads = OtherThreads::new(worktree.get_layout());
-    let mut files = Vec::new();
-    for entry in worktree.get_document().list_files(version)? {
-        if entry.blob.is_some() || entry.imported_blob.is_some() {
-            continue;
-        }
-        let mut conversations = Vec::new();
-        let text = worktree.get_document().read_file(version, &entry.path)?;
-        for (link, ranges) in
-            list_line_ranges(&text, &worktree.trace_text(version, &entry.path, 0, None)?)
+    let (mut traced_files, mut links) = (Vec::new(), HashMap::<DeltaId, BTreeSet<Link>>::new());
+    let mut entries = worktree.get_document().list_files(version)?;
+    entries.retain(|entry| entry.blob.is_none() && entry.imported_blob.is_none());
+    let paths = Vec::from_iter(entries.iter().map(|entry| &*entry.path));
+    for paths in paths.chunks(MERGED_FILE_COUNT) {
+        for (path, text) in paths
+            .iter()
+            .zip(worktree.get_document().read_files(version, paths)?)
         {
-            if !templates.contains_key(&link) {
-                templates.insert(
-                    link.clone(),
-                    describe_conversation(&mut threads, &link, format_url)?,
-                );
+            let ranges = list_line_ranges(&text, &worktree.trace_text(version, path, 0, None)?);
+            for link in ranges.keys() {
+                links.entry(link.0).or_default().insert(link.clone());
             }
+            traced_files.extend((!ranges.is_empty()).then_some((path, ranges)));
+        }
+    }
+    let (mut threads, mut templates) = (OtherThreads::new(worktree.get_layout()), HashMap::new());
+    let mut messages = Vec::from_iter(links.keys().copied());
+    worktree.get_document().sort_for_reading(&mut messages);
+    for link in messages.iter().flat_map(|message| &links[message]) {
+        templates.insert(link, describe_conversation(&mut threads, link, format_url)?);
+    }
+    let files = Value::from_iter(traced_files.into_iter().map(|(path, ranges)| {
+        let conversations = ranges.into_iter().map(|(link, ranges)| {
             let mut conversation = templates[&link].clone();
             let describe = |(start, end)| json!({ "start_line": start, "end_line": end });
             conversation["ranges"] = ranges.into_iter().map(describe).collect();
-            conversations.push(conversation);
-        }
-        if !conversations.is_empty() {
-            files.push(json!({ "path": entry.path, "conversations": conversations }));
-        }
-    }
+            conversation
+        });
+        Value::from_iter([
+            ("path", json!(path)),
+            ("conversations", conversations.collect()),
+        ])
+    }));
     let mut record = json!({
         "version": "0.1.0",
         "id": uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string(),
         "timestamp": format!("{:.0}", jiff::Timestamp::now()),
         "tool": { "name": "cdg", "version": env!("CARGO_PKG_VERSION") },
-        "files": files,
     });
+    record["files"] = files;
     if let Some(commit) = commit {
         record["vcs"] = json!({ "type": "git", "revision": commit });
     }
@@ -99,20 +108,25 @@ fn describe_conversation(
     (message, thread, certainty): &Link,
     format_url: &dyn Fn(&str, DeltaId) -> String,
 ) -> Result<Value> {
-    let chain = threads.open_replica(thread)?.map(|replica| {
-        read_with_transcripts(replica.get_document(), |document| {
-            document.list_message_chain(*message)
-        })
-    });
-    let chain = chain.transpose()?.unwrap_or_default();
-    let contributor = match chain.first().map(|cause| cause.role) {
+    let mut chain = Vec::new();
+    if let Some(replica) = threads.open_replica(thread)? {
+        let (document, mut next) = (replica.get_document(), Some(*message));
+        while let Some(id) = next {
+            chain.push(match document.get_run_structure(id)?.operation {
+                Operation::Message { role, .. } => (id, role),
+                _ => (id, Role::System),
+            });
+            next = document.get_message_parent(id)?;
+        }
+    }
+    let contributor = match chain.first().map(|(_, role)| role) {
         Some(Role::Tool | Role::Assistant) => "ai",
         // An editor, a formatter and an agent without hooks all look the same on disk.
         _ => "unknown",
     };
-    let prompts = chain.iter().filter(|message| message.role == Role::User);
+    let prompts = chain.iter().filter(|(_, role)| *role == Role::User);
     let related: Value = prompts
-        .map(|prompt| json!({ "type": "prompt", "url": format_url(thread, prompt.message) }))
+        .map(|(prompt, _)| json!({ "type": "prompt", "url": format_url(thread, *prompt) }))
         .collect();
     Ok(json!({
         "url": format_url(thread, *message),

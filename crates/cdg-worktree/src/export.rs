@@ -96,12 +96,15 @@ fn merge_changes(
         (read_commit(parent)?, read_commit(common_commit.as_deref())?);
 
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
-    for path in &paths {
-        let (own, target) = (
-            read_content(document, version, path)?,
-            target_files.remove(path).flatten(),
-        );
-        let mut bases = vec![read_content(document, start, path)?];
+    // Alternating between the two versions would move the file tree for each path.
+    let [own_files, start_files] = [version, start].map(|version| {
+        let contents = paths
+            .iter()
+            .map(|path| read_content(document, version, path));
+        contents.collect::<Result<Vec<_>>>()
+    });
+    for ((path, own), start_file) in paths.iter().zip(own_files?).zip(start_files?) {
+        let (target, mut bases) = (target_files.remove(path).flatten(), vec![start_file]);
         if let Some(common) = common_files.remove(path) {
             bases.insert(usize::from(exported.is_some()), common);
         }

@@ -1,5 +1,6 @@
 //! Conversions between offsets, which belong to one version, and [`CharacterId`]s, which never change.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use cdg_text::{Fragment, Weave};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use crate::tree::FileState;
 use crate::{Document, Result, Source, Unit};
 
 /// Visible characters that are consecutive in the text of one delta. Offsets count scalars.
@@ -43,16 +45,32 @@ pub struct CharacterTrace {
     pub origin: Option<Origin>,
 }
 
+/// For up to this many splices, loading their lengths is quicker than scanning the start of a long file.
+const MAX_LOADED_SPLICE_COUNT: usize = 8;
+const MIN_UNSCANNED_PREFIX_LENGTH: u32 = 1 << 16;
+const MAX_LOCAL_RANGE_LENGTH: usize = 1024;
+
 /// Visits the fragments of `clock`, each with the index of its first character in its delta's text.
 pub(super) fn visit_indexed_fragments(
     weave: &mut Weave,
     graph: &Graph,
     clock: Clock,
+    visit: impl FnMut(Fragment<'_>, u32),
+) -> Result<()> {
+    visit_indexed_range(weave, graph, clock, 0..u32::MAX, visit)
+}
+
+/// As [`visit_indexed_fragments`]. An index is valid only if its delta has no character before `range`.
+fn visit_indexed_range(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    range: Range<u32>,
     mut visit: impl FnMut(Fragment<'_>, u32),
 ) -> Result<()> {
     // The characters of one delta keep their order, so counting them gives their indexes.
     let mut visited_counts = FxHashMap::<Option<DeltaId>, u32>::default();
-    weave.visit_fragments(graph, clock, |fragment| {
+    weave.visit_range_fragments(graph, clock, range, |fragment| {
         if fragment.span.is_typed {
             return visit(fragment, 0);
         }
@@ -63,50 +81,88 @@ pub(super) fn visit_indexed_fragments(
     Ok(())
 }
 
-/// Identifies the visible characters in `range`. Base text belongs to `import`.
+/// Returns an offset at or before `range` that no character of `splices` precedes. Together they
+/// inserted `character_count` characters.
+fn find_scan_start(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    range: &Range<u32>,
+    (splices, character_count): &(Vec<DeltaId>, u64),
+) -> Result<u32> {
+    let mut margin = MAX_LOCAL_RANGE_LENGTH as u32;
+    while margin < range.start / 4 {
+        let (start, mut count) = (range.start - margin, 0);
+        weave.visit_range_fragments(
+            graph,
+            clock,
+            start..range.end.saturating_add(margin),
+            |Fragment { span, .. }| {
+                if span.origin.is_some_and(|origin| splices.contains(&origin)) {
+                    count += u64::from(span.length);
+                }
+            },
+        )?;
+        if count == *character_count {
+            return Ok(start);
+        }
+        margin *= 4;
+    }
+    Ok(0)
+}
+
+/// Identifies the visible characters in `range`, whose deltas have no character before `scan_start`.
+/// Base text belongs to `import`.
 fn collect_character_spans(
     weave: &mut Weave,
     graph: &Graph,
     clock: Clock,
     import: Option<DeltaId>,
+    scan_start: u32,
     range: Range<u32>,
 ) -> Result<Vec<CharacterSpan>> {
     let mut spans = Vec::new();
-    visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
-        let start = range.start.max(fragment.offset);
-        let end = range.end.min(fragment.offset + fragment.span.length);
-        if start >= end || !fragment.deleters.is_empty() {
-            return;
-        }
-        let delta = fragment
-            .span
-            .origin
-            .or(import)
-            .expect("only an imported file has base text");
-        let mut add_span = |offset: u32, length: u32, delta, index| {
-            let character = CharacterId {
-                delta,
-                offset: index,
-            };
-            spans.push(CharacterSpan {
-                offset: offset.into(),
-                length: length.into(),
-                character,
-            });
-        };
-        if fragment.span.is_typed {
-            for offset in start..end {
-                add_span(offset, 1, delta.advance_by(offset - fragment.offset), 0);
+    visit_indexed_range(
+        weave,
+        graph,
+        clock,
+        scan_start..range.end,
+        |fragment, first_index| {
+            let start = range.start.max(fragment.offset);
+            let end = range.end.min(fragment.offset + fragment.span.length);
+            if start >= end || !fragment.deleters.is_empty() {
+                return;
             }
-        } else {
-            add_span(
-                start,
-                end - start,
-                delta,
-                first_index + start - fragment.offset,
-            );
-        }
-    })?;
+            let delta = fragment
+                .span
+                .origin
+                .or(import)
+                .expect("only an imported file has base text");
+            let mut add_span = |offset: u32, length: u32, delta, index| {
+                let character = CharacterId {
+                    delta,
+                    offset: index,
+                };
+                spans.push(CharacterSpan {
+                    offset: offset.into(),
+                    length: length.into(),
+                    character,
+                });
+            };
+            if fragment.span.is_typed {
+                for offset in start..end {
+                    add_span(offset, 1, delta.advance_by(offset - fragment.offset), 0);
+                }
+            } else {
+                add_span(
+                    start,
+                    end - start,
+                    delta,
+                    first_index + start - fragment.offset,
+                );
+            }
+        },
+    )?;
     spans.dedup_by(|next, span| {
         let is_consecutive = next.character.delta == span.character.delta
             && u64::from(next.character.offset) == u64::from(span.character.offset) + span.length;
@@ -132,12 +188,48 @@ impl<S: Source> Document<S> {
         length: Option<u64>,
     ) -> Result<Vec<CharacterSpan>> {
         let (clock, state) = self.open_text_file(version, path)?;
-        self.map_weave(&state, &[clock], |index, weave, offsets| {
+        let range = self.map_weave(&state, &[clock], |index, weave, offsets| {
             let offsets = offsets.get_map(weave, &index.graph, clock, Unit::Scalar)?;
             let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
-            let range = offsets.convert_to_scalars(offset, length)?;
-            collect_character_spans(weave, &index.graph, clock, state.import, range)
+            offsets.convert_to_scalars(offset, length)
+        })?;
+        let splices = self.load_range_splices(&state, clock, &range)?;
+        self.map_weave(&state, &[clock], |index, weave, _| {
+            let graph = &index.graph;
+            let start = (splices.as_ref()).map_or(Ok(0), |splices| {
+                find_scan_start(weave, graph, clock, &range, splices)
+            })?;
+            collect_character_spans(weave, graph, clock, state.import, start, range.clone())
         })
+    }
+
+    /// Returns the splices other than keystrokes that inserted `range`, and their number of characters.
+    /// Returns `None` if scanning the file up to `range` is as quick.
+    fn load_range_splices(
+        &mut self,
+        state: &FileState,
+        clock: Clock,
+        range: &Range<u32>,
+    ) -> Result<Option<(Vec<DeltaId>, u64)>> {
+        if range.start < MIN_UNSCANNED_PREFIX_LENGTH || range.len() > MAX_LOCAL_RANGE_LENGTH {
+            return Ok(None);
+        }
+        let origins = self.map_weave(state, &[clock], |index, weave, _| {
+            let mut origins = BTreeSet::new();
+            weave.visit_spans(&index.graph, clock, range.clone(), |span| {
+                origins.extend((!span.is_typed).then_some(span.origin))
+            })?;
+            Ok(Option::<Vec<_>>::from_iter(origins))
+        })?;
+        let Some(splices) = origins.filter(|ids| ids.len() <= MAX_LOADED_SPLICE_COUNT) else {
+            return Ok(None);
+        };
+        let mut character_count = 0;
+        for &id in &splices {
+            let run = self.loader.load_splices(&self.index, id, id.sequence + 1)?;
+            character_count += run.body.get_text().chars().count() as u64;
+        }
+        Ok(Some((splices, character_count)))
     }
 
     /// Lists all characters of a file, deleted ones included, each span with the deltas that deleted

@@ -11,7 +11,7 @@ use cdg_delta::{Attribution, Certainty, FileId, Run, RunHeader};
 use cdg_graph::{ActorId, Clock, DeltaId};
 
 use crate::cache::ChunkPart;
-use crate::index::{Index, RunEntry, RunNumber, RunRecord};
+use crate::index::{Index, RunEntry, RunKind, RunNumber, RunRecord};
 use crate::{Document, Result, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +109,14 @@ impl<S: Source> Document<S> {
 
     /// Returns the header of the stored run that holds `delta`, with the time of `delta`.
     pub fn get_run_header(&mut self, delta: DeltaId) -> Result<RunHeader> {
+        if (self.index.runs.find_record(delta)).is_some_and(|record| record.kind == RunKind::Other)
+        {
+            // The run has one delta, so no text needs to be decompressed.
+            return Ok(self
+                .loader
+                .load_run(&self.index, delta, ChunkPart::Headers)?
+                .header);
+        }
         let run = self.get_run(delta)?;
         let content = run
             .list_deltas()

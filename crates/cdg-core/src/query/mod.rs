@@ -15,6 +15,7 @@ mod message_edits;
 mod redaction;
 mod state_hash;
 mod text_conflicts;
+mod timeline;
 mod transcript;
 
 pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
@@ -29,6 +30,7 @@ pub use message_edits::MessageEdit;
 pub use redaction::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 pub use state_hash::StateHash;
 pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
+pub use timeline::Timeline;
 pub use transcript::Message;
 
 /// Sorts `ranges`, and joins those that touch.

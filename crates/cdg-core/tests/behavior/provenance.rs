@@ -125,3 +125,20 @@ fn write_at_a_head_with_too_many_tips_merges_them_in_stages() {
         (1, "ab")
     );
 }
+
+#[test]
+fn a_character_far_into_a_file_has_its_index_in_its_splice() {
+    let mut fixture = Fixture::with_text(&"x".repeat(400_000));
+    fixture.edit_head((300_000, 0, "abcdef"));
+    let splice = fixture.get_head()[0];
+    fixture.edit_head((300_000, 1, ""));
+    fixture.edit_head((300_002, 0, &"y".repeat(10_000)));
+    let head = fixture.get_head();
+    let spans = (fixture.document)
+        .list_characters(&head, "a", 310_003, Some(2))
+        .unwrap();
+    let spans = spans
+        .iter()
+        .map(|span| (span.character.delta, span.character.offset, span.length));
+    assert_eq!(Vec::from_iter(spans), [(splice, 4, 2)]);
+}

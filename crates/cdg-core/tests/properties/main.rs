@@ -166,6 +166,19 @@ fn check_version(
         document.list_messages(version, None, None).unwrap(),
         expected.list_messages()
     );
+    let history = document
+        .list_history(version, cdg_core::HistoryFilter::All)
+        .unwrap();
+    let (timeline, graph) = (
+        document.build_timeline(version).unwrap(),
+        document.get_graph(),
+    );
+    assert_eq!(timeline.get_entry_count(), history.len());
+    assert_eq!(timeline.find_entry(graph, history.len()), None);
+    for (index, id) in history.into_iter().enumerate() {
+        assert_eq!(timeline.find_entry(graph, index), Some(id));
+        assert_eq!(timeline.count_entries_through(graph, id), index + 1);
+    }
     let comments = expected.list_comments(&files);
     if let [first, second, ..] = &comments[..] {
         let page = document.list_comment_page(

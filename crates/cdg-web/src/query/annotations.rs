@@ -78,11 +78,20 @@ impl QueryReader<'_> {
         let details = self
             .document
             .describe_conflicts(version, page, Unit::Scalar)?;
+        let mut deltas = Vec::from_iter(
+            page.iter()
+                .flat_map(|conflict| conflict.deltas.iter().copied()),
+        );
+        self.document.sort_for_reading(&mut deltas);
+        let causes = deltas
+            .into_iter()
+            .map(|delta| Ok((delta, self.describe_cause(version, delta)?)));
+        let causes = causes.collect::<Result<std::collections::HashMap<_, _>>>()?;
         for (conflict, detail) in page.iter().zip(details) {
             let mut sides = Vec::new();
             for side in detail.sides {
                 sides.push(json!({
-                    "cause": self.describe_cause(version, side.delta)?,
+                    "cause": causes[&side.delta],
                     "action": describe_operation(&self.document.get_run_structure(side.delta)?.operation),
                     "line": side.line,
                     "text": format_quote(side.text),

@@ -68,17 +68,19 @@ impl QueryReader<'_> {
         index: Option<usize>,
     ) -> Result {
         if self.cache.history.0 != *head {
-            let ids = self.document.list_history(head, HistoryFilter::All)?;
-            self.cache.history = (head.clone(), ids);
+            self.cache.history = (head.clone(), self.document.build_timeline(head)?);
         }
-        let (graph, ids) = (self.document.get_graph(), &self.cache.history.1);
-        let get_order_key = |&id: &DeltaId| (graph.get_depth(id), id);
-        let last_key = version.iter().map(get_order_key).max();
+        let (graph, timeline) = (self.document.get_graph(), &self.cache.history.1);
         let index = index.unwrap_or_else(|| {
-            ids.partition_point(|id| Some(get_order_key(id)) <= last_key)
-                .saturating_sub(1)
+            let last_id = version.iter().max_by_key(|&&id| (graph.get_depth(id), id));
+            last_id.map_or(0, |&id| {
+                timeline.count_entries_through(graph, id).saturating_sub(1)
+            })
         });
-        let (step_count, delta) = (ids.len(), ids.get(index).copied());
+        let (step_count, delta) = (
+            timeline.get_entry_count(),
+            timeline.find_entry(graph, index),
+        );
         let step = delta.map(|delta| self.describe_delta(delta)).transpose()?;
         Ok(json!({ "index": index, "step_count": step_count, "step": step }))
     }

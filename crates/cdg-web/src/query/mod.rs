@@ -118,7 +118,7 @@ pub enum Query {
 #[derive(Default)]
 pub(crate) struct QueryCache {
     /// A head, and its history.
-    history: (Frontier, Vec<DeltaId>),
+    history: (Frontier, cdg_core::Timeline),
     edits: Option<changes::CachedEdits>,
     /// The time and the warning of the last failure of the project index.
     index_failure: Option<(Instant, String)>,

@@ -133,6 +133,8 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
     };
     let (mut worktree, report) =
         clone_thread(&directory, &arguments.thread, &arguments.branch, download)?;
+    // The files are still in memory, and the stored result serves the first `cdg status`.
+    worktree.list_conflicted_paths()?;
     // Transcripts have been arriving while the files were written.
     if let Some(transfer) = transfer.take() {
         transfer

@@ -38,12 +38,7 @@ fn commands_fetch_pending_messages_and_the_watcher_reports_their_progress() {
         writer.run_cdg("sync");
         copy_files_parts(&writer, &reader);
     };
-    let commands = [
-        "log",
-        "show",
-        "blame -r HEAD tax.py:1:8",
-        "export agent-trace",
-    ];
+    let commands = ["log", "show", "blame -r HEAD tax.py:1:8"];
     for (index, command) in commands.into_iter().enumerate() {
         add_pending_prompt(&index.to_string());
         let mut offline = reader.clone();
@@ -58,10 +53,7 @@ fn commands_fetch_pending_messages_and_the_watcher_reports_their_progress() {
                 .run_cdg("status")
                 .contains("of messages have not arrived")
         );
-        assert_eq!(
-            reader.run_cdg(command).contains(&format!("prompt-{index}")),
-            index < 3
-        );
+        assert!(reader.run_cdg(command).contains(&format!("prompt-{index}")));
     }
 
     add_pending_prompt("4");

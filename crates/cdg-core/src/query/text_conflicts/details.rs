@@ -1,20 +1,15 @@
 //! The base and the sides of a conflict.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_graph::{Clock, DeltaId, Graph};
-use cdg_text::Weave;
+use cdg_graph::DeltaId;
 use serde::Serialize;
 
-use super::excerpts::{Excerpt, apply_replacements, read_excerpts, select_replacements};
+use super::excerpts::{apply_replacements, read_excerpts};
 use super::line_breaks::LineBreaks;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::intersect_clocks;
 use crate::{Conflict, Document, Result, Source, Unit};
-
-/// The characters that are read first on each side of a conflict.
-const INITIAL_MARGIN: u32 = 256;
 
 /// Lines count from 1. They and the texts are set only for an overlap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -37,34 +32,6 @@ pub struct ConflictSide {
     /// The number of the first line in the version `delta`.
     pub line: Option<usize>,
     pub text: Option<String>,
-}
-
-/// Reads `range`, and the whole of each replacement that touches it.
-fn read_conflict_excerpt(
-    weave: &mut Weave,
-    graph: &Graph,
-    clock: Clock,
-    range: &Range<u32>,
-    ancestors: &[Clock],
-) -> Result<Excerpt> {
-    let (length, mut margin) = (weave.get_length(graph, clock)?, INITIAL_MARGIN);
-    loop {
-        let outer =
-            range.start.saturating_sub(margin)..length.min(range.end.saturating_add(margin));
-        let excerpt =
-            read_excerpts(weave, graph, clock, std::slice::from_ref(&outer), ancestors)?.remove(0);
-        // The replacements of the base, the first ancestor, include those of the sides.
-        let is_cut = select_replacements(&excerpt.replacements[0], range)
-            .iter()
-            .any(|replacement| {
-                (replacement.range.start == outer.start && outer.start > 0)
-                    || (replacement.range.end == outer.end && outer.end < length)
-            });
-        if !is_cut {
-            return Ok(excerpt);
-        }
-        margin = margin.saturating_mul(8);
-    }
 }
 
 impl<S: Source> Document<S> {
@@ -150,14 +117,13 @@ impl<S: Source> Document<S> {
             let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
             for ((detail, range), ancestors) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
             {
-                let excerpt = read_conflict_excerpt(weave, graph, clock, &range, ancestors)?;
+                let excerpt =
+                    read_excerpts(weave, graph, clock, std::slice::from_ref(&range), ancestors)?
+                        .remove(0);
                 let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
                 let sides = ancestors.iter().zip(&excerpt.replacements).skip(1);
                 for (side, (&side_clock, replacements)) in detail.sides.iter_mut().zip(sides) {
-                    let first = select_replacements(replacements, &range).first();
-                    let start =
-                        first.map_or(range.start, |first| range.start.min(first.range.start));
-                    side.line = Some(line_breaks.count_before(graph, side_clock, start) + 1);
+                    side.line = Some(line_breaks.count_before(graph, side_clock, range.start) + 1);
                     side.text = Some(apply_replacements(&lines, &range, replacements));
                 }
                 detail.line = Some(line_breaks.count_before(graph, clock, range.start) + 1);
