@@ -10,7 +10,7 @@ use crate::wire::{ClientFrame, Delegation, DownloadPosition, FetchRequest, Strea
 const STALL_TIMEOUT_FACTOR: u64 = 2;
 
 /// The time for TCP to connect to another address than the session's, beyond two round trips.
-const CONNECT_TIMEOUT_MS: u64 = 100;
+const CONNECT_TIMEOUT_MS: u64 = 30;
 
 struct Fetch {
     delegation: Delegation,

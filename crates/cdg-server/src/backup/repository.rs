@@ -2,9 +2,11 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use cdg_node::ShardId;
 use cdg_protocol::store::WriteBatch;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,9 @@ pub(super) struct PageReference {
 pub(super) struct Repository {
     generation_directory: PathBuf,
     page_directory: PathBuf,
+    /// Lists the pages that were stored since the last generation, one in each line. It is a cache:
+    /// each page is compared with the cluster before it is used.
+    unfinished_path: PathBuf,
 }
 
 impl Repository {
@@ -52,6 +57,7 @@ impl Repository {
         Self {
             generation_directory: directory.join("generations"),
             page_directory: directory.join("pages"),
+            unfinished_path: directory.join("unfinished.jsonl"),
         }
     }
 
@@ -106,7 +112,45 @@ impl Repository {
             shards,
         };
         let content = serde_json::to_vec(&manifest).expect("manifests are serializable");
-        write_private_file(&self.get_manifest_path(generation), content)
+        write_private_file(&self.get_manifest_path(generation), content)?;
+        let path = &self.unfinished_path;
+        if path.exists() {
+            fs::remove_file(path).map_err(ServerError::wrap_file("delete", path))?;
+        }
+        Ok(())
+    }
+
+    pub fn record_unfinished_page(
+        &self,
+        shard: ShardId,
+        page: &PageReference,
+    ) -> Result<(), ServerError> {
+        let line = serde_json::to_string(&(shard, page)).expect("references are serializable");
+        let path = &self.unfinished_path;
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(path);
+        file.and_then(|mut file| file.write_all((line + "\n").as_bytes()))
+            .map_err(ServerError::wrap_file("write", path))
+    }
+
+    /// Adds the pages of interrupted backups to `shards`, in key order.
+    pub fn merge_unfinished_pages(&self, shards: &mut [Vec<PageReference>]) {
+        let text = fs::read_to_string(&self.unfinished_path).unwrap_or_default();
+        for (shard, page) in text
+            .lines()
+            .flat_map(serde_json::from_str::<(usize, PageReference)>)
+        {
+            let Some(pages) = shards.get_mut(shard) else {
+                continue;
+            };
+            match pages.binary_search_by(|other| other.start_key.cmp(&page.start_key)) {
+                Ok(index) => pages[index] = page,
+                Err(index) => pages.insert(index, page),
+            }
+        }
     }
 
     pub fn read_page(&self, digest: PageDigest) -> Result<WriteBatch, ServerError> {

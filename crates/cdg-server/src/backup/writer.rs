@@ -151,6 +151,7 @@ fn copy_generation(
         (report.generation, previous_shards) = (generation + 1, manifest.shards);
     }
     previous_shards.resize(shard_count, Vec::new());
+    repository.merge_unfinished_pages(&mut previous_shards);
     let (scanner, mut shards) = (&Scanner::default(), vec![Vec::new(); shard_count]);
     let mut writers = Vec::from_iter((0..shard_count as ShardId).map(|shard| ShardWriter {
         scanner,
@@ -316,11 +317,16 @@ impl ShardWriter<'_> {
         }
         let digest = self.repository.write_page(&page, base_digest)?;
         let erasures = page.operations.iter().filter(|operation| matches!(operation, WriteOperation::Put { key, .. } if is_blob_erasure_key(key)));
-        pages.push(PageReference {
+        let reference = PageReference {
             start_key,
             digest,
             erased_blob_count: erasures.count(),
-        });
+        };
+        if !page.operations.is_empty() {
+            self.repository
+                .record_unfinished_page(self.shard, &reference)?;
+        }
+        pages.push(reference);
         Ok(())
     }
 }
@@ -507,6 +513,20 @@ mod tests {
         )
         .unwrap();
         assert_eq!(batch_sizes, [40; 1 + SECTIONS.len()]);
+    }
+
+    #[test]
+    fn interrupted_backup_resumes_and_notices_changes() {
+        let (directory, mut model) = (tempfile::tempdir().unwrap(), create_log(100));
+        let mut scan_shard = |request: ScanRequest| match request.start[..] {
+            [b't', 80..=99] => Err(SyncError::Unavailable("interrupted".into())),
+            _ => Ok(scan_model(&model, &request)),
+        };
+        write_generation(&mut scan_shard, &Repository::new(directory.path()), 1).unwrap_err();
+        model.insert(vec![b't', 3].into(), "***".into());
+        let byte_count = back_up_model(&model, directory.path()).downloaded_bytes;
+        assert!(byte_count < 1_000_000, "{byte_count} of 5,000,000 bytes");
+        assert!(restore_model(directory.path(), 1).unwrap() == model);
     }
 
     fn create_log(length: u8) -> Model {

@@ -21,6 +21,8 @@ use cdg_node::{
 use cdg_protocol::Refusal;
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::store::{ShardReader, WriteBatch};
+use cdg_protocol::wire::negotiation::ClusterHash;
+use cdg_protocol::wire::{ServerEncoder, ServerFrame};
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -362,6 +364,13 @@ impl Cluster {
         network.send_to_node(scheduler, connection, SocketEvent::Connected);
         let event = process_id.map_or(SocketEvent::Closed, |_| SocketEvent::Connected);
         network.send_to_client(scheduler, connection, event);
+        if let Some(node) = node.filter(|_| process_id.is_some()) {
+            let cluster_id = self.machines[&node].config.replication.cluster_id;
+            let frame = ServerFrame::ClusterHash(ClusterHash::compute(&cluster_id.to_le_bytes()));
+            let mut bytes = Vec::new();
+            ServerEncoder::default().encode_frame(&frame, &mut bytes);
+            network.send_to_client(scheduler, connection, SocketEvent::Data(bytes));
+        }
         connection
     }
 
