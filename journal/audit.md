@@ -274,3 +274,6 @@ seeds on 745be70.
 
 The harness then excused `unavailable` for the rest of a process's life after one files-first sync, and on every store after a restore
 with such a process. [Restored text](restored-text.md) has the exact check and its findings.
+
+Two of 24 later runs lacked a new file after a successful `cdg sync`. Both times the harness's write of it had taken 40 ms instead of 1, which fits a
+fork in another thread whose child then held the descriptor. The sync silently skipped any file that was open for writing. It now waits, and then names the file.

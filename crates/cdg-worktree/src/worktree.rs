@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport};
 use cdg_client::{Document, Replica, Store, Transaction};
@@ -30,6 +31,8 @@ pub struct Worktree {
     author: String,
     /// Whether the next checkout writes changes that the user has asked for, such as a merge.
     pub(crate) is_checkout_requested: bool,
+    /// The files that the last recording left out because they were being written.
+    unsettled_paths: BTreeSet<String>,
 }
 
 impl Worktree {
@@ -64,6 +67,7 @@ impl Worktree {
             replica,
             author,
             is_checkout_requested: false,
+            unsettled_paths: BTreeSet::new(),
         })
     }
 
@@ -216,6 +220,19 @@ impl Worktree {
         self.record_with_timeouts(Timeouts::NONE)
     }
 
+    /// As [`Self::record_changes`], but waits up to `timeout` for the files that are being written.
+    /// Returns those that it has not recorded.
+    pub fn record_after_writes(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
+        const RESCAN_INTERVAL: Duration = Duration::from_millis(50);
+        self.record_changes()?;
+        let deadline = Instant::now() + timeout;
+        while !self.unsettled_paths.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(RESCAN_INTERVAL);
+            self.record_changes()?;
+        }
+        Ok(&self.unsettled_paths)
+    }
+
     /// As [`Self::record_changes`], but leaves a change in the spool while a tool call that may have made
     /// it is still running.
     pub fn record_settled_changes(&mut self) -> Result<Vec<String>> {
@@ -233,7 +250,10 @@ impl Worktree {
                 let head = self.replica.get_head().ok()?;
                 self.replica.get_document().find_file(&head, "").ok()
             });
-            self.capture.observe_disk(&Scope::All, |_| true)
+            self.capture.observe_disk(&Scope::All, |scan| {
+                self.unsettled_paths.clone_from(&scan.unsettled_paths);
+                true
+            })
         })?;
         let mut paths = BTreeSet::from_iter(self.open_recorder()?.drain_edits(timeouts)?);
         self.drain_other_spools()?;

@@ -14,6 +14,8 @@ use serde_json::json;
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 
 const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
+/// How long a sync waits for a file that is open for writing.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -136,7 +138,12 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         // The second sync reports a failure, after the changes are saved.
         worktree.sync_thread(sync_store).ok();
     }
-    worktree.record_changes()?;
+    for path in worktree.record_after_writes(WRITE_TIMEOUT)? {
+        eprintln!(
+            "warning: {} is still being written; a later sync will send it",
+            escape_controls(path)
+        );
+    }
     for layout in worktree.list_other_worktrees()? {
         let root = layout.get_root().to_owned();
         if let Err(error) =

@@ -240,3 +240,21 @@ fn prune_deletes_previous_threads_that_are_acknowledged_and_have_no_forks() {
         checkout.read_file("tax.py")
     );
 }
+
+#[test]
+fn a_sync_sends_or_names_a_file_that_is_open_for_writing() {
+    let (_cluster, checkout) = start_host();
+    let mut file = File::create(checkout.root.join("open.txt")).unwrap();
+    file.write_all(b"text\n").unwrap();
+    let output = checkout.create_command(BINARY, "sync").output().unwrap();
+    assert!(output.status.success());
+    let is_named =
+        String::from_utf8_lossy(&output.stderr).contains("open.txt is still being written");
+    // On a slow machine, the file becomes idle before the sync has stopped waiting.
+    let is_sent = checkout
+        .clone_thread("reader")
+        .root
+        .join("open.txt")
+        .exists();
+    assert_ne!(is_named, is_sent);
+}
