@@ -47,7 +47,7 @@ withhold the next call too.
 
 The first version passed over binary files, open files and entries beyond the budget, and recorded a running command's input early,
 to redact it later if necessary. Each of those leaked a secret in a test, and the early input was uploaded before the redaction. Now
-every changed ignored file counts, at the price of withholding builds without a `CACHEDIR.TAG`. The recorder finishes the walk that
+every changed ignored file counts, at the price of withholding builds. An exemption for `CACHEDIR.TAG` leaked writes under it, and was removed. The recorder finishes the walk that
 the hook's budget cuts short, once for all the calls in the spool, and local commands read a running call's input from the spool.
 
 **Own masking rules.** No rule set was measured as a dependency. The values to mask include `x`, so only their context can identify

@@ -26,6 +26,17 @@ characters after the prefix is another word, so rotating a key does not erase th
 
 A peer's disk has the secret until its next checkout, and its store no longer knows it. Treating each `*` as a
 placeholder undid an edit of `price * count` to `price + count`. The store now lists the exact ranges, which are aligned
-with the disk by whole lines and then by a diff. Storing a hash of the text would make this exact, but a weak
-password could be recovered from it. For the same reason an interrupted project search resumes from a thread's name, not
-from a progress file that is keyed by the text.
+with the disk by whole lines and then by a diff.
+
+Alignment cannot tell a secret from a replacement of the same length, which is what rotating a key produces. The hash that the file last
+had on disk decides that for one secret. With two, of which one is gone, no candidate can reproduce that hash.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse to record the file | It stops syncing. Kept only for a long text that was edited within. |
+| A hash of the text in the redaction delta | Rejected: every later reader could test guesses of a weak password, for ever. |
+| Hashes of all lines in the file index | Rejected on paper: about 60 MB for 100,000 files, and work in every hook. |
+| The store saves salted digests as it erases | Chosen. They stay on a disk that had the text, until its directories are updated. |
+
+A digest covers one edit or message, so text that several edits assembled still relies on the file's hash. Git restores a committed secret
+long after the digests are gone, but then git also has the original, whose hash is the blob's ID.

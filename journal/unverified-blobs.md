@@ -13,3 +13,11 @@ content for such a blob, and then told every other thread that its file was stor
 
 Replicas that download a wrong copy before anyone uploads a correct one keep it. They belong to the uploader's own thread, or to a
 thread whose blob a forced recovery has lost.
+
+Three ways to correct those replicas were considered on paper, and none was built:
+
+| Option | Problem |
+| --- | --- |
+| Prove a redacted copy with BLAKE3 chaining values | It cannot bind the rest of a 1 KiB chunk that has a range, and the uploader chooses the ranges. |
+| After a mismatch, erase the blob or drop downloaded copies | It also destroys the correct copies, which may be the last ones. |
+| Download again once an original has replaced the copy | Correct, but the store's blobs are immutable, and replicas seldom upload an original. |

@@ -16,7 +16,7 @@ use super::scanner::{ScanContext, Scanner, get_unix_ms};
 use super::searches::Searches;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Lets the client that has just set a fingerprint start its search, which reports the matches.
+/// Lets a client restart its search on a new leader, because only that reports the matches.
 const LISTING_DELAY: Duration = Duration::from_secs(2);
 /// A thread is not scanned again for this multiple of the time that its last scan took.
 const COOLDOWN_FACTOR: u32 = 10;

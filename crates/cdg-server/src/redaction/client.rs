@@ -19,16 +19,21 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs `search` on the leader of every shard, and passes `receive_report` each thread's report. A
 /// thread can have two after a failover. `blob_ranges` are the matches in `skipped_threads`.
+///
+/// `on_start` is called once every leader has the search. A fingerprint should be set only then,
+/// because the background scan reports no matches, and pauses during a search.
 pub fn search_project(
     client: &mut RequestClient,
     search: &Search,
     skipped_threads: &[ThreadName],
     mut blob_ranges: BTreeSet<BlobRange>,
+    on_start: impl FnOnce(),
     mut receive_report: impl FnMut(ThreadReport),
 ) -> Result<(), SyncError> {
     let (shard_count, start_time) = (client.get_shard_count()?, Instant::now());
     let mut cursors =
         BTreeMap::from_iter((0..shard_count).map(|shard| (shard, ReportCursor::default())));
+    let mut on_start = Some(on_start);
     loop {
         let requests = Vec::from_iter(cursors.iter().map(|(&shard, &cursor)| {
             let skipped = (skipped_threads.iter())
@@ -55,6 +60,9 @@ pub fn search_project(
                 blob_ranges.extend(&report.blob_ranges);
                 receive_report(report);
             }
+        }
+        if let Some(on_start) = on_start.take() {
+            on_start();
         }
         if cursors.is_empty() {
             return Ok(());

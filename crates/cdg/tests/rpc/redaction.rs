@@ -275,7 +275,7 @@ fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_toke
         let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
         let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
         let search = Search::new("project", SECRET, is_dry_run);
-        let error = search_project(&mut client, &search, &[], [].into(), drop).unwrap_err();
+        let error = search_project(&mut client, &search, &[], [].into(), || {}, drop).unwrap_err();
         assert!(error.to_string().contains("role"), "{error}");
     }
     assert_eq!(read_texts(), original_texts);

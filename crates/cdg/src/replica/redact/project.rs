@@ -72,23 +72,25 @@ impl Redactor<'_> {
                     .push(format!("thread {:?}: {error:#}", thread.get_name())),
             }
         }
-        if !self.arguments.dry_run
-            && self.server.is_some()
-            && let Err(error) = self.set_fingerprint(project, text)
-        {
-            (self.report.failures).push(format!("later uploads will not be searched: {error:#}"));
-        }
-        let search = Search::new(project, text, self.arguments.dry_run);
+        let (mut report, mut fingerprint_result) = (std::mem::take(&mut self.report), None);
+        let set_fingerprint = || match self.arguments.dry_run || self.server.is_none() {
+            true => Ok(()),
+            false => self.set_fingerprint(project, text),
+        };
         let result = self.connect_client().and_then(|mut client| {
-            let blob_ranges = self.blob_ranges.clone();
             Ok(search_project(
                 &mut client,
-                &search,
+                &Search::new(project, text, self.arguments.dry_run),
                 &searched_threads,
-                blob_ranges,
-                |report| self.report.add_thread(report),
+                self.blob_ranges.clone(),
+                || fingerprint_result = Some(set_fingerprint()),
+                |thread| report.add_thread(thread),
             )?)
         });
+        if let Err(error) = fingerprint_result.unwrap_or_else(set_fingerprint) {
+            (report.failures).push(format!("later uploads will not be searched: {error:#}"));
+        }
+        self.report = report;
         if let Err(error) = result {
             self.report.failures.push(format!(
                 "the threads of project {project:?} on the cluster were not searched: {error:#}"

@@ -1,0 +1,38 @@
+# Searching a project on the nodes
+
+## Problem
+
+`cdg redact --text` downloaded every thread of the project to the laptop. Later copies had a second search, on the host's upload path,
+which saw one run at a time. It missed blobs, other encodings, typed prefixes and text that several edits had assembled.
+
+## How the nodes know the text
+
+| Option | Outcome |
+| --- | --- |
+| Store the text, encrypted with a cluster key | Rejected on paper: every node could recover it for 90 days. |
+| One fingerprint for each encoding and prefix | Rejected on paper: the fingerprints of successive prefixes give the text away one character at a time. |
+| Recover the text from the thread, then run the ordinary search | Chosen. A prefix counts only where the whole text has been, so one whole occurrence always exists. |
+
+Both passes use the same traversals of messages, versions and blobs. A thread without a copy needs only the first. A request also carries
+its text, because dry runs and texts under 8 bytes have no fingerprint.
+
+The price of leaving the upload path is that a later copy is acknowledged and sent on before its redaction. A changed thread is also
+downloaded and searched whole, so the schedule limits each thread to a tenth of a worker's time.
+
+## Measurements
+
+Three nodes with 256 shards on one shared machine of 32 cores, at a load of 65 to 140. The new code is an optimized debug build, the old a
+release build. The runs did not alternate.
+
+| Case | On the client | On the nodes |
+| --- | --- | --- |
+| 200 threads with one match each | 6.8 / 15.7 / 6.3 s | 2.4 / 3.3 / 1.8 s |
+| The same, with the client and then each node killed 0.1 s after the fingerprint | Stops | Done within 8 s |
+| From the upload of a later copy to its redaction, in a small thread | 0 | 0.09 / 0.27 / 0.27 s |
+
+BIG
+
+## What failed
+
+The first version set the fingerprint and then started the search. One of three runs listed 199 of 200 threads. The likely cause is that a
+background pass read the new fingerprint in between, and redacted a thread without reporting it. The search now starts first.
