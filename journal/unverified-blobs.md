@@ -11,13 +11,13 @@ content for such a blob, and then told every other thread that its file was stor
 | One copy for each uploader | Every download must name an uploader, and a redaction must rewrite all copies. |
 | Compare each uploader's copy, and serve none after a mismatch (chosen) | A writer can make the blob unavailable, which a redaction already allows. |
 
-Replicas that download a wrong copy before anyone uploads a correct one keep it. They belong to the uploader's own thread, or to a
-thread whose blob a forced recovery has lost.
-
-Three ways to correct those replicas were considered on paper, and none was built:
+A replica can download a wrong copy before anyone uploads a correct one. It belongs to the uploader's own thread, or to a thread
+whose blob a forced recovery has lost. These options were compared on paper:
 
 | Option | Problem |
 | --- | --- |
 | Prove a redacted copy with BLAKE3 chaining values | It cannot bind the rest of a 1 KiB chunk that has a range, and the uploader chooses the ranges. |
 | After a mismatch, erase the blob or drop downloaded copies | It also destroys the correct copies, which may be the last ones. |
-| Download again once an original has replaced the copy | Correct, but the store's blobs are immutable, and replicas seldom upload an original. |
+| Download again once the cluster has verified its copy (chosen) | Every blob that arrives with redacted ranges is downloaded twice. Until then each sync asks its shard. |
+
+While only redacted copies exist and they differ, nobody can tell which is right, and each replica keeps its own.

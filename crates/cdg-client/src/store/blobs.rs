@@ -8,7 +8,22 @@ use bytes::Bytes;
 use cdg_delta::{BlobId, BlobRange};
 
 use super::Store;
+use super::data_files::Payload;
 use super::error::Result;
+use super::redactions::RedactionTargets;
+use super::state::{Edit, State};
+
+/// Holds the IDs of the blobs that were downloaded with redacted ranges.
+const UNVERIFIED_BLOBS_KEY: &str = "unverified_blobs";
+
+fn decode_unverified_blobs(state: &State) -> BTreeSet<BlobId> {
+    let value = state.metadata.get(UNVERIFIED_BLOBS_KEY).into_iter();
+    (value
+        .flat_map(|bytes| bytes.as_chunks().0)
+        .copied()
+        .map(BlobId))
+    .collect()
+}
 
 impl Store {
     /// Lists this store, and then its shared blob store if it has one.
@@ -67,6 +82,79 @@ impl Store {
                     .iter()
                     .any(|range| !own.named_blob_ranges.contains(range)))
         })
+    }
+
+    /// Returns the store that receives new blobs.
+    fn get_blob_store(&self) -> &Store {
+        self.shared.blob_store.as_ref().unwrap_or(self)
+    }
+
+    pub(super) fn read_unverified_blobs(&self) -> Result<BTreeSet<BlobId>> {
+        let state = self.get_blob_store().lock_state()?;
+        Ok(&decode_unverified_blobs(&state) - &state.redactions.erased_blobs)
+    }
+
+    fn update_unverified_blobs(&self, update: impl Fn(&mut BTreeSet<BlobId>)) -> Result<()> {
+        let result = self.get_blob_store().shared.log.commit(|state, _| {
+            let mut ids = decode_unverified_blobs(state);
+            update(&mut ids);
+            let value = (!ids.is_empty()).then(|| ids.iter().flat_map(|id| id.0).collect());
+            Ok(Some(vec![Edit::SetMetadata(
+                UNVERIFIED_BLOBS_KEY.into(),
+                value,
+            )]))
+        });
+        result.map(drop)
+    }
+
+    /// Notes those of the downloaded `blobs` that are new, and have redacted ranges.
+    pub(super) fn note_unverified_blobs(&self, blobs: &[(BlobId, Bytes)]) -> Result<()> {
+        let redactions = self.lock_state()?.redactions.clone();
+        for &(id, _) in blobs {
+            if redactions.blob_ranges.contains_key(&id) && !self.has_blob(id)? {
+                self.update_unverified_blobs(|ids| ids.extend([id]))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the verified `content` that of the stored blob `id`.
+    pub(super) fn replace_blob(&self, id: BlobId, content: &Bytes) -> Result<()> {
+        self.finish_erasure()?;
+        let store = self.get_blob_store();
+        loop {
+            let redactions = store.lock_state()?.redactions.clone();
+            let (Some(stored), Some(content)) = (
+                store.read_blob(id)?,
+                redactions.redact_blob(id, content.clone()),
+            ) else {
+                break;
+            };
+            if stored == content {
+                break;
+            }
+            // A recent item hides a sealed one with its key, and the next seal drops that one. The
+            // repeated redaction causes this seal, and invalidates every cache of the old content.
+            store.seal()?;
+            let targets = RedactionTargets {
+                blob_ranges: Vec::from_iter(store.list_blob_ranges(id)?.pop()),
+                ..RedactionTargets::default()
+            };
+            let edits = vec![
+                Edit::AddItems(vec![(id.0, Payload::Inline(content))]),
+                Edit::Redact(None, targets),
+            ];
+            let appended = store.shared.log.commit(|state, _| {
+                let is_sealed = state.items.recent.iter().all(|(key, _)| *key != id.0);
+                let is_current = state.redactions.get_count() == redactions.get_count();
+                Ok((is_sealed && is_current).then(|| edits.clone()))
+            })?;
+            if appended.is_some() {
+                self.finish_erasure()?;
+                break;
+            }
+        }
+        self.update_unverified_blobs(|ids| ids.retain(|other| *other != id))
     }
 
     /// Returns the blob's content, or `None` when it is absent or erased.

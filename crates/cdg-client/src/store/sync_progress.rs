@@ -232,7 +232,16 @@ impl ReplicaStore for Store {
                 None => batch.redacted_blobs.push(id),
             }
         }
+        self.note_unverified_blobs(&batch.blobs)?;
         self.commit_unsynced(batch)?;
         Ok(())
+    }
+
+    fn list_unverified_blobs(&mut self) -> Result<Vec<BlobId>> {
+        Ok(Vec::from_iter(self.read_unverified_blobs()?))
+    }
+
+    fn replace_unverified_blob(&mut self, id: BlobId, content: Bytes) -> Result<()> {
+        Ok(self.replace_blob(id, &content)?)
     }
 }

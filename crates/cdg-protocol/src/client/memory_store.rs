@@ -35,6 +35,7 @@ pub struct MemoryStore {
     /// `None` marks a redacted blob.
     blobs: BTreeMap<BlobId, Option<Bytes>>,
     blob_ranges: Vec<BlobRange>,
+    unverified_blobs: Vec<BlobId>,
     partial_download: Option<Vec<u8>>,
 }
 
@@ -481,8 +482,22 @@ impl ReplicaStore for MemoryStore {
 
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError> {
         for (id, content) in blobs {
+            if !self.contains_blob(&id)? && !self.list_blob_ranges(&id)?.is_empty() {
+                self.unverified_blobs.push(id);
+            }
             self.add_blob(id, content);
         }
+        Ok(())
+    }
+
+    fn list_unverified_blobs(&mut self) -> Result<Vec<BlobId>, StoreError> {
+        Ok(self.unverified_blobs.clone())
+    }
+
+    fn replace_unverified_blob(&mut self, id: BlobId, content: Bytes) -> Result<(), StoreError> {
+        self.unverified_blobs.retain(|other| *other != id);
+        let old_content = self.blobs.remove(&id).flatten();
+        self.add_blob(id, old_content.map(|_| content));
         Ok(())
     }
 }

@@ -154,7 +154,7 @@ pub trait ReplicaStore {
 
     fn read_blob(&mut self, id: &BlobId) -> Result<Option<Bytes>, StoreError>;
 
-    /// Saves verified blobs, before the deltas that need them. `None` marks a redacted blob.
+    /// Saves downloaded blobs, before the deltas that need them. `None` marks a redacted blob.
     fn save_blobs(&mut self, blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<(), StoreError>;
 
     /// Returns whether any blob is stored. If none is, [`Self::erase_blobs`] is not called.
@@ -165,6 +165,16 @@ pub trait ReplicaStore {
     /// Erases those of `ids` that are stored, and `ranges`, because the cluster has erased them. The
     /// store keeps the ranges, and also applies them to a blob that is saved later.
     fn erase_blobs(&mut self, _ids: &[BlobId], _ranges: &[BlobRange]) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Lists the blobs that were saved with redacted ranges, so that their hashes were not checked.
+    fn list_unverified_blobs(&mut self) -> Result<Vec<BlobId>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    /// Replaces one of those by `content`, which the cluster has verified, and stops listing it.
+    fn replace_unverified_blob(&mut self, _id: BlobId, _content: Bytes) -> Result<(), StoreError> {
         Ok(())
     }
 

@@ -441,6 +441,30 @@ fn unverified_content_is_not_served_for_another_uploaders_file() {
 }
 
 #[test]
+fn a_downloaded_wrong_copy_is_replaced_once_the_cluster_has_the_original() {
+    for byte_count in [100, 2 * BLOB_PIECE_BYTES + 1] {
+        let (mut world, content) = (World::new(), generate_bytes(byte_count));
+        let (id, wrong_content) = (BlobId::compute(&content), Bytes::from(vec![7; byte_count]));
+        let range = create_byte_range(id, 0);
+        let [expected, wrong] = [&content, &wrong_content]
+            .map(|content| redact_blob(id, content, &[range]).map(Bytes::from));
+        let (author, reader) = (add_file(&mut world, THREAD, &content), world.add_replica());
+        let store = &mut world.replicas[author].store;
+        store.erase_blobs(&[], &[range]).unwrap();
+        store.replace_unverified_blob(id, wrong_content).unwrap();
+        world.sync_replica(author).unwrap();
+        for _ in 0..2 {
+            assert!(sync_and_read(&mut world, reader, id) == wrong);
+        }
+
+        assert!((0..2).any(|_| upload_content(&mut world, id, &content)));
+        assert!(sync_and_read(&mut world, reader, id) == expected);
+        let store = &mut world.replicas[reader].store;
+        assert_eq!(store.list_unverified_blobs(), Ok(Vec::new()));
+    }
+}
+
+#[test]
 fn copies_with_different_redactions_do_not_conflict() {
     for byte_count in [100, 2 * BLOB_PIECE_BYTES + 1] {
         let (mut world, content) = (World::new(), generate_bytes(byte_count));

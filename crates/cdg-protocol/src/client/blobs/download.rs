@@ -29,6 +29,8 @@ struct PartialBlob {
     piece_count: u32,
     pieces: BTreeMap<u32, Vec<u8>>,
     is_redacted: bool,
+    /// Whether the store has an unverified copy.
+    is_replacement: bool,
     ranges: Vec<BlobRange>,
     /// Whether the project was known to be migrated before the last request.
     is_absence_final: bool,
@@ -152,6 +154,25 @@ impl BlobDownload {
         if let Some(blob) = self.missing.get_mut(id) {
             blob.is_redacted = true;
         }
+    }
+
+    /// Downloads a stored blob again.
+    pub(super) fn request_replacement(&mut self, id: BlobId) {
+        self.missing.entry(id).or_insert_with(|| {
+            self.operations.push_back(BlobOperation::Get {
+                id,
+                index: 0,
+                max_bytes: PIECE_BYTES,
+            });
+            PartialBlob {
+                is_replacement: true,
+                ..PartialBlob::default()
+            }
+        });
+    }
+
+    pub(super) fn is_requested(&self, id: &BlobId) -> bool {
+        self.missing.contains_key(id)
     }
 
     pub(super) fn save_completed(&mut self, store: &mut dyn ReplicaStore) -> Result<(), SyncError> {
@@ -333,7 +354,11 @@ impl BlobDownload {
                 "the content of blob {id} has another hash"
             )));
         }
-        self.complete_blob(id, Some(content.into()));
+        let content = Bytes::from(content);
+        if blob.is_replacement {
+            store.replace_unverified_blob(id, content.clone())?;
+        }
+        self.complete_blob(id, Some(content));
         Ok(())
     }
 

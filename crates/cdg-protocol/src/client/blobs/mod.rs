@@ -128,6 +128,7 @@ impl BlobPipeline {
                     Purpose::RedactionCheck => transfers.redaction_check.handle_result(
                         store,
                         transfers.download,
+                        operation,
                         result,
                     )?,
                     Purpose::Download => {
@@ -137,6 +138,7 @@ impl BlobPipeline {
                 }
             }
         }
+        (transfers.redaction_check).note_replacements(transfers.download);
         transfers.download.find_missing(store)
     }
 

@@ -3,12 +3,16 @@
 //! The threads of a project share their blobs, so the cluster can erase one that no delta of this
 //! thread redacts. A store that holds blobs therefore reads the project's redactions in each sync,
 //! from the shard of its own thread.
+//!
+//! A blob that was downloaded with redacted ranges does not hash to its ID, and the cluster may have
+//! had only an uploader's word for it. It is downloaded again once the cluster has a verified copy.
 
 use bytes::Bytes;
+use cdg_delta::BlobId;
 
 use super::{BlobDownload, create_result_error};
 use crate::client::{ReplicaStore, SyncError};
-use crate::wire::{BlobOperation, BlobResult};
+use crate::wire::{BlobKind, BlobOperation, BlobResult};
 use crate::{ThreadName, get_thread_shard};
 
 /// The time between two checks of a live session.
@@ -17,9 +21,15 @@ const CHECK_INTERVAL_MS: u64 = 60_000;
 pub struct RedactionCheck {
     shard_key: u32,
     due_ms: u64,
-    is_running: bool,
+    is_listing: bool,
     /// The cursor of the page that must be requested.
     next: Option<Bytes>,
+    /// The unverified blobs whose states must be requested.
+    unchecked_blobs: Vec<BlobId>,
+    /// The number of those, and of the unanswered requests for them.
+    pending_check_count: usize,
+    /// The blobs that are being downloaded again.
+    replaced_blobs: Vec<BlobId>,
 }
 
 impl RedactionCheck {
@@ -28,8 +38,11 @@ impl RedactionCheck {
         Self {
             shard_key: get_thread_shard(thread, u32::MAX),
             due_ms: 0,
-            is_running: false,
+            is_listing: false,
             next: None,
+            unchecked_blobs: Vec::new(),
+            pending_check_count: 0,
+            replaced_blobs: Vec::new(),
         }
     }
 
@@ -39,11 +52,11 @@ impl RedactionCheck {
     }
 
     pub fn is_running(&self) -> bool {
-        self.is_running
+        self.is_listing || self.pending_check_count > 0 || !self.replaced_blobs.is_empty()
     }
 
     pub fn get_deadline_ms(&self) -> Option<u64> {
-        (!self.is_running).then_some(self.due_ms)
+        (!self.is_running()).then_some(self.due_ms)
     }
 
     pub fn start_if_due(
@@ -51,14 +64,22 @@ impl RedactionCheck {
         now_ms: u64,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
-        if !self.is_running && self.due_ms <= now_ms {
-            (self.due_ms, self.is_running) = (now_ms + CHECK_INTERVAL_MS, store.has_blobs()?);
-            self.next = self.is_running.then(Bytes::new);
+        if !self.is_running() && self.due_ms <= now_ms {
+            (self.due_ms, self.is_listing) = (now_ms + CHECK_INTERVAL_MS, store.has_blobs()?);
+            self.next = self.is_listing.then(Bytes::new);
         }
         Ok(())
     }
 
+    pub(super) fn note_replacements(&mut self, download: &BlobDownload) {
+        self.replaced_blobs.retain(|id| download.is_requested(id));
+    }
+
     pub(super) fn take_operation(&mut self) -> Option<BlobOperation> {
+        if let Some(id) = self.unchecked_blobs.pop() {
+            let kind = BlobKind::File;
+            return Some(BlobOperation::Check { id, kind });
+        }
         Some(BlobOperation::ListRedactions {
             shard_key: self.shard_key,
             blob: None,
@@ -70,18 +91,33 @@ impl RedactionCheck {
         &mut self,
         store: &mut dyn ReplicaStore,
         download: &mut BlobDownload,
+        operation: BlobOperation,
         result: BlobResult,
     ) -> Result<(), SyncError> {
+        if let BlobOperation::Check { id, .. } = operation {
+            self.pending_check_count -= 1;
+            // An unverified copy gets no receipt.
+            if let BlobResult::Stored(_) = result {
+                download.request_replacement(id);
+                self.replaced_blobs.push(id);
+            }
+            return Ok(());
+        }
         let BlobResult::Redactions { redactions, next } = result else {
             return Err(create_result_error());
         };
         download.save_completed(store)?;
         let (mut erased_blobs, mut new_ranges) = (Vec::new(), Vec::new());
+        let mut unverified_blobs = store.list_unverified_blobs()?;
         for redaction in redactions {
             download.mark_redacted(&redaction.blob);
             if redaction.ranges.is_empty() {
                 erased_blobs.push(redaction.blob);
             } else if store.contains_blob(&redaction.blob)? {
+                for id in unverified_blobs.extract_if(.., |id| *id == redaction.blob) {
+                    self.unchecked_blobs.push(id);
+                    self.pending_check_count += 1;
+                }
                 let mut known_ranges = store.list_blob_ranges(&redaction.blob)?;
                 known_ranges.sort_unstable();
                 new_ranges.extend(
@@ -95,8 +131,8 @@ impl RedactionCheck {
         if !(erased_blobs.is_empty() && new_ranges.is_empty()) {
             store.erase_blobs(&erased_blobs, &new_ranges)?;
         }
-        self.is_running = !next.is_empty();
-        self.next = self.is_running.then_some(next);
+        self.is_listing = !next.is_empty();
+        self.next = self.is_listing.then_some(next);
         Ok(())
     }
 }
