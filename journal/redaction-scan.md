@@ -30,7 +30,10 @@ release build. The runs did not alternate.
 | The same, with the client and then each node killed 0.1 s after the fingerprint | Stops | Done within 8 s |
 | From the upload of a later copy to its redaction, in a small thread | 0 | 0.09 / 0.27 / 0.27 s |
 
-BIG
+One run redacted a thread of 4,200 messages of 500 kB (2.1 GB, 300 MB stored), each with the secret, from an empty store of another
+thread, under `fleet --scale 0.005`. The host was killed halfway through its worker's download, and the next one during the rewrite, with
+3,847 copies left on its disk. The command took 91 s and reported all 4,200, no node peaked above 433 MiB by then, no other node exited,
+and the fleet's checks passed. Every zstd frame of the nodes, their indexes and three replicas was then searched: no copy remained.
 
 ## What failed
 
