@@ -118,6 +118,17 @@ impl Store {
         Ok(())
     }
 
+    /// Replaces the unverified blobs whose originals are among `blobs`.
+    pub(super) fn replace_with_originals(&self, blobs: &[(BlobId, Bytes)]) -> Result<()> {
+        if blobs.is_empty() {
+            return Ok(());
+        }
+        let unverified_ids = self.read_unverified_blobs()?;
+        (blobs.iter())
+            .filter(|(id, content)| unverified_ids.contains(id) && BlobId::compute(content) == *id)
+            .try_for_each(|(id, content)| self.replace_blob(*id, content))
+    }
+
     /// Makes the verified `content` that of the stored blob `id`.
     pub(super) fn replace_blob(&self, id: BlobId, content: &Bytes) -> Result<()> {
         self.finish_erasure()?;

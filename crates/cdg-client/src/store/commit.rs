@@ -89,6 +89,7 @@ impl Store {
         }
         batch.blobs.sort_unstable_by_key(|(id, _)| id.0);
         batch.blobs.dedup_by_key(|(id, _)| *id);
+        self.replace_with_originals(&batch.blobs)?;
         let outlines: Result<_, _> = batch.chunks.drain(..).map(ChunkOutline::decode).collect();
         let outlines = outlines.map_err(StoreError::InvalidChunk)?;
         if let (Some(blob_store), false) = (&self.shared.blob_store, batch.blobs.is_empty()) {

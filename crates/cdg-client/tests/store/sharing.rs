@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use cdg_client::LeaseKind;
 use cdg_delta::{BlobId, BlobRange};
+use cdg_protocol::client::ReplicaStore;
 
 use super::*;
 
@@ -60,33 +61,43 @@ fn threads_share_blobs_and_their_redactions_also_after_a_move() {
 
 #[test]
 fn a_verified_copy_replaces_an_unverified_blob_for_every_thread() {
-    use cdg_protocol::client::ReplicaStore;
-    let root = tempfile::tempdir().unwrap();
-    let open_store = |name| {
-        Store::open_with_shared_blobs(&root.path().join(name), THREAD, &root.path().join("blobs"))
+    for is_download in [true, false] {
+        let root = tempfile::tempdir().unwrap();
+        let open_store = |name| {
+            Store::open_with_shared_blobs(
+                &root.path().join(name),
+                THREAD,
+                &root.path().join("blobs"),
+            )
             .unwrap()
-    };
-    let (blob, content) = create_blob("hunter2 right".into());
-    let range = BlobRange {
-        blob,
-        is_text: false,
-        offset: 0,
-        length: 7,
-    };
-    let [mut first, mut second] = ["a", "b"].map(open_store);
-    first.erase_blobs(&[], &[range]).unwrap();
-    (first.save_blobs(vec![(blob, Some("******* forged".into()))])).unwrap();
-    assert_eq!(second.list_unverified_blobs().unwrap(), [blob]);
+        };
+        let (blob, content) = create_blob("hunter2 right".into());
+        let range = BlobRange {
+            blob,
+            is_text: false,
+            offset: 0,
+            length: 7,
+        };
+        let [mut first, mut second] = ["a", "b"].map(open_store);
+        first.erase_blobs(&[], &[range]).unwrap();
+        (first.save_blobs(vec![(blob, Some("******* forged".into()))])).unwrap();
+        assert_eq!(second.list_unverified_blobs().unwrap(), [blob]);
 
-    second.replace_unverified_blob(blob, content).unwrap();
-    for mut store in [first, second, open_store("c")] {
-        assert_eq!(
-            Store::read_blob(&store, blob).unwrap().unwrap(),
-            "******* right"
+        match is_download {
+            true => second.replace_unverified_blob(blob, content).unwrap(),
+            false => commit_blobs(&second, &[(blob, content)]),
+        }
+        for mut store in [first, second, open_store("c")] {
+            assert_eq!(
+                Store::read_blob(&store, blob).unwrap().unwrap(),
+                "******* right"
+            );
+            assert!(store.list_unverified_blobs().unwrap().is_empty());
+        }
+        assert!(
+            !contains_bytes(root.path(), b"forged") && !contains_bytes(root.path(), b"hunter2")
         );
-        assert!(store.list_unverified_blobs().unwrap().is_empty());
     }
-    assert!(!contains_bytes(root.path(), b"forged") && !contains_bytes(root.path(), b"hunter2"));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use cdg_delta::{Operation, Run, TextRange};
 use cdg_graph::DeltaId;
 use cdg_protocol::client::{MemoryStore, SyncError};
+use cdg_protocol::get_thread_shard;
+use cdg_protocol::host::ScanState;
 use cdg_protocol::wire::{MAX_ITEM_COUNT, Request, Response, ServerFrame};
 
 use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
@@ -284,4 +286,42 @@ fn large_redaction_is_served_at_once_and_rewritten_in_small_steps_across_a_failo
     world.wait_until(|world| count_rewritten(world) == 60);
     assert_exact_erasure(&world.list_stored_runs());
     assert!(world.max_batch_bytes < 4096, "{}", world.max_batch_bytes);
+}
+
+#[test]
+fn a_scan_checkpoint_holds_until_the_thread_or_the_fingerprints_change() {
+    let (mut world, mut writer, thread) = (World::new(), Writer::new(1), THREAD.parse().unwrap());
+    let (author, shard) = (world.add_replica(), get_thread_shard(&thread, SHARD_COUNT));
+    let set_fingerprint = |world: &mut World, text: &str| {
+        let request = Request::SetFingerprint {
+            shard,
+            project: "project".into(),
+            text: text.into(),
+            is_active: true,
+        };
+        assert!(world.send_request("reader:read", request.clone()).is_err());
+        world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
+    };
+    let read_state = |world: &mut World, unix_ms| {
+        let state = ScanState::read(&mut world.nodes[0].shards, shard, &thread, unix_ms);
+        state.unwrap().unwrap()
+    };
+    for delta_count in 1..=2 {
+        world.save_run(author, writer.write_message("text"));
+        world.sync_replica(author).unwrap();
+        set_fingerprint(&mut world, "secret-123");
+        let state = read_state(&mut world, 0);
+        assert!(!state.is_scanned);
+        let batch = state.build_checkpoint(&thread, delta_count, false);
+        world.nodes[0].shards.apply(shard, &batch);
+        set_fingerprint(&mut world, "secret-123");
+        for (unix_ms, expected_bytes) in [(0, Some(10)), (u64::MAX, None)] {
+            let state = read_state(&mut world, unix_ms);
+            assert!(state.is_scanned && !state.has_gaps);
+            assert_eq!(state.fingerprints.get_max_text_bytes(), expected_bytes);
+        }
+    }
+    set_fingerprint(&mut world, "another-secret");
+    assert!(!read_state(&mut world, 0).is_scanned);
 }
