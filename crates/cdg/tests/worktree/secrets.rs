@@ -322,6 +322,22 @@ fn only_the_redacted_texts_are_masked_in_a_file_with_several() {
 }
 
 #[test]
+fn a_rotated_key_is_kept_beside_a_secret_when_both_replaced_placeholders() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("keys", "é = sk-TODO\nb = pw-TODO\n");
+    checkout.run_cdg("status");
+    checkout.write_file("keys", "é = sk-9fQ2mLx7Zr4\nb = pw-Hh73kdLq0\n");
+    redact_in_store(&checkout, &["sk-9fQ2mLx7Zr4", "pw-Hh73kdLq0"]);
+    checkout.replace_text("keys", "Hh73kdLq0", "NewValue1");
+    checkout.run_cdg("merge main");
+    assert_eq!(
+        checkout.read_file("keys"),
+        "é = **************\nb = pw-NewValue1\n"
+    );
+    assert_not_stored(&checkout, "9fQ2mLx7Zr4");
+}
+
+#[test]
 fn redacted_text_that_git_restores_is_not_recorded_again() {
     let checkout = Checkout::create_repository();
     let secrets = [SECRET, "second-secret-value"];

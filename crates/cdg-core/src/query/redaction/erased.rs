@@ -56,6 +56,17 @@ impl<S: Source> Document<S> {
         version: &[DeltaId],
         path: &str,
     ) -> Result<Vec<Range<usize>>> {
+        let mut ranges = self.list_redacted_pieces(version, path)?;
+        join_ranges(&mut ranges);
+        Ok(ranges)
+    }
+
+    /// As [`Self::list_redacted_ranges`], but no range has text of two deltas.
+    pub fn list_redacted_pieces(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+    ) -> Result<Vec<Range<usize>>> {
         let clock = self.check_out(version)?;
         let state = self.tree.get_file(path)?;
         let (file, blob_ranges) = (state.entry.file, self.list_erased_blob_ranges(&state)?);
@@ -116,7 +127,6 @@ impl<S: Source> Document<S> {
                     ranges.extend(clipped.map(|range| offset + range.start..offset + range.end));
                 }
             })?;
-            join_ranges(&mut ranges);
             let offsets = offsets.get_map(weave, &index.graph, clock, crate::Unit::Utf8)?;
             let ranges = ranges
                 .into_iter()

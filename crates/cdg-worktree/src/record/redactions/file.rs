@@ -87,6 +87,8 @@ pub struct RedactedFile {
     characters: Vec<char>,
     /// The ranges of `characters` that are redacted.
     ranges: Vec<Range<usize>>,
+    /// The parts of `ranges` that different deltas wrote.
+    pieces: Vec<Range<usize>>,
     /// The lengths of the ranges whose text is either among the secrets, or in no changed file.
     pub verified_lengths: BTreeSet<usize>,
     /// Those of them for which no changed file has a mere fragment of that text.
@@ -97,9 +99,11 @@ impl RedactedFile {
     fn new(content: FileContent, is_text: bool, byte_ranges: &[Range<usize>]) -> Self {
         let characters = decode_content(&content.bytes, is_text);
         let (mut ranges, mut byte_offset, mut offset) = (Vec::<Range<usize>>::new(), 0, 0);
+        let mut pieces = Vec::new();
         for range in byte_ranges {
             let gap = decode_content(&content.bytes[byte_offset..range.start], is_text);
             (byte_offset, offset) = (range.end, offset + gap.len() + range.len());
+            pieces.push(offset - range.len()..offset);
             match ranges.last_mut() {
                 // A redaction keeps the zero bytes of UTF-16.
                 Some(last) if gap.iter().all(|&character| character == '\0') => last.end = offset,
@@ -111,6 +115,7 @@ impl RedactedFile {
             is_text,
             characters,
             ranges,
+            pieces,
             verified_lengths: BTreeSet::new(),
             unfragmented_lengths: BTreeSet::new(),
         }
@@ -120,7 +125,7 @@ impl RedactedFile {
         let Some(entry) = document.find_file(base, path)? else {
             return Ok(None);
         };
-        let ranges = document.list_redacted_ranges(base, path)?;
+        let ranges = document.list_redacted_pieces(base, path)?;
         if ranges.is_empty() {
             return Ok(None);
         }
@@ -145,8 +150,18 @@ impl RedactedFile {
         self.unfragmented_lengths = self.verified_lengths.clone();
     }
 
-    pub fn has_range_of_length(&self, length: usize) -> bool {
-        self.ranges.iter().any(|range| range.len() == length)
+    /// Lists the ranges that an erased text of `length` characters identifies, because it can be all
+    /// of one, or a piece that is at least half of it. Each is its length, and the text's offset in it.
+    pub fn list_identified_ranges(&self, length: usize) -> BTreeSet<(usize, usize)> {
+        let parts = self.ranges.iter().chain(&self.pieces);
+        let ranges = parts
+            .filter(|part| part.len() == length)
+            .filter_map(|part| {
+                let index = (self.ranges).partition_point(|range| range.end <= part.start);
+                let range = self.ranges.get(index)?;
+                (range.len() <= 2 * length).then(|| (range.len(), part.start - range.start))
+            });
+        ranges.collect()
     }
 
     /// Returns the part of `changes` which, in place of all ranges, gives this file the hash

@@ -3,7 +3,7 @@
 //! | Evidence | Exists |
 //! | --- | --- |
 //! | The original of a redacted blob | While git has it |
-//! | The digest of the text | Until every directory is updated, if one edit or message had all of it |
+//! | The digest of the text | Until every directory is updated, if one edit or message had half of it |
 //! | The hash that the file last had on disk | Unless git or a stale editor wrote the file |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,19 +53,19 @@ impl Evidence<'_> {
         let mut fragmented_lengths = BTreeSet::new();
         for digest in self.store.read_erased_digests().digests {
             let matches = std::cell::LazyCell::new(|| {
-                let mut texts = BTreeSet::new();
+                let mut positions = Vec::new();
                 let mut has_fragment = false;
                 for content in &contents {
-                    let text = digest
+                    let position = digest
                         .find_matches(content)
                         .next()
-                        .map(|range| &content[range]);
-                    has_fragment |= text.is_none()
+                        .map(|range| (*content, range.start));
+                    has_fragment |= position.is_none()
                         && (digest.samples.iter())
                             .any(|sample| sample.find_matches(content).next().is_some());
-                    texts.extend(text);
+                    positions.extend(position);
                 }
-                (texts, has_fragment)
+                (positions, has_fragment)
             });
             for file in files.values_mut() {
                 let length = if file.is_text {
@@ -73,9 +73,15 @@ impl Evidence<'_> {
                 } else {
                     Some(digest.byte_count)
                 };
-                if let Some(length) = length.filter(|&length| file.has_range_of_length(length)) {
-                    let (texts, has_fragment) = &*matches;
-                    secrets.extend(texts.iter().map(|text| decode_content(text, file.is_text)));
+                for (length, offset) in file.list_identified_ranges(length.unwrap_or(0)) {
+                    let (positions, has_fragment) = &*matches;
+                    secrets.extend(positions.iter().map(|&(content, byte_offset)| {
+                        let is_text = file.is_text && str::from_utf8(content).is_ok();
+                        let prefix = decode_content(&content[..byte_offset], is_text);
+                        let start = prefix.len().saturating_sub(offset);
+                        let characters = decode_content(content, is_text).into_iter();
+                        Vec::from_iter(characters.skip(start).take(length))
+                    }));
                     fragmented_lengths.extend(has_fragment.then_some(length));
                     file.verified_lengths.insert(length);
                     file.unfragmented_lengths.insert(length);
