@@ -2,7 +2,7 @@
 //! git would commit, together with the state of the repository at the same moment.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cdg_delta::BlobId;
 
@@ -163,7 +163,10 @@ impl Capture {
         written_paths: Option<&[String]>,
     ) -> Result<DiskState> {
         let written_paths = written_paths.unwrap_or_default();
-        let preexisting_paths = self.list_preexisting_paths()?;
+        let (preexisting_paths, index_time) = (
+            self.list_preexisting_paths()?,
+            self.database.get_write_time(),
+        );
         if written_paths
             .iter()
             .any(|path| preexisting_paths.contains(path))
@@ -222,7 +225,7 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
-            let state = self.select_changes(scan, &rules, written_paths)?;
+            let state = self.select_changes(scan, &rules, written_paths, index_time)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -281,6 +284,54 @@ impl Capture {
         Ok(Scope::All)
     }
 
+    /// Both halves of a move must be in one scan. If one is being written, lists the paths that may
+    /// belong to the move, which then wait for one more scan.
+    fn list_unsettled_moves(
+        &self,
+        scan: &Scan,
+        index_time: SystemTime,
+    ) -> Result<BTreeSet<String>> {
+        let read_creation_time = |change: &DiskChange| {
+            self.layout
+                .get_root()
+                .join(&change.path)
+                .symlink_metadata()
+                .ok()?
+                .created()
+                .ok()
+        };
+        let mut moved_files = Vec::from_iter(
+            scan.changes
+                .iter()
+                .filter(|change| change.old_entry.is_none()),
+        );
+        if moved_files.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        // A moved file is older than the last update of the index.
+        let (requested_paths, root) = (self.list_requested_paths()?, self.open_root()?);
+        moved_files.retain(|change| {
+            !requested_paths.contains(&change.path)
+                && read_creation_time(change) <= Some(index_time)
+        });
+        let Some(min_time) = moved_files.iter().copied().map(read_creation_time).min() else {
+            return Ok(BTreeSet::new());
+        };
+        // Its old path is absent, or has a newer file.
+        let old_paths = scan.changes.iter().filter(|change| {
+            change.old_entry.is_some()
+                && (change.file.is_none() || read_creation_time(change) > min_time)
+        });
+        moved_files.extend(old_paths);
+        if moved_files.iter().all(|change| change.is_settled(&root)) {
+            moved_files.clear();
+        }
+        Ok(moved_files
+            .iter()
+            .map(|change| change.path.clone())
+            .collect())
+    }
+
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
     fn select_changes(
@@ -288,8 +339,12 @@ impl Capture {
         mut scan: Scan,
         rules: &FileRules,
         written_paths: &[String],
+        index_time: SystemTime,
     ) -> Result<DiskState> {
-        let (mut unsettled_paths, mut refused_paths) = (BTreeSet::new(), BTreeSet::new());
+        let (mut unsettled_paths, mut refused_paths) = (
+            self.list_unsettled_moves(&scan, index_time)?,
+            BTreeSet::new(),
+        );
         for copy in list_temporary_copies(self.layout.get_root(), &scan, written_paths) {
             if copy.age_ms < OPEN_FILE_IDLE_MS {
                 unsettled_paths.insert(copy.path);

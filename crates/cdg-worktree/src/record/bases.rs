@@ -331,7 +331,10 @@ impl Recorder<'_> {
     ) -> Result<Option<Frontier>> {
         let (head, base) = (self.replica.get_head()?, self.state.get_base(path).clone());
         let document = self.replica.get_document();
-        let Some(file) = document.find_file(&head, path)? else {
+        let Some(file) = document
+            .find_file(&head, path)?
+            .or(document.find_file(&base, path)?)
+        else {
             return Ok(None);
         };
         let mut deltas = document.list_history(&head, HistoryFilter::File(file.file))?;

@@ -209,6 +209,19 @@ impl Recorder<'_> {
             .reduce_frontier(&tips)
     }
 
+    /// Returns the union of the directory's base and `versions`, without duplicates.
+    fn merge_bases<'a>(
+        &mut self,
+        versions: impl IntoIterator<Item = &'a Frontier>,
+    ) -> Result<Frontier> {
+        let (base, tips) = (self.state.base.clone(), self.join_versions(versions));
+        let union = self.join_versions([&base, &tips]);
+        if union == base || self.restrict_to_branch(union.clone())? != union {
+            return Ok(union);
+        }
+        reconcile_changes(self.replica, &base, &tips)
+    }
+
     fn is_owner(&self) -> bool {
         let branch = self.replica.get_branch();
         let is_second_start = branch == MAIN_BRANCH
@@ -264,7 +277,7 @@ impl Recorder<'_> {
             .chain(state.displaced_bases.values());
         let (branch, version) = (
             self.find_free_name(name),
-            self.join_versions(bases.chain([&state.base, version])),
+            self.merge_bases(bases.chain([version]))?,
         );
         let marker = self.replica.create_branch(&branch, Some(&version), None)?;
         if version == state.base {
@@ -527,7 +540,7 @@ impl Recorder<'_> {
         let bases = path_bases
             .map(|base| self.restrict_to_branch(base))
             .collect::<Result<Vec<_>>>()?;
-        let local_version = self.join_versions(bases.iter().chain([&base]));
+        let local_version = self.merge_bases(&bases)?;
         let Some(pinned_version) = self.state.branches.pinned_version.clone() else {
             return reconcile_changes(self.replica, &local_version, &head).map(Some);
         };
@@ -536,7 +549,6 @@ impl Recorder<'_> {
             return Ok(Some(version));
         }
         self.create_deferred_branch()?;
-        reconcile_changes(self.replica, &local_version, &version)?;
         Ok(Some(self.replica.get_head()?))
     }
 

@@ -209,3 +209,26 @@ fn recording_continues_after_the_capture_database_is_deleted() {
     checkout.assert_unexplained("tax.py:3:5");
     assert_eq!(checkout.list_causes("tax.py:1:8"), ["tool: Edit"]);
 }
+
+#[test]
+fn a_move_stays_one_change_while_one_of_its_files_is_open() {
+    for open_path in ["moved.py", "tax.py"] {
+        let checkout = Checkout::create_thread();
+        checkout.rename_file("tax.py", "moved.py");
+        let mut options = std::fs::File::options();
+        let file = options
+            .create(true)
+            .append(true)
+            .open(checkout.root.join(open_path))
+            .unwrap();
+        checkout.run_shell(&format!("echo pass >> {open_path}"));
+        checkout.start_agent("claude").submit_prompt("Unrelated");
+        drop(file);
+        assert_eq!(
+            checkout.get_blame("moved.py:1:1")["author"],
+            "git",
+            "{open_path}"
+        );
+        assert!(checkout.get_blame("moved.py:1:1")["moved_by"].is_null());
+    }
+}

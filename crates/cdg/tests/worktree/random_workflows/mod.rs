@@ -132,28 +132,28 @@ impl Workflow {
             .clone()
             .chain(indexes.clone())
             .for_each(|index| self.check_sync(index));
+        self.log_step(0, "convergence check");
+        ledger::check_convergence(&self.checkouts);
         for index in indexes {
             self.log_step(index, "final check");
             self.ledger.check_history(&self.checkouts[index]);
         }
         ledger::check_secrets(&self.checkouts[0]);
-        self.check_convergence();
+        self.check_main_branch();
     }
 
-    /// Checks the branches as they are, and then all checkouts and a new clone on `main`.
-    fn check_convergence(&mut self) {
-        self.log_step(0, "convergence check");
-        ledger::check_convergence(&self.checkouts);
+    /// Checks that all checkouts and a new clone are equal on `main`.
+    fn check_main_branch(&mut self) {
         self.log_step(0, "all switch to main");
+        let thread = self.checkouts[0].run_json("status")["thread"].take();
+        self.upstream
+            .run_cdg(&format!("clone {} ../reader", thread.as_str().unwrap()));
+        self.checkouts.push(self.upstream.get_sibling("reader"));
         for command in ["switch main", "sync", "sync"] {
             self.checkouts
                 .iter()
                 .for_each(|checkout| drop(checkout.run_cdg(command)));
         }
-        let thread = self.checkouts[0].run_json("status")["thread"].take();
-        self.upstream
-            .run_cdg(&format!("clone {} ../reader", thread.as_str().unwrap()));
-        self.checkouts.push(self.upstream.get_sibling("reader"));
         ledger::check_convergence(&self.checkouts);
     }
 
