@@ -24,6 +24,8 @@ use crate::workload::{Generator, Profile};
 const AGENT_INTERVAL: usize = 4;
 /// A loop that is behind its schedule still reads its sockets after this many uploads.
 const MAX_UPLOADS_PER_TURN: usize = 64;
+/// The cost of an idle connection, in uploads a second.
+const KEEPALIVE_RATE: f64 = 0.2;
 
 pub struct ReplicaPlan {
     pub thread: ThreadName,
@@ -117,6 +119,22 @@ impl<'a> Traffic<'a> {
     }
 }
 
+/// Gives each of `plans`, which are in descending order of rate, to the least loaded worker, and
+/// returns those of `worker_index`. One of the busiest replicas alone needs most of a core.
+fn select_plans(
+    plans: &[ReplicaPlan],
+    worker_index: usize,
+    worker_count: usize,
+) -> Vec<&ReplicaPlan> {
+    let mut loads = vec![0.0_f64; worker_count];
+    let is_selected = |plan: &&ReplicaPlan| {
+        let index = (0..worker_count).min_by(|&left, &right| loads[left].total_cmp(&loads[right]));
+        loads[index.expect("there is a worker")] += plan.events_per_second + KEEPALIVE_RATE;
+        index == Some(worker_index)
+    };
+    plans.iter().filter(is_selected).collect()
+}
+
 /// One event loop and its share of the traffic. A live replica's key is its index in `live_plans`.
 struct Worker<'a> {
     traffic: &'a Traffic<'a>,
@@ -130,8 +148,8 @@ struct Worker<'a> {
 
 impl<'a> Worker<'a> {
     fn connect(traffic: &'a Traffic<'a>, index: usize, worker_count: usize) -> Result<Self> {
-        let [live_plans, returning_plans] = [&traffic.live_plans, &traffic.returning_plans]
-            .map(|plans| Vec::from_iter(plans.iter().skip(index).step_by(worker_count)));
+        let live_plans = select_plans(&traffic.live_plans, index, worker_count);
+        let returning_plans = select_plans(&traffic.returning_plans, index, worker_count);
         let mut event_loop = EventLoop::new(&traffic.config)?;
         if traffic.start_at.is_some() {
             event_loop.sync_deadline = Some(Instant::now() + get_start_delay(traffic.start_at)?);
