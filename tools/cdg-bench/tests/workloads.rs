@@ -143,16 +143,23 @@ fn storm_ranges_combine() {
 #[test]
 fn fleet_parts_combine() {
     let report = run_split_benchmark(
-        "fleet --scale 0.001 --duration-s 1 --workers 2 --parts 2",
+        "fleet --scale 0.001 --duration-s 1 --workers 2 --parts 2 --syncs-per-second 100",
         ["--part 0", "--part 1"],
     );
     assert_eq!(report["connection_count"], 50);
+    for kind in ["warm", "cold", "import"] {
+        assert!(
+            report["sync_ms"][kind]["count"].as_u64() > Some(0),
+            "{kind}"
+        );
+    }
 }
 
 #[test]
 fn fleet_times_every_upload_at_its_writer_and_at_each_peer() {
     for (options, peer_count) in [
         ("--beside-thread bench/other", 1),
+        ("--mode zipf", 1),
         ("--mode one-thread", 15),
     ] {
         let report = run_benchmark(&format!(

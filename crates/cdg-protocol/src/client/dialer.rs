@@ -34,6 +34,9 @@ const MIN_SPREAD_MS: u64 = 200;
 const SPREAD_FACTOR: u64 = 24;
 /// Limits the spread when a new connection moves to its host.
 const MAX_HINT_DELAY_MS: u64 = 2000;
+/// Each turn with progress shortens that wait by this much, so that the few sessions with most of
+/// the traffic leave the relay first.
+const HINT_ADVANCE_MS: u64 = 2000;
 const HINT_RETRY_DELAY_MS: u64 = 300_000;
 const MAX_RETRANSMISSION_WAIT_MS: u64 = 8000;
 
@@ -82,6 +85,8 @@ pub struct Dialer {
     probe_ms: Option<u64>,
     /// The time of the next probe to a hinted host.
     hint_ms: Option<u64>,
+    /// Whether that is not the first one for the current connection.
+    is_hint_retry: bool,
     /// The time at which a probe that has answered replaces the current connection.
     replacement_ms: Option<u64>,
     /// Whether any connection has answered, or any probe has started.
@@ -110,6 +115,7 @@ impl Dialer {
             probes: VecDeque::new(),
             probe_ms: None,
             hint_ms: None,
+            is_hint_retry: false,
             replacement_ms: None,
             has_history: false,
             is_reconnecting: false,
@@ -357,12 +363,15 @@ impl Dialer {
         } else {
             self.spread_ms.min(MAX_HINT_DELAY_MS)
         };
-        if *self
+        self.is_hint_retry &= self.hint_ms.is_some();
+        let hint_ms = self
             .hint_ms
-            .get_or_insert_with(|| now_ms + transport.draw_number(spread_ms))
-            <= now_ms
-        {
-            self.hint_ms = Some(now_ms + HINT_RETRY_DELAY_MS);
+            .get_or_insert_with(|| now_ms + transport.draw_number(spread_ms));
+        if transport.progress_ms == now_ms && self.is_restarted && !self.is_hint_retry {
+            *hint_ms = hint_ms.saturating_sub(HINT_ADVANCE_MS);
+        }
+        if *hint_ms <= now_ms {
+            (self.hint_ms, self.is_hint_retry) = (Some(now_ms + HINT_RETRY_DELAY_MS), true);
             self.start_probe(transport, host.clone());
         }
     }
@@ -626,6 +635,21 @@ mod tests {
         dialer.probes.truncate(1);
         assert!(dialer.open_socket(&mut transport).unwrap().is_suspected());
         assert_eq!(dialer.get_probe_deadline_ms(5000), Some(5000));
+    }
+
+    #[test]
+    fn busy_relayed_session_probes_its_host_early_and_once() {
+        let list_probe_times = |is_busy: bool| {
+            let (mut dialer, mut transport) = create_dialer();
+            (dialer.is_restarted, dialer.spread_ms) = (true, 72_000);
+            Vec::from_iter((100..80_000).step_by(100).filter(|&now_ms| {
+                (transport.now_ms, transport.progress_ms) = (now_ms, now_ms * u64::from(is_busy));
+                dialer.follow_host_hint(&mut transport, Some(&"host".into()));
+                dialer.probes.pop_back().is_some()
+            }))
+        };
+        assert!(matches!(list_probe_times(true)[..], [..=3600]));
+        assert!(matches!(list_probe_times(false)[..], [3601..=72_100]));
     }
 
     #[test]

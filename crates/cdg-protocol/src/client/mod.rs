@@ -562,7 +562,10 @@ impl SyncClient {
             return;
         };
         let is_long_lived = self.live_until.is_some() || self.requests.get_round_count() > 1;
-        let relocation = match (is_long_lived, self.requests.is_empty() && session.is_idle()) {
+        let relocation = match (
+            is_long_lived,
+            self.requests.is_empty() && session.can_relocate(),
+        ) {
             (false, _) => Relocation::Never,
             (true, false) => Relocation::Later,
             (true, true) => Relocation::Now,

@@ -477,7 +477,12 @@ impl Session {
 
     /// Returns whether another connection could take over without repeating any work.
     pub fn is_idle(&self) -> bool {
-        self.uploader.is_idle()
+        self.uploader.is_idle() && self.can_relocate()
+    }
+
+    /// As [`Self::is_idle`], but small uploads may be in flight, as they always are for a busy replica.
+    pub fn can_relocate(&self) -> bool {
+        self.uploader.can_restart()
             && !(self.blobs.is_waiting_for_node()
                 || self.is_fetching()
                 || self.inbox.expects_items()

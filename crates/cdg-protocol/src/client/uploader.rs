@@ -25,6 +25,8 @@ const WINDOW_BYTES: usize = 2 << 20;
 const MAX_WINDOW_FACTOR: usize = 8;
 /// When this many uploads are unacknowledged, further saves wait and then share one upload.
 const WINDOW_UPLOAD_COUNT: usize = 16;
+/// A session moves to another connection only with at most this much in flight.
+const MAX_RESTART_BYTES: usize = 256 << 10;
 /// The most actors in a session's first offer. It keeps the handshake under 256 bytes.
 const SAMPLE_COUNT: usize = 8;
 const MAX_EARLY_DELTA_COUNT: u64 = 1000;
@@ -154,6 +156,14 @@ impl Uploader {
             && self.is_drained
             && self.queue.uploads.is_empty()
             && self.in_flight.is_empty()
+    }
+
+    /// Returns whether the next session would repeat at most a few small uploads.
+    pub fn can_restart(&self) -> bool {
+        let byte_count: usize = self.in_flight.iter().map(|sent| sent.byte_count).sum();
+        matches!(self.phase, Phase::Streaming)
+            && self.queue.uploads.is_empty()
+            && byte_count <= MAX_RESTART_BYTES
     }
 
     pub fn has_fills(&self) -> bool {

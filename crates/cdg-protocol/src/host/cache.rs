@@ -124,7 +124,7 @@ impl Cache {
         );
     }
 
-    /// Removes the entries in `offsets` that a join may have replaced.
+    /// Removes the entries in `offsets` that are small enough to be joined.
     pub fn remove_small_entries(&mut self, thread: ThreadId, offsets: Range<u64>) {
         let [start, end] = [offsets.start, offsets.end.max(offsets.start)]
             .map(|offset| (thread, CacheKey::Entry(offset)));

@@ -207,6 +207,10 @@ impl Host {
         thread.sessions.remove(&connection);
         thread.subscribers.remove(&connection);
         thread.negotiation.remove_connection(connection);
+        // Small entries pin the storage blocks that they were read from, and are cheap to read again.
+        if thread.sessions.len() == thread.subscribers.len() {
+            self.cache.remove_small_entries(id, 0..u64::MAX);
+        }
         self.shards[thread.shard as usize]
             .stalled_fetches
             .remove(&connection);

@@ -76,8 +76,12 @@ impl Client {
         let requests = RunningRequests::default();
         // Polled after the reader, so it starts the requests that the reader has just added.
         let run_requests = std::future::poll_fn(|context| {
-            if let Some(requests) = &mut *requests.lock() {
-                while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
+            let mut requests = requests.lock();
+            while let Some(running) = &mut *requests
+                && let Poll::Ready(next) = running.poll_next_unpin(context)
+            {
+                // Otherwise every frame of a long session would poll the empty set.
+                requests.take_if(|_| next.is_none());
             }
             Poll::Pending
         });
