@@ -17,9 +17,11 @@ Release builds, three nodes on one loaded machine:
 | A budget for large buffers | No abort | 543 MiB | 716 MiB |
 | A budget for large buffers, and a follower limit | No abort | 569 MiB | 665 MiB |
 
-The chosen design keeps up to 96 MiB of buffers between 128 KiB and 6 MiB in mimalloc, which reuses
-them without page faults. The system allocator maps every other large buffer separately. Mapping
-all of them would add page faults to every packet. The cost in latency has not been measured.
+The first design kept up to 96 MiB of buffers between 128 KiB and 6 MiB in mimalloc, and mapped every
+other large buffer separately. Caches soon held those 96 MiB, so each packet and each decoded chunk
+was then mapped and unmapped: page faults and `munmap` were 18% of a host's samples while it decoded.
+Now all large buffers are mapped, in four size classes for each doubling, and the 64 MiB that were freed
+last are reused. Page faults are 3% of the samples of the decoding threads in a storm.
 
 A follower also refuses entries while more than 48 MiB of its log is unsynced, instead of 256 MiB,
 because each such entry is in memory up to four times. This gains nothing in the table above; it

@@ -170,11 +170,6 @@ impl File {
         result.map_err(|error| StorageError::from_write(&self.name, error))
     }
 
-    pub fn write_uncached(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        let result = self.handle.write_uncached(offset, bytes);
-        result.map_err(|error| StorageError::from_write(&self.name, error))
-    }
-
     pub fn set_length(&self, length: u64) -> Result<()> {
         let result = self.handle.set_length(length);
         result.map_err(|error| StorageError::from_write(&self.name, error))

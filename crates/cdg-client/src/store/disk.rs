@@ -108,7 +108,7 @@ impl DiskFile for File {
     }
 
     fn write_uncached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        cdg_direct_io::write_uncached(self, bytes, offset)
+        super::direct_io::write_uncached(self, bytes, offset)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {

@@ -21,6 +21,7 @@ mod check;
 mod chunks;
 mod commit;
 mod data_files;
+mod direct_io;
 mod disk;
 mod duplicates;
 mod erased_digests;

@@ -51,10 +51,6 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes`. After an error, any prefix may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    /// As [`Self::write_at`], for bytes that are not read soon.
-    fn write_uncached(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(offset, bytes)
-    }
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> io::Result<()>;

@@ -99,10 +99,6 @@ impl DiskFile for File {
         self.write_all_at(bytes, offset)
     }
 
-    fn write_uncached(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        cdg_direct_io::write_uncached(self, bytes, offset)
-    }
-
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.set_len(length)
     }

@@ -91,7 +91,7 @@ impl LogWriter {
             file_length = marker_end.next_multiple_of(self.extension_bytes as u64);
             self.buffer.resize((file_length - offset) as usize, 0);
         }
-        self.file.write_uncached(offset, &self.buffer)?;
+        self.file.write_at(offset, &self.buffer)?;
         self.file.sync_data()?;
         self.file_length = file_length;
         self.end_offset = frame_end;

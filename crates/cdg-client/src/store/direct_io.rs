@@ -20,7 +20,7 @@ thread_local! {
 
 /// As [`FileExt::write_all_at`], but whole blocks bypass the page cache if the file system allows it.
 /// The bytes are durable only after an fsync.
-pub fn write_uncached(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+pub(super) fn write_uncached(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     let is_large = bytes.len() >= MIN_DIRECT_BYTES;
     let Some(direct_file) = is_large.then(|| reopen_direct(file)).flatten() else {
         return file.write_all_at(bytes, offset);

@@ -1,0 +1,81 @@
+# The upload phase of the `mixed` storm
+
+## Problem
+
+Rejoin was 3 s above its floor, acknowledgements took 2.8 to 3.7 s, and some replicas sent their backlog twice. All 300 uploads
+shared the host, so its 64 MiB limit refused some, and nearly all committed at the end. Until then the links had little to carry.
+
+The floor of that phase is 0.6 s for the host's link (181 MB to each of two followers), and about 1 s for validating 812 MB of
+text on five of its cores.
+
+## Method
+
+Three 8-core virtual machines ran the nodes. Six more ran 300 clients that uploaded compressed backlogs and stored all files parts,
+without merging. Raw TCP would deliver those parts in about 4 s. Figures are p99 in seconds, one for each run. Runs differ by a
+second with the machine that happens to be the host, so only the last two tables, which kept the host, separate small effects.
+
+## Causes
+
+| Observation | Cause |
+| --- | --- |
+| 2 MB unsent on each replication connection, a congestion window of 1.5 MB, and round trips of 20 to 40 ms | The followers' downloads delay their TCP acknowledgements, and BBR sizes the window for the unloaded 3 ms. That allows 50 to 70 MB/s. |
+| The host uses 5 to 7 of 8 cores | Validation 2.5, the network's tunnel about 1, client connections 0.8, the node thread 0.6, the flush 0.5 |
+| The node thread stalls for up to a second in a new process | Probably first accesses to memory, which these machines serve at about 200 MB/s |
+
+## Options
+
+With different hosts:
+
+| Downloads from a follower while it replicates a backlog | Acknowledged | Last files part |
+| --- | --- | --- |
+| **Not limited** | 3.0, 2.8 | 6.7, 7.1 |
+| 300 MB/s | 3.8, 3.5 | 7.7, 7.8 |
+| 150 MB/s | 1.7, 2.1 | 7.4, 7.9 |
+
+A low limit shortens acknowledgements, but a follower that has fallen behind stays limited for seconds. Rejoin matters more.
+
+With one host, and the window for large frames at 64 MiB:
+
+| Option | Acknowledged | Last files part |
+| --- | --- | --- |
+| 24 slots | 2.1, 2.4 | 6.4, 7.0 |
+| And CUBIC between nodes | 2.2, 2.8 | 7.1, 7.3 |
+| That, and 200 instead of 50 MB/s of downloads from the host | 3.7 | 8.0 |
+| CUBIC, 48 slots, and direct I/O for segments | 3.9 | 8.6 |
+
+With one host, the default window of 4 MiB, and direct I/O for the log unless stated:
+
+| Option | Acknowledged | Last files part |
+| --- | --- | --- |
+| No slots | 2.6, 2.8 | 7.6, 8.3 |
+| 24 slots for at most 100 ms | 2.5, 2.6 | 6.9, 6.7 |
+| **The same, with a buffered log** | 2.2, 2.7 | 6.6, 6.8 |
+| 12 slots for at most 200 ms | 4.0, 4.0 | 6.8, 7.5 |
+| 24 slots, and 5 MB/s of downloads from the host | 3.1, 3.0 | 7.0, 7.2 |
+| 24 slots, and no relayed session: direct; buffered log | 2.8; 2.2 | 7.0; 6.5 |
+
+Slots bring the files a second earlier, and no run repeated an upload. No option brought acknowledgements to 1.5 s.
+
+`dd` wrote 140 to 200 MB/s through the page cache of these machines and 0.5 to 2 GB/s past it, so the log looked like the limit. Direct I/O
+for it (f556db6) gained nothing, and the commit that added this file removed it. Replicas keep it for transcripts.
+
+## Bytes
+
+Megabytes of code + message text for the whole storm, extrapolated from ten backlogs, and CPU time for one backlog:
+
+| zstd | Size | Time |
+| --- | --- | --- |
+| Level 9 | 21.2 + 122.4 | 96 ms |
+| Level 12 | 20.9 + 120.5 | 207 ms |
+| **Level 9 with 64 candidates, matches from 6 bytes, and 2^20 hash entries** | 21.0 + 119.5 | 64 ms |
+| Optimal parsing with 8 candidates | 20.7 + 116.8 | 863 ms |
+
+The chosen setting also saves 1.4 to 1.8% of 2.8 MB of git's manual, of cargo's source and of requests' patches. It loses 0.4% on 320 kB of
+source, so it starts at 1 MiB. On one backlog, bzip3 saved 2.5% in four times the time, and xz 7% in twenty times. By calculation, times and
+external IDs are each within about 1 MB of their entropy.
+
+## Twelve nodes
+
+Every relayed download had 256 KiB of credit, its share of the host's 48 MiB, although it leaves through another link. At a loaded round
+trip of 25 ms that is 10 MB/s. A relayed download now counts as a sixth. With that and the slots, one run rejoined in 13.3 s, against 14.7 and
+25.3 s on other machines before.
